@@ -1,0 +1,1 @@
+"""Checkpoint shards in an S3 store."""

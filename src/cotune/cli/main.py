@@ -1,0 +1,25 @@
+"""Gathers the commands. Each imports what it needs when it runs, so that all start quickly."""
+
+import sys
+
+import typer
+
+from cotune.cli import check, cluster, operate, record, report, run, simulate
+from cotune.core.errors import CotuneError
+
+app = typer.Typer(
+    help="Tune gradient precision, send rate and accumulation together, for a fleet of jobs.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+for module in (simulate, run, check, report, cluster, operate, record):
+    app.add_typer(module.app)
+
+
+def main() -> None:
+    try:
+        app(prog_name="cotune")
+    except CotuneError as error:
+        print(f"cotune: {error}", file=sys.stderr)
+        sys.exit(2)

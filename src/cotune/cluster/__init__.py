@@ -1,0 +1,1 @@
+"""The cluster file, credentials, and the supervisors of etcd and Garage."""

@@ -1,0 +1,1 @@
+"""Sockets, clock and ledger around the control state machine."""

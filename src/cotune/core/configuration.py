@@ -1,0 +1,59 @@
+"""What the controller decides for a job.
+
+Throughout cotune, sizes are bytes, rates are bytes a second and times are seconds. Steps,
+generations, versions and entry numbers count from 1; ranks, pods, replicas and attempts from 0.
+"""
+
+from msgspec import Struct
+
+FULL_BITS = 32.0
+
+
+class Setting(Struct, frozen=True, order=True, array_like=True, cache_hash=True):
+    """The two knobs that change what a step computes. `bits` names a rung of the ladder."""
+
+    bits: float
+    accumulation: int
+
+    def __str__(self) -> str:
+        return f"{self.bits:g} bits x{self.accumulation}"
+
+
+class Grant(Struct, frozen=True):
+    """What a job may send over the spine link of each of its pods; its gateways share it."""
+
+    ceiling: float
+    # The job's part of `min_share`: its senders do not yield below this, however full the link.
+    floor: float
+    # Jobs that send at once share the free capacity in proportion to this.
+    priority: float = 1.0
+
+
+class Reason(Struct, frozen=True):
+    """Why something was decided: a stable code for programs, and a sentence for people."""
+
+    code: str
+    text: str
+
+
+class Configuration(Struct, frozen=True):
+    """One version of a job's settings, in force from `effective_step` until the next."""
+
+    job: str
+    generation: int
+    version: int
+    effective_step: int
+    setting: Setting
+    grant: Grant
+    reason: Reason
+    # The setting may harm learning, so no snapshot taken under it is published.
+    risky: bool = False
+
+
+class Stamp(Struct, frozen=True, order=True, array_like=True):
+    """Names one attempt at one round of a job. Data with different stamps is never merged."""
+
+    generation: int
+    step: int
+    attempt: int
+    version: int

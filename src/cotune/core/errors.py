@@ -1,0 +1,9 @@
+"""Errors whose message is written for a person. The command line prints them without a traceback."""
+
+
+class CotuneError(Exception):
+    """Something could not be done; the message says what and why."""
+
+
+class InputError(CotuneError):
+    """A file, option or argument is wrong; the message names it and the cause."""

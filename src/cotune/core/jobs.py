@@ -1,0 +1,55 @@
+"""What a job and the network tell the controller about themselves."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+
+Mode = Literal["observe", "rate-only", "full"]
+
+# Why a generation began.
+StartCause = Literal["first", "lost-worker", "diverged"]
+
+
+class JobSpec(Struct, frozen=True, kw_only=True):
+    """A job as its owner submits it."""
+
+    name: str
+    # Every setting that the job can run, already within its owner's limits.
+    offered: tuple[Setting, ...]
+    # The owner's own setting: used with no controller, and kept in observe and rate-only modes.
+    default: Setting
+    gradient_bytes: int
+    # Workers in each pod. The lead fills this in once it has gathered every rank.
+    pod_sizes: dict[int, int] = {}
+    # Bits a value that a rung really sends, where the model's shapes make that differ from its name.
+    wire_bits: tuple[tuple[float, float], ...] = ()
+    target_loss: float | None = None
+    family: str | None = None
+    weight: float = 1.0
+    mode: Mode = "full"
+
+    @property
+    def workers(self) -> int:
+        return sum(self.pod_sizes.values())
+
+
+class LinkSpec(Struct, frozen=True):
+    """A pod's link to the spine; each direction has this capacity."""
+
+    pod: int
+    capacity: float
+    min_share: float = 0.05
+    # The operator's hard limit on the sum of all jobs' ceilings.
+    fleet_cap: float | None = None
+    monitored: bool = True
+
+
+class FleetSpec(Struct, frozen=True):
+    """What the operator tells the controller."""
+
+    links: tuple[LinkSpec, ...]
+    control_interval: float = 1.0
+    policy: str = "joint"
+    seed: int = 0

@@ -1,0 +1,60 @@
+"""What workers and link monitors report. The tuner sees nothing else."""
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+
+
+class Transfer(Struct, frozen=True, array_like=True):
+    """What one pod of a job sent over its spine link in one step."""
+
+    pod: int
+    sent_bytes: int
+    # Time with bytes waiting to cross.
+    busy_s: float
+    # The part of `busy_s` in which the ceiling, and not the link, set the pace.
+    capped_s: float = 0.0
+
+
+class Signals(Struct, frozen=True, array_like=True):
+    """What a step showed about learning. Any of it may be absent or far off."""
+
+    # None where no sample counted; NaN once the job has diverged.
+    loss: float | None
+    # In units of the global batch at accumulation 1.
+    noise_scale: float | None = None
+    # (bits, squared error over the gradient's squared norm), for the rungs probed in this step.
+    codec_errors: tuple[tuple[float, float], ...] = ()
+    learning_rate: float | None = None
+
+
+class Measurement(Struct, frozen=True, array_like=True):
+    """One committed step of one job. It holds durations only, as clocks may disagree."""
+
+    job: str
+    generation: int
+    step: int
+    version: int
+    setting: Setting
+    # From the start of the first micro-batch to the end of the update.
+    step_s: float
+    # The slowest worker's micro-batches, all together.
+    compute_s: float
+    # Encoding and decoding that the step had to wait for.
+    codec_s: float
+    transfers: tuple[Transfer, ...]
+    signals: Signals
+    # A gradient was not finite, so no worker updated its weights.
+    skipped: bool = False
+    attempts: int = 1
+
+
+class LinkSample(Struct, frozen=True):
+    """A spine link's counters over the last `seconds`, in its busier direction."""
+
+    pod: int
+    seconds: float
+    total_bytes: float
+    # The fleet's part of `total_bytes`, where the counters tell it apart.
+    fleet_bytes: float | None = None
+    dropped_packets: int = 0

@@ -1,0 +1,1 @@
+"""Moves one round's gradient between the workers of a job."""

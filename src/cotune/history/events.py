@@ -1,0 +1,181 @@
+"""Every event of a history. Live and simulated runs write the same ones.
+
+`at` is Unix time on the writer's clock; in the simulator, virtual time.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting, Stamp
+from cotune.core.entries import Entry
+from cotune.core.jobs import FleetSpec
+from cotune.core.measurements import Measurement
+
+FORMAT = 1
+
+
+class Event(Struct, frozen=True, tag=True, tag_field="event", omit_defaults=True):
+    at: float
+
+
+# Written by whatever runs the scenario.
+
+
+class RunStarted(Event, frozen=True):
+    format: int
+    kind: Literal["simulated", "live"]
+    scenario: str
+    # As the controller saw it, so after scaling.
+    fleet: FleetSpec
+    jobs: tuple[str, ...]
+    scale: float = 1.0
+
+
+class RunEnded(Event, frozen=True):
+    pass
+
+
+class Note(Event, frozen=True):
+    """Something that a reader of the results must know."""
+
+    text: str
+
+
+class JobSubmitted(Event, frozen=True):
+    """The job's time to loss counts from here."""
+
+    job: str
+    workers: int
+    pods: tuple[int, ...]
+    target_loss: float | None = None
+    weight: float = 1.0
+
+
+class Fault(Event, frozen=True):
+    do: str
+    target: str
+    healed: bool = False
+
+
+class LinkCounted(Event, frozen=True):
+    """Running totals for one direction of a spine link, from the kernel."""
+
+    pod: int
+    direction: Literal["up", "down"]
+    fleet_bytes: float
+    # What other tenants wanted to send, and what the link delivered for them.
+    tenants_offered: float
+    tenants_delivered: float
+    # The load that the scenario asks for now, as a share of the link.
+    load: float
+
+
+class SpineCounted(Event, frozen=True):
+    """Running total of what a job sent up one pod's link, from the kernel."""
+
+    job: str
+    pod: int
+    sent_bytes: float
+
+
+class EntrySaved(Event, frozen=True):
+    """Read from the ledger directly, never reported by the controller."""
+
+    entry: Entry
+
+
+# Written by each worker. The simulator writes them for rank 0 only.
+
+
+class GenerationEntered(Event, frozen=True):
+    job: str
+    rank: int
+    generation: int
+    # The step of the checkpoint that it restored, or 0.
+    after_step: int
+    digest: int
+
+
+class RoundApplied(Event, frozen=True):
+    job: str
+    rank: int
+    stamp: Stamp
+    setting: Setting
+    digest: int
+    # The stamps, other than its own, on any data that this worker merged.
+    foreign_stamps: tuple[Stamp, ...] = ()
+    skipped: bool = False
+
+
+class RoundAborted(Event, frozen=True):
+    job: str
+    rank: int
+    stamp: Stamp
+    why: str
+
+
+class GrantHeard(Event, frozen=True):
+    """From now on, this gateway obeys `share` of the ceiling of `version` in its pod."""
+
+    job: str
+    rank: int
+    pod: int
+    version: int
+    share: float
+
+
+# Written by the job lead.
+
+
+class StepMeasured(Event, frozen=True):
+    measurement: Measurement
+
+
+class CheckpointAcknowledged(Event, frozen=True):
+    job: str
+    generation: int
+    step: int
+
+
+class TargetReached(Event, frozen=True):
+    """Written by the trainer on rank 0, from the loss without noise or the held-out loss."""
+
+    job: str
+    step: int
+
+
+class SettingFailed(Event, frozen=True):
+    """The recording says that the job stalled or diverged, whatever the tuner noticed."""
+
+    job: str
+    setting: Setting
+    how: Literal["stalled", "diverged"]
+
+
+# Written by controller replicas.
+
+
+class LeaderElected(Event, frozen=True):
+    replica: int
+
+
+AnyEvent = (
+    RunStarted
+    | RunEnded
+    | Note
+    | JobSubmitted
+    | Fault
+    | LinkCounted
+    | SpineCounted
+    | EntrySaved
+    | GenerationEntered
+    | RoundApplied
+    | RoundAborted
+    | GrantHeard
+    | StepMeasured
+    | CheckpointAcknowledged
+    | TargetReached
+    | SettingFailed
+    | LeaderElected
+)

@@ -1,0 +1,52 @@
+"""A history on disk: a folder of JSON Lines files, one for each process that wrote."""
+
+from collections.abc import Iterable, Iterator
+from operator import attrgetter
+from pathlib import Path
+
+import msgspec
+
+from cotune.core.errors import InputError
+from cotune.history.events import FORMAT, AnyEvent, Event, RunStarted
+
+_encoder = msgspec.json.Encoder()
+_decoder = msgspec.json.Decoder(AnyEvent)
+
+
+class HistoryWriter:
+    """Appends events to `folder/name.jsonl`. Unbuffered, so a killed process loses none."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = (folder / f"{name}.jsonl").open("ab", buffering=0)
+
+    def write(self, event: Event) -> None:
+        self.write_all((event,))
+
+    def write_all(self, events: Iterable[Event]) -> None:
+        self._file.write(_encoder.encode_lines(events))
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_file(path: Path) -> Iterator[AnyEvent]:
+    with path.open("rb") as lines:
+        for number, line in enumerate(lines, 1):
+            if not line.endswith(b"\n"):
+                return  # Its writer is still writing it.
+            try:
+                event = _decoder.decode(line)
+            except msgspec.DecodeError as error:
+                raise InputError(f"{path}, line {number}: {error}") from None
+            if isinstance(event, RunStarted) and event.format > FORMAT:
+                raise InputError(f"{path} has history format {event.format}; this reads {FORMAT}")
+            yield event
+
+
+def read_history(folder: Path) -> list[AnyEvent]:
+    """All events in the folder, in order of time."""
+    paths = sorted(folder.glob("*.jsonl"))
+    if not paths:
+        raise InputError(f"{folder} holds no history (no .jsonl file)")
+    return sorted((event for path in paths for event in read_file(path)), key=attrgetter("at"))

@@ -1,0 +1,1 @@
+"""The replicated ledger: a thin, fenced client of etcd."""

@@ -1,0 +1,1 @@
+"""State machines for rounds, the job lead, rejoining and pacing."""

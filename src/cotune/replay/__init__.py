@@ -1,0 +1,1 @@
+"""Workers that follow a recording and send real bytes."""

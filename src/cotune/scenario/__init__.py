@@ -1,0 +1,1 @@
+"""Scenario and recording files, loads and faults."""

@@ -1,0 +1,1 @@
+"""Runs a scenario live, on emulated links."""

@@ -1,0 +1,1 @@
+"""The library that a PyTorch training script uses."""

@@ -1,0 +1,1 @@
+"""The goodput model, learning, forecasts, the fleet planner and its rivals."""

@@ -1,0 +1,80 @@
+"""What the controller asks of a tuning policy."""
+
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import LinkSample, Measurement
+
+
+class JobView(Struct):
+    """A running job, as the controller knows it."""
+
+    spec: JobSpec
+    # The newest version under which a round has committed; at first, the opening one.
+    current: Configuration
+    # A newer version that is saved, or being saved. Its ceiling counts as granted.
+    pending: Configuration | None = None
+    # False while a version is pending, the lead is out of reach, or tuning is frozen.
+    changeable: bool = True
+    pinned: Setting | None = None
+    step: int = 0
+    # The step of the newest acknowledged checkpoint, or 0.
+    checkpoint_step: int = 0
+
+
+class Decision(Struct, frozen=True):
+    job: str
+    setting: Setting
+    grant: Grant
+    reason: Reason
+    # The controller holds a risky change back until a recent checkpoint is acknowledged.
+    risky: bool = False
+
+
+class Assessment(Struct, frozen=True):
+    """What a policy thinks of one setting for one job."""
+
+    setting: Setting
+    # Predicted time to the target over that of the preferred setting; None if it is not known.
+    relative_time: float | None
+    ruled_out: Reason | None = None
+
+
+class Policy(Protocol):
+    """Pure: time comes in as an argument, and randomness from the fleet's seed.
+
+    A decision may never be saved, so a policy learns what happened from views and measurements.
+    """
+
+    def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
+        """A job is new, or is known from the ledger with what `job_memory` last gave."""
+
+    def retire(self, now: float, job: str) -> None: ...
+
+    def start(
+        self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
+    ) -> Decision:
+        """Choose for a generation that resumes after `step`. A new job is not yet in `jobs`."""
+
+    def observe_step(self, now: float, measurement: Measurement) -> None:
+        """Called once for each committed step, in order; late after an outage."""
+
+    def observe_link(self, now: float, sample: LinkSample) -> None: ...
+
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
+        """Called every control interval. Returns changes, for changeable jobs only."""
+
+    def job_memory(self, job: str) -> bytes:
+        """All that has been learned about a job, in a bounded size. Saved with each entry."""
+
+    def shared_memory(self) -> bytes:
+        """What outlives single jobs: families' lessons, forecasts and prices."""
+
+    def restore_shared(self, now: float, memory: bytes) -> None: ...
+
+    def assess(self, job: str) -> Sequence[Assessment]:
+        """The job's settings, the preferred one first, for `explain` and observe mode."""

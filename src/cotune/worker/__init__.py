@@ -1,0 +1,1 @@
+"""The step loop, and the job lead's connection to the controller."""

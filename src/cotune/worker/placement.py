@@ -1,0 +1,21 @@
+"""Where one worker stands in its job."""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from cotune.core.tickets import Address, Ticket
+
+
+class Placement(Struct, frozen=True, kw_only=True):
+    ticket: Ticket
+    rank: int
+    workers: int
+    pod: int
+    # Where rank 0 gathers the job.
+    lead: Address
+    # The address of this machine that its peers can reach.
+    host: str
+    # The run's history folder; None records nothing.
+    history: Path | None = None
+    checkpoint_every: float = 600.0

@@ -1,0 +1,72 @@
+"""What the step loop asks of whatever trains."""
+
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from msgspec import Struct
+
+from cotune.core.configuration import Configuration
+from cotune.core.gradients import Floats, Shapes, StandIn
+from cotune.core.measurements import Signals
+
+
+class Contribution(Struct, frozen=True):
+    """One worker's part of a step, besides its gradient."""
+
+    # A short vector, summed over workers with no codec: counts, losses, statistics.
+    tally: Floats
+    # False makes every worker skip the step.
+    finite: bool
+    compute_s: float
+
+
+class Commit(Struct, frozen=True):
+    """The lead's verdict on a step; the same on every worker."""
+
+    tally: Floats
+    # Ranks whose gradient was not finite. If there are any, the weights stay as they are.
+    non_finite_ranks: tuple[int, ...] = ()
+
+
+class Applied(Struct, frozen=True):
+    """What a step did. `digest` and `finished` must be the same on every worker."""
+
+    signals: Signals
+    # A hash of the weights after the step, for the history.
+    digest: int
+    finished: bool = False
+
+
+class Trainer(Protocol):
+    """Called on the worker's event loop, one method at a time.
+
+    Any call may be cancelled when the generation ends; `restore` is then the next.
+    """
+
+    shapes: Shapes
+    # This worker's sum over its micro-batches. The exchange only reads it, so an aborted round is
+    # redone from it without computing again.
+    gradient: Floats
+    # The exchange writes the sum over all workers here.
+    result: Floats
+    stand_in: StandIn | None
+    # How many objects a checkpoint has.
+    shards: int
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        """Fill `gradient`.
+
+        `ready(n)`, from any thread, says that the first n tensors are final, so that the exchange
+        can start early. Returning says that all are.
+        """
+
+    async def apply(self, commit: Commit) -> Applied:
+        """Update the weights from `result`, or skip the step."""
+
+    async def snapshot(self, shard: int) -> bytes:
+        """One shard of the state after the last applied step. Any rank can make any shard."""
+
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+        """Go back to a checkpoint, or to the very start if `fetch` is None; return the digest."""
