@@ -1,0 +1,82 @@
+"""One setting for the whole fleet."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from cotune.core.configuration import Reason, Setting
+from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.measurements import LinkSample, Measurement
+from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.policy import Assessment, Decision, JobView
+
+
+def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
+    """The offered setting fewest doublings from `wanted`; of equals, the more precise."""
+
+    def distance(setting: Setting) -> tuple[float, float]:
+        doublings = abs(math.log2(setting.bits / wanted.bits)) + abs(
+            math.log2(setting.accumulation / wanted.accumulation)
+        )
+        return round(doublings, 9), -setting.bits
+
+    return min(offered, key=distance)
+
+
+class FixedPolicy:
+    """Gives each job the offered setting nearest to one for all, and learns nothing."""
+
+    def __init__(self, fleet: FleetSpec, setting: Setting) -> None:
+        self._fleet = fleet
+        self._setting = setting
+        self._specs: dict[str, JobSpec] = {}
+        self._settings: dict[str, Setting] = {}
+
+    def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
+        self._specs[spec.name] = spec
+        tuned = spec.mode == "full"
+        self._settings[spec.name] = nearest(spec.offered, self._setting) if tuned else spec.default
+
+    def retire(self, now: float, job: str) -> None:
+        self._specs.pop(job, None)
+        self._settings.pop(job, None)
+
+    def start(
+        self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
+    ) -> Decision:
+        pinned = jobs[job].pinned if job in jobs else None
+        grant = EqualGrants(self._fleet, self._specs.values()).of(self._specs[job])
+        setting = pinned or self._settings[job]
+        return Decision(job, setting, grant, Reason("fixed", f"fixed at {setting}"))
+
+    def observe_step(self, now: float, measurement: Measurement) -> None:
+        pass
+
+    def observe_link(self, now: float, sample: LinkSample) -> None:
+        pass
+
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
+        grants = EqualGrants(self._fleet, self._specs.values())
+        decisions = []
+        for name, view in jobs.items():
+            if not view.changeable:
+                continue
+            setting, grant = view.pinned or self._settings[name], grants.of(view.spec)
+            if setting != view.current.setting:
+                reason = Reason("fixed", f"fixed at {setting}")
+                decisions.append(Decision(name, setting, grant, reason))
+            elif is_stale(view.current.grant, grant):
+                reason = Reason("share", "the number of jobs on its links changed")
+                decisions.append(Decision(name, setting, grant, reason))
+        return decisions
+
+    def job_memory(self, job: str) -> bytes:
+        return b""
+
+    def shared_memory(self) -> bytes:
+        return b""
+
+    def restore_shared(self, now: float, memory: bytes) -> None:
+        pass
+
+    def assess(self, job: str) -> Sequence[Assessment]:
+        return [Assessment(self._settings[job], 1.0)]
