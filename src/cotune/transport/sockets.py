@@ -1,0 +1,151 @@
+"""Opening authenticated TCP connections, and accepting them."""
+
+import asyncio
+import errno
+import logging
+import random
+import socket
+from collections.abc import Callable
+
+from cotune.core.errors import CotuneError
+from cotune.core.tickets import Address
+from cotune.transport.handshake import KeyFinder, Refused, Session, challenge, introduce
+
+HANDSHAKE_TIMEOUT_S = 10.0
+# Past this many strangers the oldest is dropped: a real peer answers in one round trip.
+MAX_STRANGERS = 512
+
+_BACKLOG = 4096
+_ACCEPTS_PER_TURN = 16
+_OUT_OF_FILES_PAUSE_S = 0.1
+
+_log = logging.getLogger(__name__)
+
+
+async def dial(
+    address: Address, identity: str, key: bytes, timeout: float, dscp: int = 0
+) -> Session:
+    """Raises `Refused` if the other end has another key or version, else any `OSError`."""
+    sock = _new_socket(address.host, dscp)
+    try:
+        async with asyncio.timeout(timeout):
+            await asyncio.get_running_loop().sock_connect(sock, address)
+            return await introduce(sock, identity, key)
+    except BaseException as error:
+        sock.close()
+        if isinstance(error, Refused):
+            raise Refused(f"cannot use {address}: {error}") from None
+        raise
+
+
+class Listener:
+    """Hands each caller that proves its identity to `on_session`, and hangs up on all others.
+
+    With port 0 it takes a free port: from the inclusive range `ports`, if that is given.
+    """
+
+    def __init__(
+        self,
+        address: Address,
+        key_for: KeyFinder,
+        on_session: Callable[[Session], None],
+        ports: tuple[int, int] | None = None,
+        dscp: int = 0,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._key_for = key_for
+        self._on_session = on_session
+        self._socket = _listen(address, ports, dscp)
+        # In order of arrival.
+        self._strangers: dict[asyncio.Task[Session], socket.socket] = {}
+        self.address = Address(address.host, self._socket.getsockname()[1])
+        self.refused = 0
+        self._resume()
+
+    def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket)
+            self._socket.close()
+        for task in self._strangers:
+            task.cancel()
+
+    def _resume(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket, self._accept)
+
+    def _accept(self) -> None:
+        for _ in range(_ACCEPTS_PER_TURN):
+            try:
+                sock, _ = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError:
+                self._drop_oldest()
+                self._loop.remove_reader(self._socket)
+                self._loop.call_later(_OUT_OF_FILES_PAUSE_S, self._resume)
+                return
+            sock.setblocking(False)
+            if len(self._strangers) >= MAX_STRANGERS:
+                self._drop_oldest()
+            task = self._loop.create_task(self._challenge(sock))
+            self._strangers[task] = sock
+            task.add_done_callback(self._settle)
+
+    def _drop_oldest(self) -> None:
+        for task in self._strangers:
+            if not task.cancelling() and task.cancel():
+                return
+
+    async def _challenge(self, sock: socket.socket) -> Session:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            return await challenge(sock, self._key_for)
+
+    def _settle(self, task: asyncio.Task[Session]) -> None:
+        sock = self._strangers.pop(task)
+        error = None if task.cancelled() else task.exception()
+        if not task.cancelled() and error is None and self._socket.fileno() >= 0:
+            self._on_session(task.result())
+            return
+        sock.close()
+        if isinstance(error, Refused):
+            self.refused += 1
+            # Logged at each doubling only, so that a flood cannot fill a disk.
+            if self.refused.bit_count() == 1:
+                _log.warning(
+                    "%s refused a caller (%d so far): %s", self.address, self.refused, error
+                )
+
+
+def _new_socket(host: str, dscp: int) -> socket.socket:
+    """Accepted sockets inherit these options from their listener."""
+    if ":" in host:
+        sock = socket.socket(socket.AF_INET6)
+        sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, dscp << 2)
+    else:
+        sock = socket.socket(socket.AF_INET)
+        sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setblocking(False)
+    return sock
+
+
+def _listen(address: Address, ports: tuple[int, int] | None, dscp: int) -> socket.socket:
+    candidates = [address.port]
+    if ports and not address.port:
+        # Shuffled, as all of a machine's workers start together.
+        candidates = list(range(ports[0], ports[1] + 1))
+        random.SystemRandom().shuffle(candidates)
+    for port in candidates:
+        sock = _new_socket(address.host, dscp)
+        try:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            sock.bind((address.host, port))
+            sock.listen(_BACKLOG)
+        except OSError as error:
+            sock.close()
+            if error.errno != errno.EADDRINUSE:
+                raise CotuneError(f"cannot listen on {address}: {error.strerror}") from error
+        else:
+            return sock
+    wanted = f"every port from {ports[0]} to {ports[1]}" if ports else f"port {address.port}"
+    raise CotuneError(f"cannot listen on {address.host}: {wanted} is in use")
