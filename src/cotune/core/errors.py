@@ -1,4 +1,4 @@
-"""Errors whose message is written for a person. The command line prints them without a traceback."""
+"""Errors written for a person. The command line prints them without a traceback."""
 
 
 class CotuneError(Exception):

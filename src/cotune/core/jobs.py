@@ -23,7 +23,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     gradient_bytes: int
     # Workers in each pod. The lead fills this in once it has gathered every rank.
     pod_sizes: dict[int, int] = {}
-    # Bits a value that a rung really sends, where the model's shapes make that differ from its name.
+    # (rung, bits a value that it really sends), where the model's shapes make the two differ.
     wire_bits: tuple[tuple[float, float], ...] = ()
     target_loss: float | None = None
     family: str | None = None

@@ -1,0 +1,58 @@
+"""A job restarts from its latest acknowledged step or a later one, with the weights it had then."""
+
+from itertools import pairwise
+
+from cotune.core.entries import Manifest
+from cotune.history.check.evidence import JobEvidence
+from cotune.history.check.verdict import Verdict
+from cotune.history.events import GenerationEntered
+
+
+def check_checkpoints(job: JobEvidence, verdict: Verdict) -> None:
+    recorded = {
+        (manifest.generation, manifest.step)
+        for event in job.log
+        if (manifest := event.entry.checkpoint)
+    }
+    for earlier, later in pairwise(job.log):
+        old, new = _step(earlier.entry.checkpoint), _step(later.entry.checkpoint)
+        if new < old:
+            text = f"entry {later.entry.number} goes back from checkpoint {old} to {new}"
+            verdict.breach("checkpoints", later.at, job.name, text)
+
+    for told in job.acknowledged:
+        verdict.evidence["checkpoints"] += 1
+        if job.ledger_was_read and (told.generation, told.step) not in recorded:
+            text = f"checkpoint {told.step} was acknowledged, but the ledger does not hold it"
+            verdict.breach("checkpoints", told.at, job.name, text)
+
+    # A forked job's first entry names a checkpoint of another job, whose rounds are not its own.
+    own = [event.entry.checkpoint for event in job.log if event.entry.kind == "checkpoint"]
+    acknowledged = {(manifest.generation, manifest.step) for manifest in own if manifest}
+    acknowledged |= {(told.generation, told.step) for told in job.acknowledged}
+    for entered in job.entered:
+        verdict.evidence["checkpoints"] += entered.generation > 1
+        if fault := _restore_fault(job, entered, acknowledged):
+            text = f"rank {entered.rank} began generation {entered.generation} {fault}"
+            verdict.breach("checkpoints", entered.at, job.name, text)
+
+
+def _restore_fault(
+    job: JobEvidence, entered: GenerationEntered, acknowledged: set[tuple[int, int]]
+) -> str | None:
+    earlier = [
+        (step, generation) for generation, step in acknowledged if generation < entered.generation
+    ]
+    if not earlier:
+        return None
+    step, generation = max(earlier)
+    if entered.after_step < step:
+        return f"after step {entered.after_step}, though step {step} was acknowledged"
+    then = job.rounds.get((generation, entered.after_step))
+    if then is not None and then.digest != entered.digest:
+        return f"with other weights than the job had after step {entered.after_step}"
+    return None
+
+
+def _step(manifest: Manifest | None) -> int:
+    return manifest.step if manifest else 0

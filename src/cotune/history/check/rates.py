@@ -1,0 +1,100 @@
+"""The bytes that the kernel counted never run ahead of a grant for longer than one interval."""
+
+import math
+from bisect import bisect_right
+from itertools import pairwise
+
+from cotune.history.check.evidence import JobEvidence
+from cotune.history.check.verdict import Verdict
+from cotune.history.events import GrantHeard, SpineCounted
+
+# A sender may be ahead of its grant by one full token bucket, or by a few packets if that is more.
+BURST_INTERVALS = 0.25
+BURST_BYTES = 4 * 1514
+# A grant counts as binding where the job used this share of it.
+BINDING_SHARE = 0.8
+
+
+class Ceilings:
+    """A job's ceiling in one pod over time: the ledger's figure for what its gateways last heard."""
+
+    def __init__(self, job: JobEvidence, heard: list[GrantHeard]) -> None:
+        self._times = [-math.inf]
+        self._ceilings = [job.log[0].entry.configuration.grant.ceiling]
+        by_gateway: dict[int, float] = {}
+        for event in heard:
+            if event.version in job.versions:
+                by_gateway[event.rank] = job.versions[event.version].grant.ceiling
+                self._times.append(event.at)
+                self._ceilings.append(max(by_gateway.values()))
+
+    def highest(self, start: float, end: float) -> float:
+        first, last = bisect_right(self._times, start) - 1, bisect_right(self._times, end)
+        return max(self._ceilings[first:last])
+
+
+def check_rates(job: JobEvidence, verdict: Verdict) -> None:
+    if not job.log:
+        return
+    _check_hearing(job, verdict)
+    for pod, counts in job.counted.items():
+        # The simulator speaks for all of a job's gateways through rank 0.
+        heard = [event for event in job.heard if event.pod == pod] or job.heard
+        _check_counts(job, counts, Ceilings(job, heard), verdict)
+
+
+def _check_counts(
+    job: JobEvidence, counts: list[SpineCounted], ceilings: Ceilings, verdict: Verdict
+) -> None:
+    interval = job.control_interval
+    ahead = 0.0
+    ahead_since: float | None = None
+    for earlier, later in pairwise(counts):
+        sent, seconds = later.sent_bytes - earlier.sent_bytes, later.at - earlier.at
+        verdict.evidence["send-rate"] += 1
+        if sent > 0:
+            verdict.counts_sending += 1
+            granted = ceilings.highest(earlier.at, later.at) * seconds
+            verdict.counts_bound += sent >= BINDING_SHARE * granted
+        # A cut has one interval to take hold.
+        ceiling = ceilings.highest(earlier.at - interval, later.at)
+        ahead = max(0.0, ahead + sent - ceiling * seconds)
+        if ahead <= max(BURST_INTERVALS * interval * ceiling, BURST_BYTES):
+            ahead_since = None
+        elif ahead_since is None:
+            ahead_since = later.at
+        elif later.at - ahead_since > interval:
+            text = (
+                f"pod {later.pod} ran ahead of its grant of {ceiling:,.0f} B/s "
+                f"for {later.at - ahead_since:.1f} s, by {ahead:,.0f} bytes"
+            )
+            verdict.breach("send-rate", later.at, job.name, text)
+            return
+
+
+def _check_hearing(job: JobEvidence, verdict: Verdict) -> None:
+    """A gateway cannot widen its own allowance by hearing a raise early or a cut late."""
+    by_rank: dict[int, list[GrantHeard]] = {}
+    for event in job.heard:
+        by_rank.setdefault(event.rank, []).append(event)
+        if event.version not in job.versions:
+            text = f"rank {event.rank} obeyed the grant of unsaved version {event.version}"
+            verdict.breach("saved-first", event.at, job.name, text)
+            return
+    for (_, rank), log in job.applied.items():
+        heard = by_rank.get(rank, [])
+        for before, applied in pairwise(log):
+            # What it obeyed when this round began. The commit before may have brought a raise.
+            index = bisect_right(heard, before.at, key=lambda event: event.at) - 1
+            replaced = index + 1 < len(heard) and heard[index + 1].at <= applied.at
+            in_force = job.versions.get(applied.stamp.version)
+            if index < 0 or replaced or in_force is None:
+                continue
+            obeyed = job.versions[heard[index].version]
+            if obeyed.grant.ceiling > in_force.grant.ceiling:
+                text = (
+                    f"rank {rank} ran step {applied.stamp.step} under version {in_force.version}, "
+                    f"but with the higher ceiling of version {obeyed.version}"
+                )
+                verdict.breach("send-rate", applied.at, job.name, text)
+                return

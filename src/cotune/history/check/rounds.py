@@ -1,0 +1,35 @@
+"""Each round runs under exactly one version on every worker, and leaves all with equal weights."""
+
+from cotune.history.check.evidence import JobEvidence
+from cotune.history.check.verdict import Verdict
+from cotune.history.events import RoundApplied
+
+
+def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
+    restored = {(event.generation, event.rank): event.after_step for event in job.entered}
+    for (generation, rank), log in job.applied.items():
+        last_step = restored.get((generation, rank), log[0].stamp.step - 1)
+        for event in log:
+            witness = job.rounds[generation, event.stamp.step]
+            verdict.evidence["one-version"] += witness is not event
+            if fault := _fault(event, witness, last_step):
+                where = f"rank {rank}, step {event.stamp.step} of generation {generation}"
+                verdict.breach("one-version", event.at, job.name, f"{where}: {fault}")
+                break  # All that this worker did later follows from it.
+            last_step = event.stamp.step
+
+
+def _fault(event: RoundApplied, witness: RoundApplied, last_step: int) -> str | None:
+    if event.foreign_stamps:
+        return f"merged data stamped {event.foreign_stamps[0]} into {event.stamp}"
+    if event.stamp.step != last_step + 1:
+        return f"applied straight after step {last_step}"
+    if event.stamp != witness.stamp:
+        return f"applied {event.stamp}, but rank {witness.rank} applied {witness.stamp}"
+    if event.setting != witness.setting:
+        return f"ran at {event.setting}, but rank {witness.rank} ran at {witness.setting}"
+    if event.skipped != witness.skipped:
+        return f"only one of it and rank {witness.rank} skipped the update"
+    if event.digest != witness.digest:
+        return f"its weights differ from those of rank {witness.rank}"
+    return None
