@@ -1,0 +1,62 @@
+"""Cuts a flat gradient into the chunks that are coded and sent one by one."""
+
+from collections.abc import Iterator
+from math import ceil, prod
+
+from msgspec import Struct
+
+from cotune.core.gradients import Shapes
+
+TARGET_VALUES = 1 << 18
+# Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
+LARGEST_MATRIX_VALUES = 1 << 22
+
+
+class Chunk(Struct, frozen=True):
+    """The values `[start, stop)` of the flat gradient: whole tensors, or a block of one's rows."""
+
+    start: int
+    stop: int
+    shapes: Shapes
+    # The chunk is final once this many tensors are.
+    tensors: int
+
+
+def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ...]:
+    """Chunks of about `target_values` that cover the gradient in order, the same for every rung."""
+    chunks: list[Chunk] = []
+    start = stop = tensors = largest = 0
+    gathered: list[tuple[int, ...]] = []
+    for index, shape in enumerate(shapes):
+        for piece in _pieces(shape, target_values):
+            size = prod(piece)
+            filled = stop - start + size
+            # Biases and norms ride along with a large neighbour, which saves them a frame.
+            riders = filled - max(largest, size)
+            if filled > target_values and riders > target_values // 16:
+                chunks.append(Chunk(start, stop, tuple(gathered), tensors))
+                start, largest, gathered = stop, 0, []
+            gathered.append(piece)
+            stop, largest, tensors = stop + size, max(largest, size), index + 1
+    if gathered:
+        chunks.append(Chunk(start, stop, tuple(gathered), tensors))
+    return tuple(chunks)
+
+
+def _pieces(shape: tuple[int, ...], target_values: int) -> Iterator[tuple[int, ...]]:
+    """A tensor as vectors or matrices, none too large. Trailing dimensions count as columns."""
+    values = prod(shape)
+    if values == 0:
+        return
+    rows = shape[0] if shape else 1
+    columns = values // rows
+    if min(rows, columns) == 1 or columns > LARGEST_MATRIX_VALUES:
+        yield from ((size,) for size in _even_parts(values, target_values))
+    else:
+        most_rows = max(LARGEST_MATRIX_VALUES, target_values) // columns
+        yield from ((size, columns) for size in _even_parts(rows, most_rows))
+
+
+def _even_parts(total: int, largest: int) -> list[int]:
+    parts = ceil(total / largest)
+    return [total // parts + (part < total % parts) for part in range(parts)]

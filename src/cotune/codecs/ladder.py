@@ -1,0 +1,46 @@
+"""The rungs of the precision ladder, by the bits a value that each sends."""
+
+from math import prod
+
+import numpy as np
+from ml_dtypes import bfloat16
+
+from cotune.codecs.chunks import split
+from cotune.codecs.codec import Codec
+from cotune.codecs.floating import Floating
+from cotune.codecs.interface import Coder
+from cotune.codecs.lowrank import LowRank
+from cotune.codecs.reference import STEPS_PER_MEAN
+from cotune.codecs.rotated import Rotated
+from cotune.codecs.summing import SummingCoder
+from cotune.core.gradients import Shapes
+
+RUNGS = (32.0, 16.0, 8.0, 4.0, 2.0, 1.0, 0.5, 0.25, 0.125, 0.0625, 0.03125)
+
+
+def codec(bits: float, shapes: Shapes) -> Codec:
+    """The codec for one chunk. Above 1 bit, a value between two rungs gets the lower."""
+    if not bits > 0:
+        raise ValueError(f"bits must be above 0, not {bits}")
+    count = sum(map(prod, shapes))
+    if bits >= 16:
+        return Floating(count, np.float32 if bits >= 32 else bfloat16)
+    if bits >= 1:
+        return Rotated(count, max(width for width in STEPS_PER_MEAN if width <= bits))
+    return LowRank(shapes, bits)
+
+
+def coder(bits: float, shapes: Shapes, pod_index: int, seed: int = 0) -> Coder:
+    """One pod's coder for one chunk. Give each chunk its own `seed`, such as its start."""
+    return SummingCoder(codec(bits, shapes), pod_index, seed)
+
+
+def payload_bytes(bits: float, shapes: Shapes) -> int:
+    """The size of one pod's payload for one chunk."""
+    return codec(bits, shapes).size
+
+
+def wire_bits(bits: float, shapes: Shapes) -> float:
+    """Bits a value that a rung really sends for a whole gradient, scales and padding included."""
+    size = sum(payload_bytes(bits, chunk.shapes) for chunk in split(shapes))
+    return 8 * size / max(1, sum(map(prod, shapes)))

@@ -1,0 +1,39 @@
+"""The rungs from 8 bits to 1: rotated, unbiased quantisation."""
+
+from math import ceil
+
+import numpy as np
+
+from cotune.codecs import reference
+from cotune.codecs.codec import Bytes, Into
+from cotune.core.gradients import Floats
+
+try:
+    from cotune.codecs._native import decode, encode
+except ImportError:  # installed without a C compiler
+    from cotune.codecs.reference import decode, encode
+
+NATIVE = encode is not reference.encode
+SEED_BYTES = 4
+# Above this the error is too small to be worth a second copy of the gradient.
+MOST_BITS_WITH_FEEDBACK = 2
+
+
+class Rotated:
+    """The payload is the rotation's seed, and then the blocks that `reference` describes."""
+
+    def __init__(self, count: int, bits: int) -> None:
+        self._bits = bits
+        blocks = ceil(count / reference.BLOCK)
+        self.size = SEED_BYTES + blocks * reference.block_layout(bits).itemsize
+        self.feedback = float(bits <= MOST_BITS_WITH_FEEDBACK)
+
+    def encode(self, values: Floats, seed: int, previous: Bytes | None) -> Bytes:
+        payload = np.empty(self.size, np.uint8)
+        payload[:SEED_BYTES].view("<u4")[0] = seed
+        encode(values, payload[SEED_BYTES:], self._bits, seed)
+        return payload
+
+    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
+        seed = int(payload[:SEED_BYTES].view("<u4")[0])
+        decode(payload[SEED_BYTES:], out, self._bits, seed, into)

@@ -1,0 +1,75 @@
+"""The gradient noise scale, from a sketch that travels with no codec and so holds no codec error.
+
+Worker w adds the gradients of n_w samples into g_w. If one sample's gradient has a mean of squared
+norm `signal` and a total variance `noise`, then for W workers and N samples in all
+
+    E[ sum of |g_w|^2 / n_w ] = N signal + W noise
+    E[ |sum of g_w|^2 / N ]   = N signal + noise
+
+and the noise scale is noise / signal. The sketch is linear and keeps squared norms on average, so
+the sum of the workers' sketches stands for the sum of their gradients.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.core.gradients import Floats
+
+BUCKETS = 128
+SAMPLED_COORDINATES = 64 * BUCKETS
+# After the buckets: |sketch|^2 / count, count, and 1 for each worker that had a sample.
+SKETCH_LENGTH = BUCKETS + 3
+# Averages forget over about 1 / (1 - DECAY) steps.
+DECAY = 0.97
+WARM_UP_STEPS = 5
+# The estimate never exceeds this many of the current batches, however faint the signal.
+LARGEST_RATIO = 1000.0
+
+
+class NoiseSketch:
+    """Adds a fixed sample of a gradient's coordinates into buckets, with new signs each step."""
+
+    def __init__(self, size: int) -> None:
+        drawn = np.random.default_rng(0).integers(size, size=SAMPLED_COORDINATES)
+        self.coordinates: NDArray[np.int64] = np.sort(drawn)
+
+    def tally(
+        self, gradient: Floats, count: float, step: int, weights: Floats | None = None
+    ) -> Floats:
+        """One worker's part, from its sum over `count` samples.
+
+        `weights` multiply the values at `coordinates`, and must be the same on every worker.
+        """
+        tally = np.zeros(SKETCH_LENGTH, np.float32)
+        if count <= 0:
+            return tally
+        signs = np.random.default_rng(step).integers(2, size=SAMPLED_COORDINATES) * 2.0 - 1
+        with np.errstate(invalid="ignore", over="ignore"):
+            values = gradient[self.coordinates] * signs * (1 if weights is None else weights)
+            buckets = values.reshape(-1, BUCKETS).sum(axis=0)
+            tally[:BUCKETS] = buckets
+            tally[BUCKETS:] = buckets @ buckets / count, count, 1
+        return tally
+
+
+class NoiseScale:
+    """Averages signal and noise apart, since one step's signal can even be negative."""
+
+    def __init__(self) -> None:
+        self._signal = self._noise = 0.0
+        self._steps = 0
+
+    def update(self, tally: Floats) -> float | None:
+        """The noise scale in samples, given the sum of a step's tallies. It needs two workers."""
+        buckets = tally[:BUCKETS].astype(np.float64)
+        apart, count, workers = map(float, tally[BUCKETS:SKETCH_LENGTH])
+        if workers < 2 or not np.isfinite(tally[:SKETCH_LENGTH]).all():
+            return None
+        together = float(buckets @ buckets) / count
+        noise = max(0.0, (apart - together) / (workers - 1))
+        self._noise = DECAY * self._noise + noise
+        self._signal = DECAY * self._signal + (together - noise) / count
+        self._steps += 1
+        if self._steps < WARM_UP_STEPS or self._noise == 0:
+            return None
+        return self._noise / max(self._signal, self._noise / (LARGEST_RATIO * count))
