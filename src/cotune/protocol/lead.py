@@ -1,0 +1,341 @@
+"""The job lead's side of the configuration protocol.
+
+One `Lead` lasts as long as the process of rank 0, through any number of generations:
+
+    request_generation -> Begin
+    for each step s:  snapshot_due(s), announce(s + 1), then committed(measurement of s)
+    finish -> Stop, or end_generation and request the next
+
+Beside that, call `connected` whenever a controller replica takes the lead, `receive` with what it
+sends, and `tick` about once a control interval. Each call returns the work to do, in order.
+"""
+
+from math import inf, isfinite
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cotune.core.configuration import Configuration, Grant, Reason
+from cotune.core.entries import Entry, Manifest
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.protocol.backlog import Backlog
+from cotune.protocol.messages import REPORT_GAP, GenerationRequest, Report, Update
+
+# A job never goes back past a published snapshot, so this many healthy steps must follow it first.
+HEALTHY_STEPS = 3
+UNLIMITED = Grant(ceiling=1e15, floor=1e15)
+
+
+class Begin(Struct, frozen=True):
+    """Restore `checkpoint`, then run the configuration's effective step, which is announced."""
+
+    configuration: Configuration
+    checkpoint: Manifest | None
+
+
+class Cut(Struct, frozen=True):
+    """Obey this lower grant now, and until `version` or a later one is in force."""
+
+    version: int
+    grant: Grant
+
+
+class Acknowledged(Struct, frozen=True):
+    checkpoint: Manifest
+
+
+class Stop(Struct, frozen=True):
+    """The job is over for this lead. Codes: finished, cancelled, fenced, refused."""
+
+    reason: Reason
+
+
+class Alarm(Struct, frozen=True):
+    """The controller contradicts what this lead has seen saved. Log it; training goes on."""
+
+    reason: Reason
+
+
+# A `Report` is to be sent to the leading replica, or dropped if there is none.
+Work: TypeAlias = Report | Begin | Cut | Acknowledged | Stop | Alarm
+
+
+class Lead:
+    def __init__(self, control_interval: float) -> None:
+        self._interval = control_interval
+        self._backlog = Backlog()
+        self._reported_at = -inf
+        self._phase: Literal["running", "between", "finished"] = "between"
+        self._stopped = False
+        self._request: GenerationRequest | None = None
+        # The newest entry seen. Its number never decreases.
+        self._entry: Entry | None = None
+        self._generation = 0
+        # The newest step whose configuration is final, and that configuration.
+        self._announced = 0
+        self._in_force: Configuration | None = None
+        # The newest version taken: `_in_force`, or one whose step is still to come.
+        self._taken: Configuration | None = None
+        self._missed = False
+        self._committed_version = 0
+        self._cut_version = 0
+        self._committed_step = 0
+        # The newest steps that were risky, and that showed a sign of divergence.
+        self._risky_step = 0
+        self._unhealthy_step = 0
+        self._snapshot_at = 0.0
+        self._snapshot_wanted = False
+        # A snapshot is first uploading, then uploaded, then published until acknowledged.
+        self._uploading = False
+        self._uploaded: Manifest | None = None
+        self._published: Manifest | None = None
+
+    @property
+    def unsaved_measurements(self) -> int:
+        return len(self._backlog)
+
+    def request_generation(
+        self, now: float, spec: JobSpec, cause: StartCause, token: int
+    ) -> list[Work]:
+        """Call only with every rank gathered and out of the old generation. `token` is random."""
+        self._leave_generation()
+        known = self._entry.configuration.generation if self._entry else 0
+        self._request = GenerationRequest(known, token, spec, cause)
+        return self._report(now)
+
+    def end_generation(self, now: float) -> list[Work]:
+        """A worker was lost. This also withdraws a request that has not been answered."""
+        self._leave_generation()
+        return self._report(now)
+
+    def announce(self, step: int) -> Configuration:
+        """The configuration of `step`, to go out with the commit before it. It is now final."""
+        taken, in_force = self._taken, self._in_force
+        if taken is None or in_force is None or not 0 <= step - self._announced <= 1:
+            raise AssertionError(f"step {step} announced after step {self._announced}")
+        self._announced = step
+        if taken.effective_step == step:
+            self._in_force = in_force = taken
+        if in_force.risky:
+            self._risky_step = step
+        return in_force
+
+    def committed(self, now: float, measurement: Measurement) -> list[Work]:
+        self._backlog.unsent.append(measurement)
+        self._committed_step = measurement.step
+        urgent = measurement.version > self._committed_version
+        if urgent:
+            self._committed_version = measurement.version
+        loss = measurement.signals.loss
+        if measurement.skipped or (loss is not None and not isfinite(loss)):
+            self._unhealthy_step = measurement.step
+        if self._uploaded and self._publish():
+            urgent = True
+        if urgent or now - self._reported_at >= REPORT_GAP * self._interval:
+            return self._report(now)
+        return []
+
+    def snapshot_due(self, now: float, step: int, every: float) -> bool:
+        """Whether to snapshot the state after `step`. If so, `uploaded` must follow."""
+        if not (self._snapshot_wanted or now - self._snapshot_at >= every):
+            return False
+        if self._uploading or self._uploaded or self._published:
+            return False
+        if self._risky_step >= step or 0 < self._unhealthy_step >= step - 1:
+            return False
+        self._uploading, self._snapshot_at, self._snapshot_wanted = True, now, False
+        return True
+
+    def uploaded(self, now: float, manifest: Manifest | None) -> list[Work]:
+        """The store holds all of a snapshot. None: the upload failed."""
+        if manifest and manifest.generation != self._generation:
+            return []
+        self._uploading = False
+        if self._phase == "between":
+            return []
+        self._uploaded = manifest
+        return self._report(now) if self._publish() else []
+
+    def finish(self, now: float) -> list[Work]:
+        """Training is over. `Stop` follows once the ledger has recorded that."""
+        self._phase = "finished"
+        self._publish()
+        return self._report(now)
+
+    def connected(self, now: float) -> list[Work]:
+        self._backlog.rewind()
+        return self._report(now)
+
+    def tick(self, now: float) -> list[Work]:
+        """Repeats whatever has gone unanswered."""
+        waiting = self._request or self._published or self._missed or self._phase == "finished"
+        if (waiting or self._backlog.unsent) and now - self._reported_at >= self._interval:
+            return self._report(now)
+        return []
+
+    def receive(self, now: float, update: Update) -> list[Work]:
+        if self._stopped:
+            return []
+        if contradiction := self._contradiction(update):
+            return [Alarm(Reason("ledger-behind", contradiction))]
+        if update.refusal:
+            return self._stop(update.refusal)
+        self._backlog.forget(update.saved)
+        work: list[Work] = []
+        entry, known = update.entry, self._entry
+        if entry and (known is None or entry.number > known.number):
+            work += self._witness(now, entry, update.token)
+        if entry and entry == self._entry:
+            self._snapshot_wanted = update.wants_checkpoint
+        if update.resend:
+            work += self.connected(now)
+        return work
+
+    def _contradiction(self, update: Update) -> str | None:
+        known, entry = self._entry, update.entry
+        if known is None:
+            return None
+        held = entry.number if entry else 0
+        # Being behind `known` proves nothing by itself: the update may just have been slow.
+        if held < update.heard_of <= known.number:
+            return f"this lead has seen entry {known.number}, but the controller holds {held}"
+        if entry is None or held < known.number:
+            return None
+        if held == known.number:
+            return None if entry == known else f"the controller holds another entry {held}"
+        old, new = known.configuration, entry.configuration
+        if new.generation < old.generation or new.version < old.version:
+            return f"entry {held} goes back on the generation or version of entry {known.number}"
+        if _checkpoint_step(entry) < _checkpoint_step(known):
+            return f"entry {held} goes back on the checkpoint of step {_checkpoint_step(known)}"
+        return None
+
+    def _witness(self, now: float, entry: Entry, token: int) -> list[Work]:
+        self._entry = entry
+        work: list[Work] = []
+        if self._published and entry.checkpoint == self._published:
+            work.append(Acknowledged(self._published))
+            self._published = None
+        generation = entry.configuration.generation
+        if self._request:
+            if token == self._request.token:
+                work.append(self._begin(now, entry))
+            else:
+                self._request = replace(self._request, after=generation)
+            return work + self._report(now)
+        if self._phase == "between":
+            return work
+        if generation > self._generation:
+            text = f"another lead has begun generation {generation} of this job"
+            return work + self._stop(Reason("fenced", text))
+        if entry.kind == "finish":
+            return work + self._stop(Reason("finished", "the job has finished"))
+        if self._phase == "running":
+            work += self._consider(now, entry.configuration)
+        return work
+
+    def _consider(self, now: float, offer: Configuration) -> list[Work]:
+        """Take a new version if its step is still to be announced; else report the miss."""
+        assert self._taken
+        if offer.version == self._taken.version:
+            return []
+        work: list[Work] = []
+        if offer.grant.ceiling < self._taken.grant.ceiling and offer.version > self._cut_version:
+            self._cut_version = offer.version
+            work.append(Cut(offer.version, offer.grant))
+        self._missed = offer.effective_step <= self._announced
+        if self._missed:
+            return work + self._report(now)
+        self._taken = offer
+        return work
+
+    def _begin(self, now: float, entry: Entry) -> Begin:
+        configuration = entry.configuration
+        self._request = self._published = None
+        self._phase = "running"
+        self._generation = configuration.generation
+        self._in_force = self._taken = configuration
+        self._announced = configuration.effective_step
+        self._committed_step = self._announced - 1
+        self._risky_step = self._announced if configuration.risky else 0
+        self._unhealthy_step = 0
+        self._snapshot_at = now
+        return Begin(configuration, entry.checkpoint)
+
+    def _leave_generation(self) -> None:
+        self._phase = "between"
+        self._request = self._uploaded = None
+        self._missed = self._uploading = False
+
+    def _publish(self) -> bool:
+        """Publish the uploaded snapshot, if the steps since then vouch for it."""
+        manifest = self._uploaded
+        if manifest is None:
+            return False
+        if self._phase == "finished":
+            vouched = self._unhealthy_step < self._committed_step
+        else:
+            in_doubt_until = max(manifest.step, self._risky_step, self._unhealthy_step)
+            vouched = self._committed_step - in_doubt_until >= HEALTHY_STEPS
+        if vouched:
+            self._published, self._uploaded = manifest, None
+        return vouched
+
+    def _stop(self, reason: Reason) -> list[Work]:
+        self._stopped = True
+        return [Stop(reason)]
+
+    def _report(self, now: float) -> list[Work]:
+        if self._stopped:
+            return []
+        self._reported_at = now
+        reports: list[Work] = []
+        more = True
+        while more:
+            follows, batch = self._backlog.next_batch()
+            more = bool(self._backlog.unsent)
+            reports.append(
+                Report(
+                    witnessed=self._entry.number if self._entry else 0,
+                    generation=self._generation,
+                    announced=self._announced,
+                    phase=self._phase,
+                    taken=self._taken.version if self._taken else 0,
+                    committed=self._committed_version,
+                    missed=self._missed,
+                    measurements=batch,
+                    follows=follows,
+                    more=more,
+                    request=self._request,
+                    checkpoint=self._published,
+                )
+            )
+        return reports
+
+
+class SoloLead(Lead):
+    """Leads a job that has no controller: its own setting, no limit on rate, and no checkpoints."""
+
+    def request_generation(
+        self, now: float, spec: JobSpec, cause: StartCause, token: int
+    ) -> list[Work]:
+        reason = Reason("no-controller", "the job's own setting, as it has no controller")
+        generation = self._generation + 1
+        configuration = Configuration(spec.name, generation, 1, 1, spec.default, UNLIMITED, reason)
+        return [self._begin(now, Entry(generation, "generation", configuration))]
+
+    def snapshot_due(self, now: float, step: int, every: float) -> bool:
+        return False
+
+    def finish(self, now: float) -> list[Work]:
+        return self._stop(Reason("finished", "the job has finished"))
+
+    def _report(self, now: float) -> list[Work]:
+        self._backlog.unsent.clear()
+        return []
+
+
+def _checkpoint_step(entry: Entry) -> int:
+    return entry.checkpoint.step if entry.checkpoint else 0

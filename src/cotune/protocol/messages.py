@@ -1,0 +1,87 @@
+"""What a job's lead and the controller say to each other.
+
+Each message states where its sender stands, not what just happened. So losing, repeating or
+reordering messages costs only time, and a new leader needs nothing but the ledger and one report.
+"""
+
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from cotune.core.configuration import Reason
+from cotune.core.entries import Entry, Manifest
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import LinkSample, Measurement
+
+# The generation and step of a measurement. A job's measurements are in this order.
+Position: TypeAlias = tuple[int, int]
+ORIGIN: Position = (0, 0)
+
+# A lead reports each step at once, but no more often than this share of the control interval.
+REPORT_GAP = 0.25
+MEASUREMENTS_PER_REPORT = 500
+
+
+class GenerationRequest(Struct, frozen=True):
+    """Asks for the generation that follows `after`. A late copy names an old one, so is void."""
+
+    after: int
+    # Random, and new for each gathering of the workers. It tells a lead which generation is its own.
+    token: int
+    spec: JobSpec
+    cause: StartCause
+
+
+class Report(Struct, frozen=True, tag=True, omit_defaults=True):
+    """From a lead to the controller."""
+
+    # The number of the newest entry that the lead has seen.
+    witnessed: int = 0
+    # The generation that it runs or last ran, and the newest step that it has announced there.
+    generation: int = 0
+    announced: int = 0
+    phase: Literal["running", "between", "finished"] = "running"
+    # The newest version that it has taken, and the newest under which it has committed a round.
+    taken: int = 0
+    committed: int = 0
+    # Entry `witnessed` holds a version that arrived too late for its step.
+    missed: bool = False
+    measurements: tuple[Measurement, ...] = ()
+    # The measurement before the first of these; None if the lead holds no earlier one.
+    follows: Position | None = None
+    # Later measurements are on their way, and nothing may be decided without them.
+    more: bool = False
+    request: GenerationRequest | None = None
+    # The store holds all of this checkpoint.
+    checkpoint: Manifest | None = None
+
+
+class Update(Struct, frozen=True, tag=True, omit_defaults=True):
+    """From the controller to a lead. All that it says of the ledger is saved."""
+
+    # The job's last entry, and the token of the request that began its generation.
+    entry: Entry | None = None
+    token: int = 0
+    # The lead may forget its measurements up to here.
+    saved: Position = ORIGIN
+    # The controller lacks earlier measurements.
+    resend: bool = False
+    # A risky change waits for a checkpoint.
+    wants_checkpoint: bool = False
+    # The highest `witnessed` that this controller has heard. Above `entry`, it has lost entries.
+    heard_of: int = 0
+    # The job may not run.
+    refusal: Reason | None = None
+
+
+class Presence(Struct, frozen=True, tag=True):
+    """Sent each way as a heartbeat. A replica that leads gives its term; later terms are larger."""
+
+    term: int | None = None
+
+
+class Reading(Struct, frozen=True, tag=True):
+    """From a link monitor. `taken_at` is on its own steady clock, and shows delay in transit."""
+
+    taken_at: float
+    sample: LinkSample
