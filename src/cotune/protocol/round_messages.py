@@ -1,0 +1,136 @@
+"""What a job's workers say to each other, besides gradient data."""
+
+from msgspec import Struct
+
+from cotune.core.configuration import Configuration, Grant, Stamp
+from cotune.core.entries import Manifest, Shard
+from cotune.core.measurements import Transfer
+from cotune.core.tickets import Address
+
+
+class Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+# Along the vote tree, within one generation.
+
+
+class Ready(Message, frozen=True):
+    """Up: every worker of the sender's subtree holds the result of this attempt."""
+
+    stamp: Stamp
+    # The subtree's sum, as the bytes of an array.
+    tally: bytes
+    non_finite_ranks: tuple[int, ...] = ()
+    compute_s: float = 0.0
+    codec_s: float = 0.0
+    # One for each gateway.
+    transfers: tuple[Transfer, ...] = ()
+
+
+class Objection(Message, frozen=True):
+    """Up: this attempt cannot be finished."""
+
+    stamp: Stamp
+    why: str
+
+
+class Committed(Message, frozen=True):
+    """Down: apply this attempt, then run the next step under `switch_to`, or as before."""
+
+    stamp: Stamp
+    tally: bytes
+    non_finite_ranks: tuple[int, ...] = ()
+    switch_to: Configuration | None = None
+    snapshot: bool = False
+
+
+class Aborted(Message, frozen=True):
+    """Down: this attempt and all before it are void; redo the round."""
+
+    stamp: Stamp
+    why: str
+
+
+class Cut(Message, frozen=True):
+    """Down: a saved version lowers the ceiling, which is obeyed ahead of its step."""
+
+    version: int
+    grant: Grant
+
+
+TreeMessage = Ready | Objection | Committed | Aborted | Cut
+
+
+# From any rank straight to the lead, across generations.
+
+
+class Hello(Message, frozen=True):
+    """The first message on each connection."""
+
+    rank: int
+    # Drawn at random when the process starts. Launchers' restart counts differ between machines.
+    process: int
+    workers: int
+    # A hash of what all ranks must agree on: the job, and the shapes of its gradient.
+    fingerprint: int
+
+
+class Present(Message, frozen=True):
+    """Answers a roll call: this rank is in no generation, and listens at `address`."""
+
+    call: int
+    pod: int
+    address: Address
+    last_generation: int
+
+
+class Uploaded(Message, frozen=True):
+    """The store holds a shard of the snapshot after `step`, or refused it for `error`."""
+
+    generation: int
+    step: int
+    index: int
+    shard: Shard | None
+    error: str = ""
+
+
+class Ping(Message, frozen=True):
+    """Sent only while no step commits. The lead sends it back."""
+
+
+class Stop(Message, frozen=True):
+    """The job cannot go on. A rank tells the lead, and the lead tells all."""
+
+    why: str
+
+
+ToLead = Hello | Present | Uploaded | Ping | Stop
+
+
+# From the lead straight to a rank.
+
+
+class RollCall(Message, frozen=True):
+    """Leave whatever generation you are in, and answer."""
+
+    call: int
+    why: str
+
+
+class Start(Message, frozen=True):
+    """Every rank has answered `call`: restore `checkpoint`, and train."""
+
+    call: int
+    configuration: Configuration
+    checkpoint: Manifest | None
+    pods: tuple[int, ...]
+    # Only of the receiver's own peers.
+    addresses: dict[int, Address]
+
+
+class Finished(Message, frozen=True):
+    """The job has ended well."""
+
+
+FromLead = RollCall | Start | Finished | Ping | Stop
