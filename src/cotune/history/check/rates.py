@@ -16,7 +16,7 @@ BINDING_SHARE = 0.8
 
 
 class Ceilings:
-    """A job's ceiling in one pod over time: the ledger's figure for what its gateways last heard."""
+    """A job's ceiling in one pod over time: the ledger's figure for what its gateways heard."""
 
     def __init__(self, job: JobEvidence, heard: list[GrantHeard]) -> None:
         self._times = [-math.inf]
