@@ -1,0 +1,70 @@
+"""A recording: training runs of one model, each at one fixed setting."""
+
+import math
+from bisect import bisect_left, bisect_right
+from functools import cached_property
+from itertools import accumulate
+from operator import neg
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+
+
+class Run(Struct, frozen=True, dict=True):
+    """The rows of one setting before any divergence, by rising step. A NaN signal is absent."""
+
+    setting: Setting
+    steps: tuple[float, ...]
+    losses: tuple[float, ...]
+    noise_scales: tuple[float, ...]
+    codec_errors: tuple[float, ...]
+    diverges_at: float = math.inf
+
+    @cached_property
+    def best_so_far(self) -> list[float]:
+        return list(accumulate(self.losses, min))
+
+    @cached_property
+    def best_from(self) -> list[float]:
+        """The lowest loss in each row or a later one; one more item stands for past the end."""
+        return list(accumulate(reversed(self.losses), min, initial=math.inf))[::-1]
+
+    @property
+    def lowest_loss(self) -> float:
+        return self.best_from[0]
+
+    def loss_at(self, step: float) -> float:
+        """Linear between rows, and level before the first and after the last."""
+        if step >= self.diverges_at or not self.steps:
+            return math.nan
+        row = bisect_right(self.steps, step)
+        if row == 0:
+            return self.losses[0]
+        if row == len(self.steps):
+            return self.losses[-1]
+        part = (step - self.steps[row - 1]) / (self.steps[row] - self.steps[row - 1])
+        return self.losses[row - 1] + part * (self.losses[row] - self.losses[row - 1])
+
+    def row_reaching(self, loss: float) -> int:
+        """The first row at or below `loss`; the number of rows if there is none."""
+        return bisect_left(self.best_so_far, -loss, key=neg)
+
+    def step_reaching(self, loss: float) -> float:
+        """Where the run first reached `loss`, between rows if need be; infinity if it never did."""
+        row = self.row_reaching(loss)
+        if row == len(self.steps):
+            return math.inf
+        if row == 0:
+            return self.steps[0]
+        part = (self.losses[row - 1] - loss) / (self.losses[row - 1] - self.losses[row])
+        return self.steps[row - 1] + part * (self.steps[row] - self.steps[row - 1])
+
+
+class Recording(Struct, frozen=True, dict=True):
+    path: str
+    runs: tuple[Run, ...]
+
+    @cached_property
+    def by_setting(self) -> dict[Setting, Run]:
+        return {run.setting: run for run in self.runs}
