@@ -1,0 +1,149 @@
+"""An emulated cluster network: pods, their links to the spine, and hosts.
+
+    host --spine0-- pod router ==up==> spine ==down==> pod router --spine0-- host
+      \\_____eth0_______________________ hub _____________________eth0______/
+
+Only `up` and `down` are limited. Traffic inside a pod, and to or from a host in no pod, goes
+through the hub, so all that leaves a host by `spine0` crosses the spine.
+"""
+
+from collections import Counter
+from typing import Literal, NamedTuple
+
+from cotune.core.errors import InputError
+from cotune.testbed.counters import QueueCounters
+from cotune.testbed.namespaces import Namespace, connect, route
+from cotune.testbed.shaping import LinkShape, counted, spine_link
+
+Direction = Literal["up", "down"]
+DIRECTIONS: tuple[Direction, ...] = ("up", "down")
+# Whether a host's packets are lost on their way to it, or from it.
+Side = Literal["to", "from"]
+
+# An address is 10.ZONE.x.y. A pod's zone is its number; its tenants' far ends are 128 higher.
+MOST_PODS = 120
+FAR_ZONES = 128
+_NO_POD_ZONE = 127
+_FAR_ENDS = f"10.{FAR_ZONES}.0.0/9"
+TENANT_DEVICE = "tenant"
+
+
+class Host:
+    """A machine: any number of processes with one address."""
+
+    # The device that has `address`, for programs such as gloo that ask for one.
+    device = "eth0"
+
+    def __init__(self, namespace: Namespace, address: str, pod: int | None) -> None:
+        self.namespace = namespace
+        self.address = address
+        self.pod = pod
+        self._counters = QueueCounters(namespace)
+
+    def command(self, *arguments: str) -> list[str]:
+        """The command line that runs `arguments` on this host."""
+        return [*self.namespace.command_prefix, *arguments]
+
+    def spine_bytes(self) -> int:
+        """All that it has sent towards the spine, with headers and retransmissions."""
+        return self._counters.read()["spine0"].sent_bytes
+
+    def close(self) -> None:
+        self._counters.close()
+        self.namespace.close()
+
+
+class LinkCount(NamedTuple):
+    """Running totals of what one direction of a link delivered and dropped."""
+
+    total_bytes: int
+    tenant_bytes: int
+    dropped_packets: int
+
+
+class LinkTap:
+    """Reads one pod's link. Another process can make one from the same namespaces' paths."""
+
+    def __init__(self, pod: int, router: Namespace, spine: Namespace) -> None:
+        self._pod = pod
+        self._router = QueueCounters(router)
+        self._spine = QueueCounters(spine)
+
+    def read(self) -> dict[Direction, LinkCount]:
+        router, spine = self._router.read(), self._spine.read()
+        counts: dict[Direction, LinkCount] = {}
+        for direction in DIRECTIONS:
+            link = router["uplink"] if direction == "up" else spine[f"downlink{self._pod}"]
+            beyond = spine if direction == "up" else router
+            tenant_bytes = sum(
+                count.sent_bytes
+                for device, count in beyond.items()
+                if device.startswith(f"{TENANT_DEVICE}{self._pod}-")
+            )
+            counts[direction] = LinkCount(link.sent_bytes, tenant_bytes, link.dropped_packets)
+        return counts
+
+
+class Network:
+    """Make it after `sandbox.enter()`. It lasts as long as the calling process."""
+
+    def __init__(self, pods: int, shape: LinkShape) -> None:
+        if pods > MOST_PODS:
+            raise InputError(f"a live run can have {MOST_PODS} pods at most, not {pods}")
+        self.shape = shape
+        self.hub = Namespace.create()
+        self.spine = Namespace.create()
+        self.routers = [self._add_pod(pod) for pod in range(pods)]
+        self.taps = [LinkTap(pod, self.routers[pod], self.spine) for pod in range(pods)]
+        self._addresses_used = Counter[int]()
+        # The calling process, which reaches every host without the spine.
+        self.here = self._attach(Namespace.current(), None)
+
+    def add_host(self, pod: int | None = None) -> Host:
+        return self._attach(Namespace.create(), pod)
+
+    def new_address(self, zone: int) -> str:
+        self._addresses_used[zone] += 1
+        high, low = divmod(self._addresses_used[zone], 250)
+        return f"10.{zone}.{high}.{low + 1}"
+
+    def cut(self, host: Host, side: Side) -> None:
+        """Lose, silently, every packet to or from a host."""
+        self._set_rule("add", host, side)
+
+    def mend(self, host: Host, side: Side) -> None:
+        self._set_rule("del", host, side)
+
+    def _set_rule(self, verb: str, host: Host, side: Side) -> None:
+        routers = [self.hub] if host.pod is None else [self.hub, self.routers[host.pod]]
+        for router in routers:
+            router.ip(f"rule {verb} {side} {host.address} blackhole")
+
+    def _add_pod(self, pod: int) -> Namespace:
+        router, down = Namespace.create(), f"downlink{pod}"
+        connect(router, "uplink", self.spine, down)
+        router.ip(route("default", "uplink"))
+        self.spine.ip(route(f"10.{pod}.0.0/16", down))
+        router.tc(*spine_link("uplink", self.shape, f"dst {_FAR_ENDS}"))
+        self.spine.tc(*spine_link(down, self.shape, f"src {_FAR_ENDS}"))
+        return router
+
+    def _attach(self, namespace: Namespace, pod: int | None) -> Host:
+        address = self.new_address(_NO_POD_ZONE if pod is None else pod)
+        port = address.removeprefix("10.")
+        connect(namespace, Host.device, self.hub, port)
+        self.hub.ip(route(address, port))
+        namespace.ip(f"address add {address}/32 dev {Host.device}")
+        if pod is None:
+            namespace.ip(route("10.0.0.0/8", Host.device))
+            return Host(namespace, address, pod)
+        connect(namespace, "spine0", self.routers[pod], port)
+        self.routers[pod].ip(route(address, port))
+        namespace.ip(
+            f"link set spine0 gso_max_segs {self.shape.segments}",
+            route(f"10.{pod}.0.0/16", Host.device),
+            route(f"10.{_NO_POD_ZONE}.0.0/16", Host.device),
+            route("10.0.0.0/8", "spine0"),
+        )
+        namespace.tc(counted("spine0"))
+        return Host(namespace, address, pod)
