@@ -1,0 +1,94 @@
+"""Which data a worker may merge. This is the second line of defence against mixed rounds."""
+
+from enum import Enum, IntEnum, auto
+from typing import Generic, NamedTuple, TypeVar
+
+from cotune.core.configuration import Stamp
+
+Body = TypeVar("Body")
+
+
+class Kind(IntEnum):
+    # These two belong to no attempt.
+    HEARTBEAT = 0
+    MESSAGE = 1
+    # A partial sum on its way up a chunk's tree, and the whole sum on its way down.
+    PARTIAL = 2
+    RESULT = 3
+    # A codec's payload, between the owners of a chunk.
+    ENCODED = 4
+    # A stand-in's bytes over the spine, and the word that starts and ends their crossing.
+    FILLER = 5
+    SIGNAL = 6
+
+
+class Label(NamedTuple):
+    """Names a piece of data within an attempt."""
+
+    kind: Kind
+    origin: int
+    target: int
+    chunk: int = 0
+    phase: int = 0
+
+
+class Ruling(Enum):
+    ACCEPT = auto()
+    # Of an attempt that is over, or seen before.
+    DROP = auto()
+    # Of an attempt that this worker has not begun yet.
+    WAIT = auto()
+    # Of this attempt, under another configuration version: the lead must hear of it.
+    CONFLICT = auto()
+
+
+class Inbox(Generic[Body]):
+    """Rules on each arrival, and holds those that are early."""
+
+    def __init__(self) -> None:
+        # The attempt begun last. It only ever moves forward.
+        self.stamp: Stamp | None = None
+        self.running = False
+        self._seen: set[Label] = set()
+        self._early: dict[tuple[Stamp, Label], Body] = {}
+
+    def begin(self, stamp: Stamp) -> list[tuple[Stamp, Label, Body]]:
+        """Returns what was waiting, to be offered again."""
+        if self.stamp is not None and _attempt(stamp) <= _attempt(self.stamp):
+            raise ValueError(f"{stamp} cannot begin after {self.stamp}")
+        self.stamp, self.running = stamp, True
+        early, self._early, self._seen = self._early, {}, set()
+        return [(its, label, body) for (its, label), body in early.items()]
+
+    def end(self) -> None:
+        self.running = False
+
+    def rule(self, stamp: Stamp, label: Label) -> Ruling:
+        if self.stamp is None or _attempt(stamp) > _attempt(self.stamp):
+            return Ruling.WAIT
+        if _attempt(stamp) < _attempt(self.stamp) or not self.running:
+            return Ruling.DROP
+        if stamp.version != self.stamp.version:
+            return Ruling.CONFLICT
+        return Ruling.DROP if label in self._seen else Ruling.ACCEPT
+
+    def offer(self, stamp: Stamp, label: Label, body: Body) -> Ruling:
+        """Rule on an arrival and remember it. The caller merges it only on `ACCEPT`."""
+        ruling = self.rule(stamp, label)
+        if ruling is Ruling.ACCEPT:
+            self._seen.add(label)
+        elif ruling is Ruling.WAIT:
+            self._hold(stamp, label, body)
+        return ruling
+
+    def _hold(self, stamp: Stamp, label: Label, body: Body) -> None:
+        # A later attempt proves that earlier ones are over, so only the latest takes memory.
+        held = next((_attempt(its) for its, _ in self._early), _attempt(stamp))
+        if _attempt(stamp) > held:
+            self._early.clear()
+        if _attempt(stamp) >= held:
+            self._early[stamp, label] = body
+
+
+def _attempt(stamp: Stamp) -> tuple[int, int, int]:
+    return stamp.generation, stamp.step, stamp.attempt

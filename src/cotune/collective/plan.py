@@ -1,0 +1,125 @@
+"""Who sends what to whom. Every worker computes the same plan from the same two inputs.
+
+A pod's workers form groups of at most 16. Each chunk of the gradient has its own tree in each pod:
+one member of every group sums the chunk for its group, and one of those, the chunk's owner, sums
+for the pod and runs the codec. Trees rotate from chunk to chunk, which spreads bytes and codec
+work evenly. Only gateways cross the spine; they relay for the owners.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from math import ceil
+
+MAX_GROUP = 16
+MAX_GATEWAYS = 4
+# Smaller gradients get fewer gateways, as a few packets on each of many flows suit TCP badly.
+BYTES_PER_GATEWAY = 8_000_000
+
+
+class Pod:
+    def __init__(self, ranks: Sequence[int]) -> None:
+        self.ranks = tuple(ranks)
+        count = ceil(len(ranks) / MAX_GROUP)
+        edges = [len(ranks) * index // count for index in range(count + 1)]
+        self.groups = [self.ranks[edges[index] : edges[index + 1]] for index in range(count)]
+        # Groups differ in size by one at most; a larger group's last member sums nothing.
+        self.lanes = len(ranks) // count
+
+    @property
+    def head(self) -> int:
+        return self.ranks[0]
+
+    def owner(self, chunk: int) -> int:
+        turn, lane = divmod(chunk, self.lanes)
+        return self.groups[turn % len(self.groups)][lane]
+
+    def parent(self, rank: int, chunk: int) -> int | None:
+        if rank == self.owner(chunk):
+            return None
+        summer = self._group_of(rank)[chunk % self.lanes]
+        return self.owner(chunk) if rank == summer else summer
+
+    def children(self, rank: int, chunk: int) -> tuple[int, ...]:
+        group, lane = self._group_of(rank), chunk % self.lanes
+        if rank != group[lane]:
+            return ()
+        others = [other[lane] for other in self.groups] if rank == self.owner(chunk) else []
+        return tuple(member for member in (*group, *others) if member != rank)
+
+    def neighbours(self, rank: int) -> set[int]:
+        """Every worker next to `rank` in some chunk's tree."""
+        group = self._group_of(rank)
+        lane = group.index(rank)
+        column = [other[lane] for other in self.groups] if lane < self.lanes else []
+        return {*group, *column} - {rank}
+
+    def _group_of(self, rank: int) -> tuple[int, ...]:
+        return next(group for group in self.groups if rank <= group[-1])
+
+
+class Plan:
+    """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32."""
+
+    def __init__(self, pod_of: Sequence[int], gradient_bytes: int) -> None:
+        self.pod_of = tuple(pod_of)
+        self.pods = {
+            pod: Pod([rank for rank, its in enumerate(pod_of) if its == pod])
+            for pod in sorted(set(pod_of))
+        }
+        smallest = min(Counter(pod_of).values())
+        wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
+        self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 0
+
+    def pod(self, rank: int) -> Pod:
+        return self.pods[self.pod_of[rank]]
+
+    def gateways(self, pod: int) -> tuple[int, ...]:
+        """None if the job has one pod. The first is the pod's head."""
+        return self.pods[pod].ranks[: self.gateways_per_pod]
+
+    def share(self, rank: int) -> float | None:
+        """The part of the job's grant that `rank` may use; None if it stays inside its pod."""
+        is_gateway = rank in self.gateways(self.pod_of[rank])
+        return 1 / self.gateways_per_pod if is_gateway else None
+
+    def counterparts(self, rank: int) -> tuple[int, ...]:
+        """The gateways of other pods that `rank` talks to."""
+        gateways = self.gateways(self.pod_of[rank])
+        if rank not in gateways:
+            return ()
+        facing = (pod.ranks[gateways.index(rank)] for pod in self.pods.values())
+        return tuple(other for other in facing if other != rank)
+
+    def owners(self, chunk: int) -> tuple[int, ...]:
+        """The chunk's owner in each pod, in the order of the pods."""
+        return tuple(pod.owner(chunk) for pod in self.pods.values())
+
+    def merger(self, chunk: int) -> int:
+        """The owner that adds up all pods' payloads, where there are more than two."""
+        return self.owners(chunk)[chunk // self.gateways_per_pod % len(self.pods)]
+
+    def next_hop(self, rank: int, target: int, chunk: int) -> int:
+        if self.pod_of[rank] == self.pod_of[target]:
+            return target
+        index = chunk % self.gateways_per_pod
+        gateway = self.pod(rank).ranks[index]
+        return self.pod(target).ranks[index] if rank == gateway else gateway
+
+    def vote_parent(self, rank: int) -> int | None:
+        """Votes climb the tree of chunk 0 to each pod's head, and go from there to rank 0."""
+        if rank == self.pod(rank).head:
+            return 0 if rank else None
+        return self.pod(rank).parent(rank, 0)
+
+    def vote_children(self, rank: int) -> tuple[int, ...]:
+        return self.pod(rank).children(rank, 0) + (() if rank else self.counterparts(0))
+
+    def peers(self, rank: int, *, stand_in: bool = False) -> set[int]:
+        """The ranks that `rank` has a connection with. A stand-in has a single chunk."""
+        peers = {*self.vote_children(rank), *self.counterparts(rank)}
+        if (parent := self.vote_parent(rank)) is not None:
+            peers.add(parent)
+        if not stand_in:
+            pod, gateways = self.pod(rank), self.gateways(self.pod_of[rank])
+            peers |= pod.neighbours(rank) | set(pod.ranks if rank in gateways else gateways)
+        return peers - {rank}
