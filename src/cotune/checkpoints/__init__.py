@@ -1,1 +1,6 @@
-"""Checkpoint shards in an S3 store."""
+"""Checkpoint shards in S3."""
+
+from cotune.checkpoints.bucket import Pacer, StoreError
+from cotune.checkpoints.store import Store
+
+__all__ = ["Pacer", "Store", "StoreError"]

@@ -1,8 +1,15 @@
 """A ticket holds all that one job needs to use a cluster, and acts on that job alone."""
 
+import hmac
+from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from msgspec import Struct
+
+from cotune.core.errors import InputError
+
+TICKET_FORMAT = 1
 
 
 class Address(NamedTuple):
@@ -21,12 +28,14 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
     region: str
     key_id: str
     secret: str
+    # The job's objects all have names that start with this.
+    prefix: str = ""
     # The one pod that has the store. None: every pod reaches it without the spine.
     pod: int | None = None
 
 
 class Ticket(Struct, frozen=True, kw_only=True):
-    format: int = 1
+    format: int = TICKET_FORMAT
     job: str
     # Proves the job's name to the controller and to its own workers.
     key: bytes
@@ -39,3 +48,20 @@ class Ticket(Struct, frozen=True, kw_only=True):
     dscp: int = 0
     # Workers listen on a port in this inclusive range; None lets the kernel choose.
     ports: tuple[int, int] | None = None
+
+
+def derive_key(secret: bytes, identity: str) -> bytes:
+    """The key of one identity. It reveals neither the secret nor any other identity's key."""
+    return hmac.digest(secret, identity.encode(), "sha256")
+
+
+def read_ticket(path: Path) -> Ticket:
+    try:
+        ticket = msgspec.json.decode(path.read_bytes(), type=Ticket)
+    except OSError as error:
+        raise InputError(f"cannot read the ticket {path}: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path} is not a ticket from `cotune ticket`: {error}") from None
+    if ticket.format != TICKET_FORMAT:
+        raise InputError(f"{path} has ticket format {ticket.format}; this reads {TICKET_FORMAT}")
+    return ticket

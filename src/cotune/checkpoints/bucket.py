@@ -1,0 +1,148 @@
+"""A job's bucket at one endpoint.
+
+obstore signs every request, and lists and deletes. Shards travel over our own sockets, since a
+pacer must see each byte, and a transfer must end on silence, never on duration.
+"""
+
+import asyncio
+import re
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+from datetime import timedelta
+from typing import Any, Literal
+
+import aiohttp
+import obstore
+import yarl
+from obstore.store import S3Store
+
+from cotune.core.errors import CotuneError
+from cotune.core.tickets import StoreAccess
+
+# Given the bytes wanted, waits until some may be sent, and says how many.
+Pacer = Callable[[int], Awaitable[int]]
+
+CONNECT_TIMEOUT_S = 3.0
+SILENCE_S = 20.0
+
+_CHUNK_BYTES = 4 << 20
+_PACED_CHUNK_BYTES = 256 << 10
+# Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
+_UNSENT_BYTES = 16 << 10
+_REQUEST_OVERHEAD_BYTES = 1024
+_SIGNATURE_LIFE = timedelta(hours=1)
+_FULL = re.compile("no space left|quota|storagefull|insufficient ?storage", re.IGNORECASE)
+
+
+class StoreError(CotuneError):
+    """The store could not do it, at any endpoint; the message has each one's answer."""
+
+
+class Failure(Exception):
+    """One try at one endpoint failed. Waiting is no cure if it is `lasting`."""
+
+    def __init__(self, why: str, lasting: bool = False) -> None:
+        super().__init__(why)
+        self.lasting = lasting
+
+
+class Bucket:
+    def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
+        self.endpoint = endpoint
+        self._pacer, self._dscp = pacer, dscp
+        # With all of these given, obstore looks for credentials nowhere else.
+        self._s3 = S3Store(
+            access.bucket,
+            endpoint=endpoint,
+            region=access.region,
+            access_key_id=access.key_id,
+            secret_access_key=access.secret,
+            virtual_hosted_style_request=False,
+            client_options={"allow_http": True, "timeout": timedelta(seconds=SILENCE_S)},
+            retry_config={"max_retries": 0},
+        )
+
+    async def put(self, key: str, data: bytes) -> None:
+        async with asyncio.timeout(None) as silence:
+            headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
+            async with (
+                self._session() as session,
+                session.put(
+                    await self._url("PUT", key), data=self._pace(data, silence), headers=headers
+                ) as response,
+            ):
+                await _raise_if_refused(response)
+
+    async def get(self, key: str) -> bytes:
+        async with (
+            self._session() as session,
+            asyncio.timeout(SILENCE_S) as silence,
+            session.get(await self._url("GET", key)) as response,
+        ):
+            await _raise_if_refused(response)
+            chunks = []
+            async for chunk in response.content.iter_any():
+                chunks.append(chunk)
+                await self._charge(len(chunk), silence)
+            return b"".join(chunks)
+
+    async def list(self, prefix: str) -> list[str]:
+        await self._charge(_REQUEST_OVERHEAD_BYTES)
+        return [item["path"] for item in await obstore.list(self._s3, prefix).collect_async()]
+
+    async def delete(self, keys: tuple[str, ...]) -> None:
+        await self._charge(_REQUEST_OVERHEAD_BYTES + 2 * sum(map(len, keys)))
+        await obstore.delete_async(self._s3, keys)
+
+    async def _url(self, method: Literal["GET", "PUT"], key: str) -> yarl.URL:
+        await self._charge(_REQUEST_OVERHEAD_BYTES)
+        signed = await obstore.sign_async(self._s3, method, key, _SIGNATURE_LIFE)
+        return yarl.URL(signed, encoded=True)
+
+    async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[memoryview]:
+        rest = memoryview(data)
+        while rest:
+            size = await self._allow(len(rest), silence)
+            yield rest[:size]
+            rest = rest[size:]
+
+    async def _charge(self, size: int, silence: asyncio.Timeout | None = None) -> None:
+        while size:
+            size -= await self._allow(size, silence)
+
+    async def _allow(self, wanted: int, silence: asyncio.Timeout | None) -> int:
+        """Time spent waiting for the pacer is not the endpoint's silence."""
+        size = min(wanted, _CHUNK_BYTES)
+        if self._pacer:
+            if silence:
+                silence.reschedule(None)
+            size = await self._pacer(min(wanted, _PACED_CHUNK_BYTES))
+        if silence:
+            silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+        return size
+
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(socket_factory=self._socket),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
+            read_bufsize=_PACED_CHUNK_BYTES if self._pacer else _CHUNK_BYTES,
+        )
+
+    def _socket(self, address_info: Any) -> socket.socket:
+        family, kind, protocol, *_ = address_info
+        sock = socket.socket(family, kind, protocol)
+        if self._dscp and family == socket.AF_INET:
+            sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, self._dscp << 2)
+        if self._pacer:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        return sock
+
+
+async def _raise_if_refused(response: aiohttp.ClientResponse) -> None:
+    if response.status == 200:
+        return
+    text = await response.text(errors="replace")
+    message = match[1] if (match := re.search("<Message>(.*?)</Message>", text, re.S)) else ""
+    if _FULL.search(text):
+        raise Failure(f"the store's disk is full ({message})", lasting=True)
+    raise Failure(f"{response.status} {message or response.reason}")

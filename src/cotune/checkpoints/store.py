@@ -1,0 +1,106 @@
+"""One job's checkpoints. An object's name holds its hash, so it is never rewritten differently."""
+
+import asyncio
+import random
+import re
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import aiohttp
+import xxhash
+from obstore.exceptions import BaseError
+
+from cotune.checkpoints.bucket import Bucket, Failure, Pacer, StoreError
+from cotune.core.entries import Manifest, Shard
+from cotune.core.tickets import StoreAccess
+
+# How long to keep trying while every endpoint fails; enough for a store node to return and heal.
+PATIENCE_S = 120.0
+
+_FIRST_PAUSE_S = 0.1
+_LONGEST_PAUSE_S = 2.0
+_FOLDER = "checkpoints-v1"
+_NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[0-9a-f]+$")
+
+T = TypeVar("T")
+
+
+class Store:
+    """Tries every endpoint, again and again, and raises `StoreError` only when patience runs out.
+
+    Give it the job's `pacer` if the store is across the spine.
+    """
+
+    def __init__(
+        self,
+        access: StoreAccess,
+        pacer: Pacer | None = None,
+        dscp: int = 0,
+        patience: float = PATIENCE_S,
+    ) -> None:
+        self._folder = access.prefix + _FOLDER
+        self._patience = patience
+        self._buckets = [Bucket(access, endpoint, pacer, dscp) for endpoint in access.endpoints]
+        # Spreads a job's ranks over the endpoints. The global generator is the user's.
+        random.Random().shuffle(self._buckets)
+
+    async def put(self, generation: int, step: int, data: bytes) -> Shard:
+        """Return once the store has acknowledged it."""
+        digest = await _digest(data)
+        shard = Shard(f"{self._folder}/{generation}/{step}/{digest}", len(data), digest)
+        await self._anywhere(f"save {shard.key}", lambda bucket: bucket.put(shard.key, data))
+        return shard
+
+    async def get(self, shard: Shard) -> bytes:
+        """The very bytes that were put. A missing or corrupt copy is passed over for another."""
+
+        async def get_verified(bucket: Bucket) -> bytes:
+            data = await bucket.get(shard.key)
+            if len(data) != shard.size or await _digest(data) != shard.digest:
+                raise Failure("its copy is corrupt", lasting=True)
+            return data
+
+        return await self._anywhere(f"read {shard.key}", get_verified)
+
+    async def collect(self, oldest_kept: Manifest) -> int:
+        """Delete all that is older than an acknowledged checkpoint; return how many objects."""
+        keys = await self._anywhere("list checkpoints", lambda bucket: bucket.list(self._folder))
+        horizon = (oldest_kept.generation, oldest_kept.step)
+        names = filter(None, map(_NAME.search, keys))
+        old = tuple(name.string for name in names if (int(name[1]), int(name[2])) < horizon)
+        if old:
+            await self._anywhere("delete old checkpoints", lambda bucket: bucket.delete(old))
+        return len(old)
+
+    async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
+        """Copy another job's checkpoint into this job's bucket, one shard at a time."""
+        shards = [
+            await self.put(generation, manifest.step, await source.get(shard))
+            for shard in manifest.shards
+        ]
+        return Manifest(generation, manifest.step, tuple(shards))
+
+    async def _anywhere(self, action: str, attempt: Callable[[Bucket], Awaitable[T]]) -> T:
+        clock = asyncio.get_running_loop().time
+        pause, deadline = _FIRST_PAUSE_S, None
+        while True:
+            failures = {}
+            for bucket in tuple(self._buckets):
+                try:
+                    return await attempt(bucket)
+                except Failure as failure:
+                    failures[bucket.endpoint] = failure
+                except (OSError, aiohttp.ClientError, BaseError) as error:
+                    failures[bucket.endpoint] = Failure(str(error) or "it fell silent")
+                self._buckets.remove(bucket)
+                self._buckets.append(bucket)
+            deadline = deadline or clock() + self._patience
+            if clock() >= deadline or all(failure.lasting for failure in failures.values()):
+                answers = "; ".join(f"{where}: {why}" for where, why in sorted(failures.items()))
+                raise StoreError(f"cannot {action}: {answers}")
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, _LONGEST_PAUSE_S)
+
+
+async def _digest(data: bytes) -> str:
+    return await asyncio.to_thread(xxhash.xxh3_128_hexdigest, data)
