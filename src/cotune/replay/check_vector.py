@@ -1,0 +1,35 @@
+"""The short vector that a replay worker sends in place of a gradient."""
+
+import hashlib
+
+import numpy as np
+
+from cotune.core.configuration import Configuration
+from cotune.core.gradients import Floats, Shapes
+
+SHAPES: Shapes = ((8,),) * 8
+LENGTH = 64
+
+
+def _small_integers(text: str, rows: int) -> Floats:
+    """Below 256, so that fp32 adds tens of thousands of them exactly, in any order."""
+    digest = hashlib.shake_128(text.encode()).digest(rows * LENGTH)
+    return np.frombuffer(digest, np.uint8).reshape(rows, LENGTH).astype(np.float32)
+
+
+class CheckVectors:
+    """Each is one part for its rank plus one for its round, so any worker knows the right sum.
+
+    A worker left out or counted twice changes the sum, as does data of another step or version.
+    """
+
+    def __init__(self, job: str, rank: int, workers: int) -> None:
+        by_rank = _small_integers(job, workers)
+        self._own = by_rank[rank].copy()
+        self._total: Floats = by_rank.sum(axis=0)
+        self._workers = workers
+
+    def own_and_sum(self, step: int, configuration: Configuration) -> tuple[Floats, Floats]:
+        name = f"{configuration.job}/{step}/{configuration.version}/{configuration.setting}"
+        of_round = _small_integers(name, 1)[0]
+        return self._own + of_round, self._total + self._workers * of_round
