@@ -31,7 +31,7 @@ def block_layout(bits: int) -> np.dtype[np.void]:
 def encode(values: Floats, payload: Bytes, bits: int, seed: int, /) -> None:
     blocks = payload.view(block_layout(bits))
     padded = np.pad(values, (0, len(blocks) * BLOCK - len(values))).reshape(-1, ROWS, LANES)
-    rotated = _hadamard(padded * _signs(seed, len(blocks)) / BLOCK)
+    rotated = _hadamard(np.divide(padded * _signs(seed, len(blocks)), BLOCK))
     mean = _add_up(np.abs(rotated)) / BLOCK
     usable = (mean >= SMALLEST_MEAN) & (mean < np.inf)
 

@@ -1,1 +1,1 @@
-"""Small real models, for the demo, the recordings and the benchmarks."""
+"""Real models to train, with data that needs no download. They need the `torch` extra."""
