@@ -7,9 +7,9 @@ pacer must see each byte, and a transfer must end on silence, never on duration.
 import asyncio
 import re
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from datetime import timedelta
-from typing import Any, Literal
+from typing import Any, Literal, Protocol
 
 import aiohttp
 import obstore
@@ -19,19 +19,21 @@ from obstore.store import S3Store
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
 
-# Given the bytes wanted, waits until some may be sent, and says how many.
-Pacer = Callable[[int], Awaitable[int]]
-
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
 
-_CHUNK_BYTES = 4 << 20
-_PACED_CHUNK_BYTES = 256 << 10
+_PIECE_BYTES = 1 << 20
+_PACED_PIECE_BYTES = 16 << 10
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
 _REQUEST_OVERHEAD_BYTES = 1024
 _SIGNATURE_LIFE = timedelta(hours=1)
 _FULL = re.compile("no space left|quota|storagefull|insufficient ?storage", re.IGNORECASE)
+
+
+class Pacer(Protocol):
+    async def spend(self, nbytes: int, /) -> None:
+        """Wait until this many bytes may cross the spine."""
 
 
 class StoreError(CotuneError):
@@ -50,6 +52,7 @@ class Bucket:
     def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
         self.endpoint = endpoint
         self._pacer, self._dscp = pacer, dscp
+        self._piece_bytes = _PACED_PIECE_BYTES if pacer else _PIECE_BYTES
         # With all of these given, obstore looks for credentials nowhere else.
         self._s3 = S3Store(
             access.bucket,
@@ -81,9 +84,9 @@ class Bucket:
         ):
             await _raise_if_refused(response)
             chunks = []
-            async for chunk in response.content.iter_any():
+            async for chunk in response.content.iter_chunked(self._piece_bytes):
                 chunks.append(chunk)
-                await self._charge(len(chunk), silence)
+                await self._progress(len(chunk), silence)
             return b"".join(chunks)
 
     async def list(self, prefix: str) -> list[str]:
@@ -100,32 +103,26 @@ class Bucket:
         return yarl.URL(signed, encoded=True)
 
     async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[memoryview]:
-        rest = memoryview(data)
-        while rest:
-            size = await self._allow(len(rest), silence)
-            yield rest[:size]
-            rest = rest[size:]
+        for start in range(0, len(data), self._piece_bytes):
+            piece = memoryview(data)[start : start + self._piece_bytes]
+            await self._progress(len(piece), silence)
+            yield piece
 
-    async def _charge(self, size: int, silence: asyncio.Timeout | None = None) -> None:
-        while size:
-            size -= await self._allow(size, silence)
+    async def _progress(self, size: int, silence: asyncio.Timeout) -> None:
+        # Time spent waiting for the pacer is not the endpoint's silence.
+        silence.reschedule(None)
+        await self._charge(size)
+        silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
 
-    async def _allow(self, wanted: int, silence: asyncio.Timeout | None) -> int:
-        """Time spent waiting for the pacer is not the endpoint's silence."""
-        size = min(wanted, _CHUNK_BYTES)
+    async def _charge(self, size: int) -> None:
         if self._pacer:
-            if silence:
-                silence.reschedule(None)
-            size = await self._pacer(min(wanted, _PACED_CHUNK_BYTES))
-        if silence:
-            silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
-        return size
+            await self._pacer.spend(size)
 
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(socket_factory=self._socket),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
-            read_bufsize=_PACED_CHUNK_BYTES if self._pacer else _CHUNK_BYTES,
+            read_bufsize=self._piece_bytes,
         )
 
     def _socket(self, address_info: Any) -> socket.socket:

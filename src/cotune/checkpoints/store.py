@@ -1,9 +1,10 @@
 """One job's checkpoints. An object's name holds its hash, so it is never rewritten differently."""
 
 import asyncio
+import math
 import random
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import aiohttp
@@ -62,10 +63,13 @@ class Store:
 
         return await self._anywhere(f"read {shard.key}", get_verified)
 
-    async def collect(self, oldest_kept: Manifest) -> int:
-        """Delete all that is older than an acknowledged checkpoint; return how many objects."""
+    async def collect(self, keep: Iterable[Manifest]) -> int:
+        """Delete what is older than all of `keep`, or everything if it is empty; count objects.
+
+        Anything newer may be an upload that is about to be acknowledged.
+        """
         keys = await self._anywhere("list checkpoints", lambda bucket: bucket.list(self._folder))
-        horizon = (oldest_kept.generation, oldest_kept.step)
+        horizon = min(((kept.generation, kept.step) for kept in keep), default=(math.inf, 0))
         names = filter(None, map(_NAME.search, keys))
         old = tuple(name.string for name in names if (int(name[1]), int(name[2])) < horizon)
         if old:

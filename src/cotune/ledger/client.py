@@ -33,7 +33,7 @@ class Ledger:
         """The replica that leads, or led last."""
         async with self._within(timeout):
             seat = await read_seat(self._members)
-        return seat and seat.replica
+        return seat.replica if seat else None
 
     async def read(self, prefix: str = "", timeout: float = READ_TIMEOUT_S) -> dict[str, bytes]:
         """The saved values of the keys that start with `prefix`."""

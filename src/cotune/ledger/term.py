@@ -34,6 +34,8 @@ class Term:
     """
 
     def __init__(self, members: Members, seat: Seat, start: Point) -> None:
+        # Larger for each later term.
+        self.number = start.revision
         # The whole ledger, as saved. Callers only read it.
         self.values: dict[str, bytes] = {}
         self._members, self._seat, self._cluster_id = members, seat, start.cluster_id
