@@ -1,0 +1,176 @@
+"""A history sorted by job and by link, for the results and the report."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.errors import InputError
+from cotune.core.jobs import LinkSpec
+from cotune.history import events as ev
+
+Series: TypeAlias = NDArray[np.float64]
+
+
+class Version(NamedTuple):
+    saved_at: float
+    configuration: Configuration
+
+
+@dataclass
+class JobTimeline:
+    name: str
+    submitted: float = math.inf
+    # When it reached its target, or else when the run ended.
+    ended: float = math.inf
+    reached: bool = False
+    workers: int = 0
+    pods: tuple[int, ...] = ()
+    target_loss: float | None = None
+    generations: int = 0
+    versions: list[Version] = field(default_factory=list)
+    steps: list[ev.StepMeasured] = field(default_factory=list)
+    # When each setting first stalled or diverged.
+    failed: dict[Setting, float] = field(default_factory=dict)
+
+    def crosses(self, pod: int) -> bool:
+        return len(self.pods) > 1 and pod in self.pods
+
+
+class LinkTimeline:
+    """One direction of a spine link. Item i of a series covers `edges[i]` to `edges[i + 1]`."""
+
+    def __init__(self, spec: LinkSpec, counts: list[ev.LinkCounted], interval: float) -> None:
+        self.spec = spec
+        self.direction = counts[0].direction
+        rows = [
+            (each.at, each.fleet_bytes, each.tenants_offered, each.tenants_delivered, each.load)
+            for each in _one_per_interval(counts, interval)
+        ]
+        self.edges, fleet, offered, delivered, load = np.array(rows, dtype=np.float64).T
+        self.seconds: Series = np.diff(self.edges)
+        self.fleet_bytes: Series = np.diff(fleet)
+        self.offered: Series = np.diff(offered)
+        self.delivered: Series = np.diff(delivered)
+        self.load: Series = load[1:]
+
+    @cached_property
+    def capacity(self) -> Series:
+        return self.seconds * self.spec.capacity
+
+    @cached_property
+    def owed_to_tenants(self) -> Series:
+        """What they would deliver alone, on a link smaller by `min_share`."""
+        return np.minimum(self.offered, self.capacity * (1 - self.spec.min_share))
+
+
+def _one_per_interval(counts: list[ev.LinkCounted], interval: float) -> Iterator[ev.LinkCounted]:
+    """Counters may be read more often than that, and never quite on time."""
+    due = -math.inf
+    for count in counts:
+        if count.at >= due:
+            yield count
+            due = count.at + 0.9 * interval
+
+
+@dataclass
+class Timeline:
+    started: ev.RunStarted
+    ended: float = 0.0
+    jobs: dict[str, JobTimeline] = field(default_factory=dict)
+    links: list[LinkTimeline] = field(default_factory=list)
+    faults: list[ev.Fault] = field(default_factory=list)
+    elections: list[ev.LeaderElected] = field(default_factory=list)
+    entries: list[ev.EntrySaved] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)
+
+    @classmethod
+    def of(cls, events: Iterable[ev.Event]) -> "Timeline":
+        by_kind: dict[type, list[ev.Event]] = defaultdict(list)
+        for event in events:
+            by_kind[type(event)].append(event)
+        started = next(iter(by_kind[ev.RunStarted]), None)
+        if not isinstance(started, ev.RunStarted):
+            raise InputError("this history does not say how its run began (no RunStarted event)")
+        run = cls(started, ended=max(group[-1].at for group in by_kind.values() if group))
+        run.jobs = {name: JobTimeline(name) for name in started.jobs}
+        counts: dict[tuple[int, str], list[ev.LinkCounted]] = defaultdict(list)
+        for kind in _KINDS_USED:
+            for event in by_kind[kind]:
+                if isinstance(event, ev.LinkCounted):
+                    counts[event.pod, event.direction].append(event)
+                else:
+                    run._add(event)
+        specs = {link.pod: link for link in started.fleet.links}
+        run.links = [
+            LinkTimeline(specs[pod], counts[pod, direction], run.interval)
+            for pod, direction in sorted(counts)
+            if pod in specs
+        ]
+        for job in run.jobs.values():
+            job.submitted, job.ended = min(job.submitted, run.ended), min(job.ended, run.ended)
+        return run
+
+    @property
+    def interval(self) -> float:
+        return self.started.fleet.control_interval
+
+    def jobs_on(self, pod: int, times: Series) -> NDArray[np.intp]:
+        """How many jobs use a pod's link at each time."""
+        jobs = [job for job in self.jobs.values() if job.crosses(pod)]
+        begun = np.searchsorted(sorted(job.submitted for job in jobs), times, side="right")
+        return begun - np.searchsorted(sorted(job.ended for job in jobs), times, side="left")
+
+    def _job(self, name: str) -> JobTimeline:
+        if name not in self.jobs:
+            self.jobs[name] = JobTimeline(name)
+        return self.jobs[name]
+
+    def _add(self, event: ev.Event) -> None:
+        match event:
+            case ev.StepMeasured():
+                self._job(event.measurement.job).steps.append(event)
+            case ev.EntrySaved():
+                self._add_entry(event)
+            case ev.JobSubmitted():
+                job = self._job(event.job)
+                job.submitted, job.workers, job.pods = event.at, event.workers, event.pods
+                job.target_loss = event.target_loss
+            case ev.TargetReached():
+                job = self._job(event.job)
+                job.reached, job.ended = True, min(job.ended, event.at)
+            case ev.SettingFailed():
+                self._job(event.job).failed.setdefault(event.setting, event.at)
+            case ev.Fault():
+                self.faults.append(event)
+            case ev.LeaderElected():
+                self.elections.append(event)
+            case ev.Note():
+                self.notes.append(event.text)
+
+    def _add_entry(self, event: ev.EntrySaved) -> None:
+        self.entries.append(event)
+        configuration = event.entry.configuration
+        job = self._job(configuration.job)
+        job.generations = max(job.generations, configuration.generation)
+        if not job.versions or configuration.version > job.versions[-1].configuration.version:
+            job.versions.append(Version(event.at, configuration))
+
+
+_KINDS_USED = (
+    ev.JobSubmitted,
+    ev.TargetReached,
+    ev.StepMeasured,
+    ev.SettingFailed,
+    ev.EntrySaved,
+    ev.LinkCounted,
+    ev.Fault,
+    ev.LeaderElected,
+    ev.Note,
+)
