@@ -14,10 +14,10 @@ WORKLOADS = {
             "tiny-lm", width=64, layers=2, batch_size=8, learning_rate=4e-3, target_loss=2.3
         ),
         language_model(
-            "deep-lm", width=256, layers=4, batch_size=16, learning_rate=1e-3, target_loss=1.8
+            "deep-lm", width=256, layers=4, batch_size=16, learning_rate=1e-3, target_loss=1.6
         ),
         language_model(
-            "wide-lm", width=512, layers=2, batch_size=16, learning_rate=5e-4, target_loss=1.8
+            "wide-lm", width=512, layers=2, batch_size=16, learning_rate=7e-4, target_loss=1.7
         ),
         GLYPHS,
     )

@@ -1,0 +1,163 @@
+"""Trains with an experimental low-rank codec, simulated in floating point; see journal/low-rank.md.
+
+python benchmarks/codec_lab.py model=wide-lm a=2 steps=480 bits=0.0625 fb=2
+"""
+
+import sys
+from math import prod
+
+import numpy as np
+import torch
+
+from cotune.core.configuration import Setting
+from cotune.workloads.catalogue import find
+from cotune.workloads.emulation import EmulatedJob
+
+OPTIONS = dict(
+    model="wide-lm", a=2, steps=480, seed=0, bits=0.0625, fb=2, shared=0, norm=0.0, source="owed",
+    decay=1.0, gain=1.0, iters=1, warm=1, vb=2, alloc=0.0, lead=0.0, real=0, late=0.0, hist=0,
+    mom=0.0, lr=1.0, thin=0.0, beta=0.0,
+)  # fmt: skip
+for argument in sys.argv[1:]:
+    key, value = argument.split("=")
+    OPTIONS[key] = type(OPTIONS[key])(value)
+o = type("Options", (), OPTIONS)
+SPACING = {1: 1.596, 2: 0.9957, 3: 0.586, 4: 0.3352, 8: 0.0308}
+
+
+def rounded(factor, bits):
+    """Each column to evenly spaced levels, with the scale of least error."""
+    step = factor.square().mean(0).sqrt() * SPACING[bits] + 1e-30
+    half = 2 ** (bits - 1)
+    levels = (factor / step).floor().clamp(-half, half - 1) + 0.5
+    return levels * ((levels * factor).sum(0) / levels.square().sum(0))
+
+
+def orthonormal(factor):
+    return torch.linalg.qr(factor)[0]
+
+
+def rotated(values, bits):
+    """Stands in for rotated quantisation, by adding noise of the same size."""
+    variance = {1: 0.57, 2: 0.133, 4: 0.0115, 8: 0.0001}[bits]
+    return values + torch.randn_like(values) * (values.square().mean() * variance).sqrt()
+
+
+class Matrix:
+    def __init__(self, shape, rank):
+        self.shape, self.rank = shape, rank
+        self.right = [torch.randn(shape[1], rank) for _ in range(2)]
+        self.rows, self.columns = torch.zeros(2, shape[0], 1), torch.zeros(2, 1, shape[1])
+        self.history = []
+
+    def scales(self, pod, owed, fresh):
+        if not o.norm:
+            return 1.0
+        squares = (owed if o.source == "owed" else fresh).square()
+        keep = 0.0 if o.source == "owed" else 0.9
+        self.rows[pod] = keep * self.rows[pod] + squares.mean(1, keepdim=True)
+        self.columns[pod] = keep * self.columns[pod] + squares.mean(0, keepdim=True)
+        rows, columns = (s / (s.mean() + 1e-30) + 1e-3 for s in (self.rows[pod], self.columns[pod]))
+        return rows ** (o.norm / 2) * columns ** (o.norm / 2)
+
+    def own(self, pod, matrix):
+        right = self.right[pod] if o.warm else torch.randn(self.shape[1], self.rank)
+        for _ in range(o.iters - 1):
+            right = matrix.T @ orthonormal(matrix @ orthonormal(right))
+        left = rounded(orthonormal(matrix @ orthonormal(right)), o.fb)
+        gram = left.T @ left + 1e-6 * torch.eye(self.rank)
+        self.right[pod] = torch.linalg.solve(gram, left.T @ matrix).T
+        return left, rounded(self.right[pod], o.fb)
+
+    def code(self, owed, fresh):
+        if o.shared:
+            right = orthonormal(self.right[0])
+            left = orthonormal(sum(rounded(m @ right, o.fb) for m in owed))
+            rights = [rounded(m.T @ left, o.fb) for m in owed]
+            self.right[0] = sum(rights)
+            return [left @ right.T for right in rights]
+        if o.hist and self.history:
+            # Both pods know the factors of past steps, so a small core in their span is cheap.
+            lefts, rights = (
+                orthonormal(torch.cat(f, 1)[:, : min(self.shape) // 2])
+                for f in zip(*self.history, strict=True)
+            )
+        sent, factors = [], []
+        for pod in range(2):
+            scale, core = self.scales(pod, owed[pod], fresh[pod]), 0.0
+            if o.hist and self.history:
+                core = lefts @ rotated(lefts.T @ owed[pod] @ rights, 1) @ rights.T
+            left, right = self.own(pod, (owed[pod] - core) / scale)
+            factors.append((left, right))
+            sent.append(left @ right.T * scale * o.gain + core)
+        self.history = (factors + self.history)[: o.hist]
+        return sent
+
+
+class LabSpine:
+    def __init__(self, shapes):
+        self.shapes = [(s[0], prod(s[1:])) for s in shapes]
+        self.sizes = [prod(shape) for shape in shapes]
+        self.residual = torch.zeros(2, sum(self.sizes))
+        self.last, self.predicted = torch.zeros(sum(self.sizes)), torch.zeros(2, sum(self.sizes))
+        self.matrices, spent = [], 0
+        wide = [s for s in self.shapes if min(s) >= 16]
+        weight = sum(prod(s) ** (1 - o.alloc) for s in wide) / sum(map(prod, wide))
+        for shape in self.shapes:
+            if shape in wide:
+                budget = o.bits * prod(shape) ** (1 - o.alloc) / weight
+                rank = max(1, round(budget / (o.fb * sum(shape))))
+                self.matrices.append(Matrix(shape, rank))
+                spent += rank * (o.fb * sum(shape) + 16) + (o.hist * rank) ** 2
+            else:
+                self.matrices.append(None)
+                spent += prod(shape) * o.vb
+        self.bits = spent / sum(self.sizes)
+
+    def add(self, pod_sums, step, out):
+        fresh = torch.from_numpy(pod_sums)
+        self.residual += fresh
+        if o.mom:
+            self.residual -= o.mom * self.predicted
+        total = torch.from_numpy(out)
+        pieces = (t.split(self.sizes, -1) for t in (self.residual, fresh, total, self.predicted))
+        for shape, matrix, owed, new, result, predicted in zip(
+            self.shapes, self.matrices, *pieces, strict=True
+        ):
+            if matrix is None:
+                sent = [rotated(values, o.vb) for values in owed]
+            else:
+                sent = matrix.code(owed.view(2, *shape), new.view(2, *shape))
+            result.zero_()
+            for pod in range(2):
+                values = sent[pod].flatten()
+                owed[pod] -= values
+                if o.mom:
+                    values += o.mom * predicted[pod]
+                    predicted[pod] = 0.9 * predicted[pod] + 0.1 * values
+                result += values
+        self.residual *= o.decay
+        if o.lead:
+            now = total.clone()
+            total += o.lead * (now - self.last)
+            self.last = now
+
+
+def main():
+    workload = find(o.model)
+    object.__setattr__(workload, "learning_rate", workload.learning_rate * o.lr)
+    job = EmulatedJob(workload, Setting(o.bits if o.real else 32, o.a), o.seed)
+    if o.beta:
+        job.optimizer.param_groups[0]["betas"] = (o.beta, 0.99)
+    if not o.real:
+        job.spine = LabSpine(job.shapes)
+    losses = []
+    while job.steps < o.steps:
+        job.step()
+        if job.steps % (o.steps // 40) == 0 and job.steps > o.steps * 0.4:
+            losses.append(workload.held_out_loss(job.model))
+    means = [f"{np.mean(part):.3f}" for part in np.array_split(losses, 4)]
+    print(*sys.argv[1:], f"| sent {getattr(job.spine, 'bits', o.bits):.4f} |", *means)
+
+
+main()
