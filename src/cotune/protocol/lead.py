@@ -69,6 +69,7 @@ class Lead:
         self._reported_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
         self._stopped = False
+        self._spec: JobSpec | None = None
         self._request: GenerationRequest | None = None
         # The newest entry seen. Its number never decreases.
         self._entry: Entry | None = None
@@ -96,11 +97,16 @@ class Lead:
     def unsaved_measurements(self) -> int:
         return len(self._backlog)
 
+    @property
+    def _witnessed(self) -> int:
+        return self._entry.number if self._entry else 0
+
     def request_generation(
         self, now: float, spec: JobSpec, cause: StartCause, token: int
     ) -> list[Work]:
         """Call only with every rank gathered and out of the old generation. `token` is random."""
         self._leave_generation()
+        self._spec = spec
         known = self._entry.configuration.generation if self._entry else 0
         self._request = GenerationRequest(known, token, spec, cause)
         return self._report(now)
@@ -179,7 +185,8 @@ class Lead:
         if self._stopped:
             return []
         if contradiction := self._contradiction(update):
-            return [Alarm(Reason("ledger-behind", contradiction))]
+            testimony = Report(self._witnessed, entry=self._entry, spec=self._spec)
+            return [Alarm(Reason("ledger-behind", contradiction)), testimony]
         if update.refusal:
             return self._stop(update.refusal)
         self._backlog.forget(update.saved)
@@ -212,7 +219,7 @@ class Lead:
             return f"entry {held} goes back on the checkpoint of step {_checkpoint_step(known)}"
         return None
 
-    def _witness(self, now: float, entry: Entry, token: int) -> list[Work]:
+    def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
         self._entry = entry
         work: list[Work] = []
         if self._published and entry.checkpoint == self._published:
@@ -298,7 +305,7 @@ class Lead:
             more = bool(self._backlog.unsent)
             reports.append(
                 Report(
-                    witnessed=self._entry.number if self._entry else 0,
+                    witnessed=self._witnessed,
                     generation=self._generation,
                     announced=self._announced,
                     phase=self._phase,

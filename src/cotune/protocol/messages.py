@@ -26,7 +26,7 @@ class GenerationRequest(Struct, frozen=True):
     """Asks for the generation that follows `after`. A late copy names an old one, so is void."""
 
     after: int
-    # Random, and new for each gathering of the workers. It tells a lead which generation is its own.
+    # Random, and new for each gathering of workers. It tells a lead which generation is its own.
     token: int
     spec: JobSpec
     cause: StartCause
@@ -54,6 +54,9 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     request: GenerationRequest | None = None
     # The store holds all of this checkpoint.
     checkpoint: Manifest | None = None
+    # For a controller that has lost entries: entry `witnessed`, and the job as last submitted.
+    entry: Entry | None = None
+    spec: JobSpec | None = None
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -61,7 +64,7 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
 
     # The job's last entry, and the token of the request that began its generation.
     entry: Entry | None = None
-    token: int = 0
+    token: int | None = None
     # The lead may forget its measurements up to here.
     saved: Position = ORIGIN
     # The controller lacks earlier measurements.

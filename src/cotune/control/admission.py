@@ -1,0 +1,72 @@
+"""Checks on what a job says, so that a faulty one cannot harm the controller or other jobs."""
+
+from collections.abc import Container
+from math import inf
+
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
+from cotune.protocol.messages import MEASUREMENTS_PER_REPORT, Report
+
+MAX_LIVE_JOBS = 4096
+MAX_OFFERED = 1024
+MAX_SHARDS = 1024
+MAX_TEXT = 256
+_MAX_COUNT = 2**53
+_MAX_RUNGS = 64
+
+
+def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
+    """Why a job cannot be admitted as it describes itself."""
+    if spec.name != job:
+        return f"the key of job {job!r} cannot start job {spec.name[:MAX_TEXT]!r}"
+    if not 0 < len(spec.offered) <= MAX_OFFERED or len(spec.wire_bits) > _MAX_RUNGS:
+        return f"a job offers 1 to {MAX_OFFERED} settings, on at most {_MAX_RUNGS} rungs"
+    for setting in (spec.default, *spec.offered):
+        if not (0 < setting.bits <= 32 and 0 < setting.accumulation < _MAX_COUNT):
+            return f"{setting} is not a setting"
+    if not spec.pod_sizes or not all(0 < size < _MAX_COUNT for size in spec.pod_sizes.values()):
+        return "a job needs at least one worker in each of its pods"
+    if unknown := sorted(pod for pod in spec.pod_sizes if pod not in pods):
+        return f"the cluster file has no link for pod {unknown[0]}"
+    sizes = (spec.gradient_bytes, spec.weight, *(bits for _, bits in spec.wire_bits))
+    if not all(0 < size < inf for size in sizes):
+        return "a job's gradient size, weight and bits must be above zero"
+    if spec.target_loss is not None and not -inf < spec.target_loss < inf:
+        return "a job's target loss must be a finite number"
+    if len(spec.family or "") > MAX_TEXT:
+        return f"a family's name has at most {MAX_TEXT} characters"
+    return None
+
+
+def report_fault(job: str, report: Report) -> str | None:
+    """Why a report from the network must not reach the controller."""
+    counts = (report.witnessed, report.generation, report.announced, report.committed)
+    if not all(0 <= count < _MAX_COUNT for count in counts):
+        return "a count is out of range"
+    if len(report.measurements) > MEASUREMENTS_PER_REPORT:
+        return f"it has over {MEASUREMENTS_PER_REPORT} measurements"
+    if report.entry and report.entry.configuration.job != job:
+        return "it holds an entry of another job"
+    for manifest in (report.checkpoint, report.entry.checkpoint if report.entry else None):
+        if manifest and len(manifest.shards) > MAX_SHARDS:
+            return f"its checkpoint has over {MAX_SHARDS} shards"
+        if manifest and any(len(s.key) + len(s.digest) > 2 * MAX_TEXT for s in manifest.shards):
+            return "a shard's name is too long"
+    for measurement in report.measurements:
+        if measurement.job != job:
+            return "it holds a measurement of another job"
+        if not _is_plausible(measurement) or measurement.generation > report.generation:
+            return f"the measurement of step {measurement.step} is out of range"
+    return None
+
+
+def _is_plausible(m: Measurement) -> bool:
+    amounts = [m.step, m.step_s, m.compute_s, m.codec_s]
+    for transfer in m.transfers:
+        amounts += (transfer.sent_bytes, transfer.busy_s, transfer.capped_s)
+    return (
+        all(0 <= amount < _MAX_COUNT for amount in amounts)
+        and 0 < m.setting.bits <= 32
+        and 0 < m.setting.accumulation < _MAX_COUNT
+        and len(m.signals.codec_errors) <= _MAX_RUNGS
+    )

@@ -1,0 +1,233 @@
+"""The leading replica's whole logic. Events come in; writes and sends come out.
+
+One `Controller` is made from the ledger at each election, and is discarded with the leadership.
+All that is owed goes out in one transaction at a time, and no lead hears of it until it is saved.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from cotune.control import records
+from cotune.control.admission import MAX_LIVE_JOBS, spec_fault
+from cotune.control.author import Author
+from cotune.control.batch import Batch
+from cotune.control.commands import apply_command
+from cotune.control.job import Job
+from cotune.control.records import FleetRecord, JobRecord
+from cotune.control.rules import Links
+from cotune.control.tuner import Tuner
+from cotune.control.work import Collect, Command, Done, Freeze, Send, StepDown, Work
+from cotune.control.writer import Writer
+from cotune.core.configuration import Reason
+from cotune.core.jobs import FleetSpec
+from cotune.core.measurements import LinkSample
+from cotune.core.transactions import Outcome, Transaction
+from cotune.protocol.messages import GenerationRequest, Report
+from cotune.tuning.policy import Policy
+
+# What has been learned is saved with each entry, and else this often. Leads keep the rest.
+SAVE_EVERY_S = 30.0
+# Older jobs that have ended are forgotten, and their checkpoints deleted.
+KEPT_ENDED_JOBS = 200
+
+
+class Controller:
+    """`stored` is all that the ledger holds under `records.STATE`."""
+
+    def __init__(
+        self, fleet: FleetSpec, policy: Policy, stored: Mapping[str, bytes], now: float
+    ) -> None:
+        self.fleet = fleet
+        self.links = Links(fleet)
+        names = filter(None, map(records.job_of_record, stored))
+        self.jobs = {name: Job.load(name, stored, now, fleet.control_interval) for name in names}
+        shared = FleetRecord()
+        if records.FLEET in stored:
+            shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
+        self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
+        self._author = Author(self.links, self.jobs, self.tuner.open_generation)
+        self._writer = Writer(stored.get(records.SERIAL))
+        # Jobs that may owe the ledger something, the longest waiting first.
+        self._owing: dict[Job, None] = {}
+        self._batch = Batch()
+        self._fleet_commands: list[int] = []
+        self._fleet_due_at = now + SAVE_EVERY_S
+        for index, job in enumerate(self.jobs.values()):
+            job.trace_due_at = now + SAVE_EVERY_S * (index + 1) / len(self.jobs)
+
+    def report(self, now: float, name: str, report: Report) -> list[Work]:
+        """A report from a lead that has proved to be of job `name`."""
+        job = self.jobs.get(name) or self._add(now, name)
+        if report.witnessed > job.number or job.behind:
+            return self._hear_witness(job, report)
+        if report.entry:  # A late copy: that entry has been adopted since.
+            return []
+        if report.follows is not None and report.follows > job.trace.position:
+            job.in_touch = False
+            return [Send(name, job.update(resend=True))]
+        self.tuner.observe(now, job, report.measurements)
+        if report.more:
+            job.in_touch = False
+            return []
+        owes = job.hear(now, report)
+        if report.request:
+            if refusal := self._hear_request(job, report.request):
+                return [Send(name, job.update(refusal=refusal))]
+            owes = True
+        work: list[Work] = []
+        saved = job.saved
+        if saved.cancelled or (saved.entry and report.witnessed < saved.entry.number):
+            work.append(Send(name, job.update()))
+        if owes:
+            self._owing[job] = None
+            work += self._write(now)
+        return work
+
+    def disconnected(self, name: str) -> None:
+        """No lead of the job is connected any more."""
+        if job := self.jobs.get(name):
+            job.in_touch = False
+            job.request = job.opening = None
+            if job.latest == JobRecord() and not job.behind and job not in self._owing:
+                self.tuner.release(job.progress.heard_at, job)
+                del self.jobs[name]
+
+    def link_sample(self, now: float, sample: LinkSample) -> None:
+        # A sample that spans a pause of its monitor says little about the present.
+        if sample.pod in self.links.sampled_at and 0 < sample.seconds <= self.links.stale_after_s:
+            self.links.sampled_at[sample.pod] = now
+            self.tuner.policy.observe_link(now, sample)
+
+    def tick(self, now: float) -> list[Work]:
+        """Call once every control interval."""
+        work: list[Work] = [Send(job.name, job.update()) for job in self.tuner.plan(now)]
+        for job in self.jobs.values():
+            if now >= job.trace_due_at and job.trace.position > job.saved_position:
+                job.must_save = True
+            if job.decision or job.must_save or job.request:
+                self._owing[job] = None
+        return work + self._write(now)
+
+    def command(self, now: float, command_id: int, command: Command) -> list[Work]:
+        """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed."""
+        if isinstance(command, Freeze):
+            self.tuner.frozen = command.frozen
+            self._fleet_commands.append(command_id)
+            return self._write(now)
+        job = self.jobs.get(command.job) or self._blank(now, command.job)
+        apply_command(job, command)
+        self.jobs[job.name] = job
+        job.commands.append(command_id)
+        job.must_save = True
+        job.decision = self.tuner.correction(job)
+        self._owing[job] = None
+        return self._write(now)
+
+    def written(self, now: float, transaction_id: int, outcome: Outcome) -> list[Work]:
+        if not self._writer.awaits(transaction_id):
+            return []
+        fate = self._writer.settle(now, outcome)
+        if isinstance(fate, Transaction):
+            return [fate]
+        if fate is not Outcome.SAVED:
+            return [StepDown(f"a write ended as {fate}")]
+        return self._announce(now) + self._write(now)
+
+    def _blank(self, now: float, name: str) -> Job:
+        return Job(name, JobRecord(), now, self.fleet.control_interval)
+
+    def _add(self, now: float, name: str) -> Job:
+        job = self.jobs[name] = self._blank(now, name)
+        return job
+
+    def _hear_witness(self, job: Job, report: Report) -> list[Work]:
+        """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
+        job.in_touch = False
+        job.heard_of = max(job.heard_of, report.witnessed)
+        if report.entry and report.entry.number == job.heard_of and report.spec:
+            if not spec_fault(job.name, report.spec, self.links.specs):
+                job.witnessed_entry, job.witnessed_spec = report.entry, report.spec
+        return [] if job.witnessed_entry else [Send(job.name, job.update())]
+
+    def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
+        """Note a request for a generation, or return why the job may not run."""
+        if job.cancelled or request.after != job.generation or request.token == job.latest.token:
+            return None
+        if job.request and job.request.token == request.token:
+            return None
+        fault = spec_fault(job.name, request.spec, self.links.specs)
+        if not job.live and len(self.jobs) > MAX_LIVE_JOBS + KEPT_ENDED_JOBS:
+            fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
+        if fault:
+            return Reason("refused", fault)
+        job.request, job.opening = request, None
+        return None
+
+    def _write(self, now: float) -> list[Work]:
+        if self._writer.busy:
+            return []
+        batch = self._batch = Batch()
+        while self._owing and not batch.full:
+            job = next(iter(self._owing))
+            del self._owing[job]
+            self._stage(now, job, batch)
+        if batch.ends_a_job:
+            self._forget_oldest(batch)
+        periodic = now >= self._fleet_due_at and self.tuner.has_jobs
+        if periodic or batch.teaches or self._fleet_commands:
+            batch.put_fleet(self.tuner.fleet_record())
+            batch.commands += self._fleet_commands
+            self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
+        if not batch.put:
+            return []
+        return [self._writer.begin(now, batch.put, tuple(batch.delete))]
+
+    def _stage(self, now: float, job: Job, batch: Batch) -> None:
+        """Add what a job owes to the batch: an entry, and with it all that has been learned."""
+        record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
+        if record is None and not job.must_save:
+            return
+        record = replace(
+            record or job.latest,
+            confirmed=job.confirmed,
+            proven=job.proven,
+            pinned=job.pinned,
+            cancelled=job.cancelled,
+            observed=job.observed,
+            policy=self.fleet.policy,
+            serial=self._writer.next_serial,
+        )
+        if job.seed:
+            record, job.seed = replace(record, checkpoints=(job.seed,)), None
+        job.latest, job.must_save = record, False
+        if not job.live and not job.request:
+            self.tuner.release(now, job)
+        with_trace = now >= job.trace_due_at or not job.running or not job.live
+        if with_trace:
+            job.trace_due_at = now + SAVE_EVERY_S
+        batch.put_job(job, self.tuner.memory(job), with_trace)
+
+    def _forget_oldest(self, batch: Batch) -> None:
+        ended = [job for job in self.jobs.values() if job.latest.entry and not job.live]
+        ended.sort(key=lambda job: job.latest.serial)
+        for job in ended[:-KEPT_ENDED_JOBS]:
+            if not (job.request or job.behind or job in self._owing or job.saved is not job.latest):
+                del self.jobs[job.name]
+                batch.forget(job.name)
+
+    def _announce(self, now: float) -> list[Work]:
+        """The batch is saved, so the world may hear of it."""
+        batch = self._batch
+        work: list[Work] = []
+        for job, position in batch.jobs.items():
+            before, job.saved = job.saved, job.latest
+            job.saved_position = position
+            if job.saved.checkpoints != before.checkpoints and job.saved.entry:
+                job.checkpoint_saved_at, job.wants_checkpoint = now, False
+                work.append(Collect(job.name, job.saved.checkpoints))
+            work.append(Send(job.name, job.update()))
+            if job.request or job.finishing or job.decision or (job.cancelled and job.live):
+                self._owing[job] = None
+        work += [Collect(name, ()) for name in batch.forgotten]
+        return work + [Done(command_id) for command_id in batch.commands]

@@ -1,0 +1,223 @@
+"""One job as the controller knows it: what is saved, what its lead says, and what is still owed."""
+
+from collections.abc import Mapping
+from math import inf, isfinite
+
+from cotune.control import records
+from cotune.control.progress import Progress
+from cotune.control.records import JobRecord
+from cotune.control.trace import Trace
+from cotune.core.configuration import Configuration, Reason
+from cotune.core.entries import Entry, Manifest
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
+from cotune.protocol.messages import GenerationRequest, Report, Update
+from cotune.tuning.policy import Decision, JobView
+
+# A checkpoint is fresh enough for a risky change if going back to it would lose no more than this.
+FRESH_CHECKPOINT_S = 60.0
+CANCELLED = Reason("cancelled", "an operator cancelled the job")
+
+
+class Job:
+    def __init__(self, name: str, record: JobRecord, now: float, control_interval: float) -> None:
+        self.name = name
+        # Leads hear only of `saved`. `latest` is ahead of it while a write is in flight.
+        self.saved = self.latest = record
+        self.trace = Trace()
+        self.saved_position = self.trace.position
+        # The policy's memory, while the policy does not hold the job.
+        self.memory: bytes | None = None
+        self.admitted: JobSpec | None = None
+        # Its setting is known to be within the limits that its owner gave for this generation.
+        self.vetted = False
+
+        # These go into the next record.
+        self.confirmed = record.confirmed
+        self.proven = record.proven
+        self.pinned = record.pinned
+        self.cancelled = record.cancelled
+        self.observed = record.observed
+        self.seed: Manifest | None = None
+
+        # From the lead.
+        self.progress = Progress(now, control_interval)
+        # It has reported from the newest generation, and sent every measurement.
+        self.in_touch = False
+        self.ended_generation = 0
+        self.heard_of = 0
+        self.witnessed_entry: Entry | None = None
+        self.witnessed_spec: JobSpec | None = None
+        self.unhealthy = False
+
+        # Owed to the ledger.
+        self.request: GenerationRequest | None = None
+        self.opening: Decision | None = None
+        self.decision: Decision | None = None
+        self.manifest: Manifest | None = None
+        self.missed_entry = 0
+        self.finishing = False
+        self.adopting = False
+        self.commands: list[int] = []
+        # A record is due even if no entry is.
+        self.must_save = False
+        self.trace_due_at = now
+
+        self.wants_checkpoint = False
+        self.checkpoint_saved_at = -inf
+
+    @classmethod
+    def load(
+        cls, name: str, stored: Mapping[str, bytes], now: float, control_interval: float
+    ) -> "Job":
+        prefix = records.job_prefix(name)
+        record = records.decode(prefix + "record", stored[prefix + "record"], JobRecord)
+        job = cls(name, record, now, control_interval)
+        if memory := stored.get(prefix + "memory"):
+            job.memory = records.decode(prefix + "memory", memory, bytes)
+        if trace := stored.get(prefix + "trace"):
+            job.trace = records.decode(prefix + "trace", trace, Trace)
+            job.saved_position = job.trace.position
+        return job
+
+    @property
+    def newest(self) -> Configuration | None:
+        entry = self.latest.entry
+        return entry.configuration if entry else None
+
+    @property
+    def generation(self) -> int:
+        entry = self.latest.entry
+        return entry.configuration.generation if entry else 0
+
+    @property
+    def number(self) -> int:
+        entry = self.latest.entry
+        return entry.number if entry else 0
+
+    @property
+    def live(self) -> bool:
+        entry = self.latest.entry
+        return entry is not None and entry.kind != "finish"
+
+    @property
+    def behind(self) -> bool:
+        """A lead has seen entries that this ledger lacks, so writing one would fork the log."""
+        return self.heard_of > self.number
+
+    @property
+    def pending(self) -> Configuration | None:
+        """The newest version, until a round has committed under it."""
+        newest, confirmed = self.newest, self.confirmed
+        return None if newest and confirmed and confirmed.version == newest.version else newest
+
+    @property
+    def running(self) -> bool:
+        return self.in_touch and self.ended_generation < self.generation and not self.request
+
+    @property
+    def changeable(self) -> bool:
+        return self.running and self.live and not (self.pending or self.cancelled or self.behind)
+
+    @property
+    def granted(self) -> float:
+        """The highest ceiling that the job may be obeying, or be about to."""
+        newest, confirmed = self.newest, self.confirmed
+        if newest is None or not self.live:
+            return 0.0
+        return max(newest.grant.ceiling, confirmed.grant.ceiling if confirmed else 0.0)
+
+    @property
+    def step(self) -> int:
+        """The newest step that is known to have committed."""
+        announced = self.progress.announced
+        return announced - 1 if announced else self.observed[1]
+
+    @property
+    def checkpoint(self) -> Manifest | None:
+        kept = self.latest.checkpoints
+        return kept[-1] if kept else None
+
+    @property
+    def checkpoint_step(self) -> int:
+        kept = self.saved.checkpoints
+        return kept[-1].step if kept else 0
+
+    def has_fresh_checkpoint(self, now: float) -> bool:
+        step = self.checkpoint_step
+        if (self.step - step) * self.progress.step_s <= FRESH_CHECKPOINT_S:
+            return True
+        # Where steps or uploads are slow, no checkpoint is ever fresher than one just saved.
+        return now - self.checkpoint_saved_at <= FRESH_CHECKPOINT_S
+
+    def view(self, frozen: bool) -> JobView:
+        spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
+        assert spec and newest
+        return JobView(
+            spec,
+            confirmed or newest,
+            self.pending if confirmed else None,
+            self.changeable and not frozen,
+            self.pinned,
+            self.step,
+            self.checkpoint_step,
+        )
+
+    def update(self, resend: bool = False, refusal: Reason | None = None) -> Update:
+        saved = self.saved
+        return Update(
+            saved.entry,
+            saved.token,
+            self.saved_position,
+            resend,
+            self.wants_checkpoint,
+            self.heard_of,
+            CANCELLED if saved.cancelled else refusal,
+        )
+
+    def take_in(self, measurement: Measurement) -> bool:
+        """Note a measurement; return whether it is new to the policy."""
+        position = (measurement.generation, measurement.step)
+        self.progress.step_s = measurement.step_s
+        if position > self.trace.position:
+            self.trace.add(measurement)
+            loss = measurement.signals.loss
+            self.unhealthy = measurement.skipped or (loss is not None and not isfinite(loss))
+        if position <= self.observed:
+            return False
+        self.observed = position
+        return True
+
+    def hear(self, now: float, report: Report) -> bool:
+        """Note where the lead stands; return whether that may call for a write."""
+        newest = self.newest
+        if newest is None:
+            return False
+        self._confirm(newest, report.committed)
+        if report.generation != newest.generation or not self.live:
+            return self.must_save
+        self.in_touch = True
+        if report.announced >= self.progress.announced:
+            self.progress.announced, self.progress.heard_at = report.announced, now
+        if report.phase != "running":
+            self.ended_generation = newest.generation
+            self.finishing |= report.phase == "finished"
+        if report.missed and report.witnessed == self.number and report.taken < newest.version:
+            self.missed_entry = report.witnessed
+        manifest, kept = report.checkpoint, self.checkpoint
+        if manifest and manifest.generation == newest.generation:
+            if manifest.step > (kept.step if kept else 0):
+                self.manifest = manifest
+        return bool(self.must_save or self.finishing or self.missed_entry or self.manifest)
+
+    def _confirm(self, newest: Configuration, committed: int) -> None:
+        confirmed = self.confirmed
+        if committed != newest.version or (confirmed and confirmed.version == committed):
+            return
+        self.confirmed = newest
+        self.progress.landed()
+        if newest.risky:
+            # Or a failover and a lost lead together would have the trial deferred, and run again.
+            self.must_save = True
+        else:
+            self.proven = newest.setting

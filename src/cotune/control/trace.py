@@ -1,0 +1,102 @@
+"""A job's steps as `explain` shows them, in bounded room.
+
+The newest steps are kept one by one. The whole run is kept in spans, which widen as it grows.
+"""
+
+from copy import copy
+from math import isnan
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement
+from cotune.protocol.messages import ORIGIN, Position
+
+RECENT_STEPS = 100
+MAX_SPANS = 128
+
+
+class Span(Struct, array_like=True, gc=False):
+    """Steps in a row. `generation`, `setting` and `learning_rate` are those of the last."""
+
+    generation: int
+    first: int
+    last: int
+    steps: int
+    setting: Setting
+    learning_rate: float | None
+    # The mean, which is NaN if any step's was.
+    loss: float | None
+    # The worst.
+    codec_error: float | None
+    skipped: int
+    seconds: float
+
+    def absorb(self, later: "Span") -> None:
+        steps = self.steps + later.steps
+        if self.loss is None:
+            self.loss = later.loss
+        elif later.loss is not None:
+            self.loss += (later.loss - self.loss) * later.steps / steps
+        if later.codec_error is not None:
+            self.codec_error = max(later.codec_error, self.codec_error or 0.0)
+        # A restart goes back, so a later step may have a lower number.
+        if later.generation != self.generation:
+            self.generation, self.first = later.generation, min(self.first, later.first)
+        self.last = max(self.last, later.last)
+        self.steps, self.setting, self.learning_rate = steps, later.setting, later.learning_rate
+        self.skipped += later.skipped
+        self.seconds += later.seconds
+
+    @property
+    def diverged(self) -> bool:
+        return self.loss is not None and isnan(self.loss)
+
+
+class Trace(Struct):
+    position: Position = ORIGIN
+    recent: list[Span] = []
+    # Every step before `recent`, `width` to a span.
+    earlier: list[Span] = []
+    width: int = 1
+
+    def add(self, measurement: Measurement) -> None:
+        m, signals = measurement, measurement.signals
+        self.position = (m.generation, m.step)
+        bits, error = m.setting.bits, None
+        for probed, probed_error in signals.codec_errors:
+            if probed == bits:
+                error = probed_error
+        self.recent.append(
+            Span(
+                m.generation,
+                m.step,
+                m.step,
+                1,
+                m.setting,
+                signals.learning_rate,
+                signals.loss,
+                error,
+                int(m.skipped),
+                m.step_s,
+            )
+        )
+        if len(self.recent) > RECENT_STEPS:
+            self._age(self.recent.pop(0))
+
+    def between(self, first: int, last: int) -> list[Span]:
+        """The spans that touch these steps, oldest first."""
+        spans = self.earlier + self.recent
+        return [copy(span) for span in spans if span.last >= first and span.first <= last]
+
+    def _age(self, span: Span) -> None:
+        earlier = self.earlier
+        if earlier and earlier[-1].steps < self.width:
+            earlier[-1].absorb(span)
+            return
+        if len(earlier) == MAX_SPANS:
+            for left, right in zip(earlier[::2], earlier[1::2], strict=True):
+                left.absorb(right)
+            del earlier[1::2]
+            self.width *= 2
+        earlier.append(span)

@@ -1,0 +1,144 @@
+"""Holds the policy: tells it of jobs and their steps, and vets what it decides."""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
+
+from cotune.control.author import keeping
+from cotune.control.job import Job
+from cotune.control.records import FleetRecord
+from cotune.control.rules import Links, forced_setting, lowered, within_limits
+from cotune.core.configuration import Reason
+from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.protocol.messages import GenerationRequest
+from cotune.tuning.policy import Decision, JobView, Policy
+
+# A job whose lead has been away this long is left out of plans. Its grant still counts for caps.
+DORMANT_AFTER_S = 600.0
+
+_FROZEN = Reason("frozen", "tuning is frozen")
+_CAPPED = Reason("fleet-cap", "the link's cap on the fleet must hold all of its jobs")
+
+
+class Tuner:
+    def __init__(
+        self,
+        now: float,
+        fleet: FleetSpec,
+        policy: Policy,
+        links: Links,
+        jobs: Mapping[str, Job],
+        shared: FleetRecord,
+    ) -> None:
+        self.policy = policy
+        self.frozen = shared.frozen
+        self._name = fleet.policy
+        self._links = links
+        self._jobs = jobs
+        if shared.memory and shared.policy == fleet.policy:
+            policy.restore_shared(now, shared.memory)
+        for job in jobs.values():
+            if job.saved.policy != fleet.policy:
+                job.memory = None
+            if job.live and job.saved.spec:
+                self._admit(now, job, job.saved.spec)
+
+    @property
+    def has_jobs(self) -> bool:
+        return any(job.admitted for job in self._jobs.values())
+
+    def fleet_record(self) -> FleetRecord:
+        return FleetRecord(self.frozen, self._name, self.policy.shared_memory())
+
+    def memory(self, job: Job) -> bytes | None:
+        return self.policy.job_memory(job.name) if job.admitted else job.memory
+
+    def release(self, now: float, job: Job) -> None:
+        if job.admitted:
+            job.memory, job.admitted = self.policy.job_memory(job.name), None
+            self.policy.retire(now, job.name)
+
+    def observe(self, now: float, job: Job, measurements: Iterable[Measurement]) -> None:
+        if not job.admitted and job.live and job.latest.spec:
+            self._admit(now, job, job.latest.spec)
+        for measurement in measurements:
+            if job.take_in(measurement) and job.admitted:
+                self.policy.observe_step(now, measurement)
+
+    def open_generation(self, now: float, job: Job, request: GenerationRequest) -> Decision:
+        if job.admitted != request.spec:
+            self.release(now, job)
+            self._admit(now, job, request.spec)
+        cause, newest = _cause(job, request), job.newest
+        if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
+            job.pinned = None  # Or the job would diverge again and again.
+        step = job.checkpoint.step if job.checkpoint else 0
+        decision = self.policy.start(now, job.name, cause, step, self._views())
+        if self.frozen and newest and cause != "diverged":
+            return keeping(newest, _FROZEN)
+        return decision
+
+    def plan(self, now: float) -> list[Job]:
+        """Set each job's `decision`; return the jobs whose leads must be asked for a checkpoint."""
+        for job in self._jobs.values():
+            job.decision = None
+            if not job.in_touch and now - job.progress.heard_at > DORMANT_AFTER_S:
+                if not job.request:
+                    self.release(now, job)
+        views = self._views()
+        asked = []
+        for decision in self.policy.plan(now, views):
+            view = views.get(decision.job)
+            if view is None or not view.changeable or view.spec.mode == "observe":
+                continue
+            job = self._jobs[decision.job]
+            decision = within_limits(decision, job, view.spec, self.frozen)
+            if not decision.risky or view.current.risky or job.has_fresh_checkpoint(now):
+                job.decision = decision
+            elif not job.wants_checkpoint:
+                job.wants_checkpoint = True
+                asked.append(job)
+        self._overrule(views)
+        return asked
+
+    def correction(self, job: Job) -> Decision | None:
+        """The change that a job needs if its setting is one that it may not keep."""
+        spec, newest = job.latest.spec, job.newest
+        if not (job.changeable and spec and newest):
+            return None
+        job.vetted = newest.setting in spec.offered
+        if job.vetted and not forced_setting(job, spec, self.frozen):
+            return None
+        unchanged = keeping(newest, newest.reason)
+        decision = within_limits(unchanged, job, spec, self.frozen)
+        return None if decision is unchanged else decision
+
+    def _overrule(self, views: Mapping[str, JobView]) -> None:
+        for name, view in views.items():
+            job = self._jobs[name]
+            suspect = job.pinned or self.frozen or not job.vetted or view.spec.mode != "full"
+            if suspect and not job.decision:
+                job.decision = self.correction(job)
+        for job, ceiling in self._links.cuts(self._jobs.values()).items():
+            assert job.newest
+            decision = job.decision or keeping(job.newest, _CAPPED)
+            job.decision = replace(decision, grant=lowered(decision.grant, ceiling))
+
+    def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
+        self.policy.admit(now, spec, job.memory or None)
+        job.admitted, job.memory = spec, None
+
+    def _views(self) -> dict[str, JobView]:
+        frozen = self.frozen
+        return {
+            name: job.view(frozen) for name, job in self._jobs.items() if job.admitted and job.live
+        }
+
+
+def _cause(job: Job, request: GenerationRequest) -> StartCause:
+    """A lead in a new process knows nothing of the generation before."""
+    recent = job.trace.recent
+    if recent and recent[-1].diverged and recent[-1].generation == job.generation:
+        return "diverged"
+    return "lost-worker" if request.cause == "first" and job.generation else request.cause
