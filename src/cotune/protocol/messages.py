@@ -6,6 +6,7 @@ reordering messages costs only time, and a new leader needs nothing but the ledg
 
 from typing import Literal, TypeAlias
 
+import msgspec
 from msgspec import Struct
 
 from cotune.core.configuration import Reason
@@ -88,3 +89,6 @@ class Reading(Struct, frozen=True, tag=True):
 
     taken_at: float
     sample: LinkSample
+
+
+encode = msgspec.msgpack.Encoder().encode
