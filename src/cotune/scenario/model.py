@@ -42,9 +42,14 @@ class Job(Struct, frozen=True, kw_only=True):
     checkpoint_every: float
     restart: float
 
+    @property
+    def pods_used(self) -> tuple[int, ...]:
+        """All of `pods`, unless there are too few workers to go round."""
+        return self.pods[: self.workers]
+
     def pod_of(self, rank: int) -> int:
         """Neighbouring ranks share a pod."""
-        pods = self.pods[: self.workers]
+        pods = self.pods_used
         return pods[rank * len(pods) // self.workers]
 
     @property

@@ -45,7 +45,7 @@ class Replay:
 
     def __init__(self, job: ReplayJob, seed: int) -> None:
         self.cursor = Cursor()
-        self._job = job
+        self.job = job
         self._precisions = sorted({setting.bits for setting in job.offered}, reverse=True)
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.
@@ -56,17 +56,17 @@ class Replay:
 
     @property
     def reached(self) -> bool:
-        return self.cursor.best_loss <= self._job.target_loss
+        return self.cursor.best_loss <= self.job.target_loss
 
     @property
     def failure(self) -> Failure | None:
         """What the recording says of the current setting, whatever the tuner can see."""
         if self.cursor.setting is None or self.reached:
             return None
-        return failure(self.cursor, self._job.recording.by_setting[self.cursor.setting])
+        return failure(self.cursor, self.job.recording.by_setting[self.cursor.setting])
 
     def advance(self, setting: Setting) -> None:
-        self.cursor = advance(self.cursor, self._job.recording, setting)
+        self.cursor = advance(self.cursor, self.job.recording, setting)
 
     def signals(self) -> Signals:
         """What the workers report of the last step."""
@@ -77,14 +77,14 @@ class Replay:
         deviation, factors = next(self._draws)
         errors = zip(self._codec_errors, factors, strict=False)
         return Signals(
-            loss + deviation * self._job.loss_noise / math.sqrt(setting.accumulation),
+            loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
             None if math.isnan(self._noise_scale) else self._noise_scale * factors[-1],
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
         )
 
     def _look_up(self, setting: Setting) -> None:
         best = self.cursor.best_loss
-        run = self._job.recording.by_setting[setting]
+        run = self.job.recording.by_setting[setting]
         row = _row_at(run, best)
         if (setting, row) == self._row:
             return
@@ -100,7 +100,7 @@ class Replay:
         """For each offered precision, the run whose accumulation is nearest."""
         if accumulation not in self._probed:
             farthest_first = sorted(
-                (run for run in self._job.recording.runs if run.steps),
+                (run for run in self.job.recording.runs if run.steps),
                 key=lambda run: -abs(math.log(run.setting.accumulation / accumulation)),
             )
             nearest = {run.setting.bits: run for run in farthest_first}

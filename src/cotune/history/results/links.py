@@ -33,7 +33,7 @@ def tenants_kept_worst(link: LinkTimeline) -> float:
 
 
 def free_capacity_used(run: Timeline) -> float | None:
-    """On the link that the fleet fills best, while jobs have bytes to send. None if they rarely do."""
+    """On the link that the fleet fills best, while jobs have bytes to send; None if rarely."""
     shares = []
     for link in run.links:
         if link.direction == "up" and (busy := _senders(run, link) >= BUSY_SENDERS).any():
@@ -54,7 +54,7 @@ def _senders(run: Timeline, link: LinkTimeline) -> Series:
     ]
     begins, ends = np.sort(np.array(spans).reshape(-1, 2), axis=0).T
     waited = _time_since(begins, link.edges) - _time_since(ends, link.edges)
-    return np.diff(waited) / link.seconds
+    return np.divide(np.diff(waited), link.seconds, dtype=np.float64)
 
 
 def _time_since(moments: Series, times: Series) -> Series:

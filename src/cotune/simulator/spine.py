@@ -1,0 +1,135 @@
+"""The spine's links as a fluid: other tenants' loads, the fleet's flows, and the counters."""
+
+import math
+from collections.abc import Iterable, Iterator
+from typing import Literal, TypeAlias
+
+from cotune.scenario.loads import summed_changes
+from cotune.scenario.model import Network, Scenario
+from cotune.simulator.clock import Clock, Timer
+from cotune.simulator.sharing import Channel, Flow, share
+
+Direction: TypeAlias = Literal["up", "down"]
+Hop: TypeAlias = tuple[int, Direction]
+DIRECTIONS: tuple[Direction, ...] = ("up", "down")
+
+# How long senders take to yield once other tenants surge.
+YIELD_DELAY_S = 0.1
+
+
+def round_hops(pods: Iterable[int]) -> list[Hop]:
+    return [(pod, direction) for pod in pods for direction in DIRECTIONS]
+
+
+def hops_between(source: int, destination: int) -> list[Hop]:
+    return [(source, "up"), (destination, "down")]
+
+
+class Link(Channel):
+    """A channel with its tenants and running totals. Hops that always behave alike share one."""
+
+    __slots__ = ("capacity", "fleet_bytes", "load", "tenants_delivered", "tenants_offered")
+
+    def __init__(self, capacity: float) -> None:
+        super().__init__()
+        self.capacity = self.free = self.most = capacity
+        self.load = self.fleet_bytes = self.tenants_offered = self.tenants_delivered = 0.0
+
+
+class Spine:
+    def __init__(self, scenario: Scenario, clock: Clock) -> None:
+        self._network = scenario.network
+        self._clock = clock
+        self._flows: list[Flow] = []
+        self._counted_at = 0.0
+        self._next_end: Timer | None = None
+        self.by_hop: dict[Hop, Link] = {}
+        alike: dict[object, Link] = {}
+        for pod, direction in round_hops(range(self._network.pods)):
+            likeness = _likeness(scenario, (pod, direction))
+            if likeness not in alike:
+                alike[likeness] = Link(self._network.spine)
+                self._await_load(alike[likeness], summed_changes(scenario.backgrounds_on(pod)))
+            self.by_hop[pod, direction] = alike[likeness]
+        self._links = list(alike.values())
+
+    @property
+    def moving(self) -> bool:
+        return self._next_end is not None
+
+    def route(self, hops: Iterable[Hop]) -> list[Link]:
+        return list(dict.fromkeys(self.by_hop[hop] for hop in hops))
+
+    def count(self) -> None:
+        """Bring flows and totals up to the present. Call it before changing a flow's terms."""
+        elapsed = self._clock.now - self._counted_at
+        if not elapsed:
+            return
+        self._counted_at = self._clock.now
+        for flow in self._flows:
+            flow.left -= flow.rate * elapsed
+            if flow.rate == flow.ceiling:
+                flow.capped_s += elapsed
+        for link in self._links:
+            fleet = 0.0
+            for flow in link.flows:
+                fleet += flow.rate
+            offered, room = link.load * link.capacity, link.capacity - fleet
+            link.fleet_bytes += fleet * elapsed
+            link.tenants_offered += offered * elapsed
+            link.tenants_delivered += (offered if offered < room else room) * elapsed
+
+    def add(self, flow: Flow) -> None:
+        """Like `remove`, to be called between `count` and `reshare`."""
+        self._flows.append(flow)
+        for channel in flow.route:
+            channel.flows.append(flow)
+
+    def remove(self, flow: Flow) -> None:
+        self._flows.remove(flow)
+        for channel in flow.route:
+            channel.flows.remove(flow)
+
+    def reshare(self) -> None:
+        share(self._links)
+        soonest, first = math.inf, None
+        for flow in self._flows:
+            if flow.rate > 0 and flow.left < soonest * flow.rate:
+                soonest, first = flow.left / flow.rate, flow
+        self._clock.cancel(self._next_end)
+        self._next_end = first and self._clock.at(self._clock.now + soonest, first.done)
+
+    def _await_load(self, link: Link, changes: Iterator[tuple[float, float]]) -> None:
+        if change := next(changes, None):
+            self._clock.at(change[0], self._change_load, link, change[1], changes)
+
+    def _change_load(self, link: Link, load: float, rest: Iterator[tuple[float, float]]) -> None:
+        self.count()
+        surge, link.load = load > link.load, load
+        if surge and link.flows and not self._network.protect_tenants:
+            self._clock.after(YIELD_DELAY_S, self._notice_load, link)
+        else:
+            self._notice_load(link)
+        self._await_load(link, rest)
+
+    def _notice_load(self, link: Link) -> None:
+        self.count()
+        link.free = max(1 - link.load, 0.0) * link.capacity
+        link.most = link.free if self._network.protect_tenants else link.capacity
+        self.reshare()
+
+
+def free_capacity(network: Network, load: float) -> float:
+    """What the fleet can take from a link at this load, if all of its jobs insist on their floors."""
+    least = 0.0 if network.protect_tenants else network.min_share
+    free = max(1 - load, least) * network.spine
+    return min(free, network.fleet_cap or math.inf)
+
+
+def _likeness(scenario: Scenario, hop: Hop) -> object:
+    """Equal for hops that carry the same tenants and the same jobs' rounds, and no checkpoints."""
+    if scenario.network.store_pod is not None:
+        return hop
+    pod, _ = hop
+    jobs = [pod in job.pods_used and len(job.pods_used) > 1 for job in scenario.jobs]
+    return tuple(pod in background.pods for background in scenario.backgrounds), tuple(jobs)
