@@ -24,10 +24,13 @@ class Process(NamedTuple):
     id: int
     exit_code: asyncio.Future[int]
 
-    def signal(self, number: int) -> None:
-        # Not `exit_code.done()`: the group may outlive its leader.
-        with suppress(ProcessLookupError):
+    def signal(self, number: int) -> bool:
+        """Signal its whole group; False if none of it is left."""
+        try:
             os.killpg(self.id, number)
+        except ProcessLookupError:
+            return False
+        return True
 
 
 def start_module(
