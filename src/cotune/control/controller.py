@@ -22,7 +22,7 @@ from cotune.control.writer import Writer
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
-from cotune.core.transactions import Outcome, Transaction
+from cotune.core.transactions import Outcome
 from cotune.protocol.messages import GenerationRequest, Report
 from cotune.tuning.policy import Policy
 
@@ -127,11 +127,9 @@ class Controller:
     def written(self, now: float, transaction_id: int, outcome: Outcome) -> list[Work]:
         if not self._writer.awaits(transaction_id):
             return []
-        fate = self._writer.settle(now, outcome)
-        if isinstance(fate, Transaction):
-            return [fate]
-        if fate is not Outcome.SAVED:
-            return [StepDown(f"a write ended as {fate}")]
+        if outcome is not Outcome.SAVED:
+            return [StepDown(f"a write ended as {outcome}")]
+        self._writer.saved(now)
         return self._announce(now) + self._write(now)
 
     def _blank(self, now: float, name: str) -> Job:
@@ -145,14 +143,18 @@ class Controller:
         """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
         job.in_touch = False
         job.heard_of = max(job.heard_of, report.witnessed)
-        if report.entry and report.entry.number == job.heard_of and report.spec:
-            if not spec_fault(job.name, report.spec, self.links.specs):
-                job.witnessed_entry, job.witnessed_spec = report.entry, report.spec
+        entry, spec = report.entry, report.spec
+        usable = spec and not spec_fault(job.name, spec, self.links.specs)
+        if usable and entry and entry.number == job.heard_of:
+            job.witnessed_entry, job.witnessed_spec = entry, spec
         return [] if job.witnessed_entry else [Send(job.name, job.update())]
 
     def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
         """Note a request for a generation, or return why the job may not run."""
-        if job.cancelled or request.after != job.generation or request.token == job.latest.token:
+        if request.after > job.generation:
+            lost = f"its workers were in generation {request.after}, which the ledger does not hold"
+            return Reason("refused", lost)
+        if job.cancelled or request.after < job.generation or request.token == job.latest.token:
             return None
         if job.request and job.request.token == request.token:
             return None

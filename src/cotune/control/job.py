@@ -205,9 +205,9 @@ class Job:
         if report.missed and report.witnessed == self.number and report.taken < newest.version:
             self.missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint
-        if manifest and manifest.generation == newest.generation:
-            if manifest.step > (kept.step if kept else 0):
-                self.manifest = manifest
+        kept_step = kept.step if kept else 0
+        if manifest and manifest.generation == newest.generation and manifest.step > kept_step:
+            self.manifest = manifest
         return bool(self.must_save or self.finishing or self.missed_entry or self.manifest)
 
     def _confirm(self, newest: Configuration, committed: int) -> None:

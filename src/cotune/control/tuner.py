@@ -83,9 +83,8 @@ class Tuner:
         """Set each job's `decision`; return the jobs whose leads must be asked for a checkpoint."""
         for job in self._jobs.values():
             job.decision = None
-            if not job.in_touch and now - job.progress.heard_at > DORMANT_AFTER_S:
-                if not job.request:
-                    self.release(now, job)
+            if not (job.in_touch or job.request) and now - job.progress.heard_at > DORMANT_AFTER_S:
+                self.release(now, job)
         views = self._views()
         asked = []
         for decision in self.policy.plan(now, views):

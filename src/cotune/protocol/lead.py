@@ -90,6 +90,7 @@ class Lead:
         self._snapshot_wanted = False
         # A snapshot is first uploading, then uploaded, then published until acknowledged.
         self._uploading = False
+        self._uploaded_step = 0
         self._uploaded: Manifest | None = None
         self._published: Manifest | None = None
 
@@ -102,13 +103,16 @@ class Lead:
         return self._entry.number if self._entry else 0
 
     def request_generation(
-        self, now: float, spec: JobSpec, cause: StartCause, token: int
+        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
     ) -> list[Work]:
-        """Call only with every rank gathered and out of the old generation. `token` is random."""
+        """Call only with every rank gathered and out of the old generation.
+
+        `token` is random, and `after` is the newest generation that any rank has been in.
+        """
         self._leave_generation()
         self._spec = spec
         known = self._entry.configuration.generation if self._entry else 0
-        self._request = GenerationRequest(known, token, spec, cause)
+        self._request = GenerationRequest(max(known, after), token, spec, cause)
         return self._report(now)
 
     def end_generation(self, now: float) -> list[Work]:
@@ -159,9 +163,9 @@ class Lead:
         if manifest and manifest.generation != self._generation:
             return []
         self._uploading = False
-        if self._phase == "between":
+        if manifest is None or self._phase == "between" or manifest.step <= self._uploaded_step:
             return []
-        self._uploaded = manifest
+        self._uploaded, self._uploaded_step = manifest, manifest.step
         return self._report(now) if self._publish() else []
 
     def finish(self, now: float) -> list[Work]:
@@ -230,7 +234,7 @@ class Lead:
             if token == self._request.token:
                 work.append(self._begin(now, entry))
             else:
-                self._request = replace(self._request, after=generation)
+                self._request = replace(self._request, after=max(self._request.after, generation))
             return work + self._report(now)
         if self._phase == "between":
             return work
@@ -265,7 +269,7 @@ class Lead:
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
-        self._committed_step = self._announced - 1
+        self._committed_step = self._uploaded_step = self._announced - 1
         self._risky_step = self._announced if configuration.risky else 0
         self._unhealthy_step = 0
         self._snapshot_at = now
@@ -326,10 +330,10 @@ class SoloLead(Lead):
     """Leads a job that has no controller: its own setting, no limit on rate, and no checkpoints."""
 
     def request_generation(
-        self, now: float, spec: JobSpec, cause: StartCause, token: int
+        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
     ) -> list[Work]:
         reason = Reason("no-controller", "the job's own setting, as it has no controller")
-        generation = self._generation + 1
+        generation = max(self._generation, after) + 1
         configuration = Configuration(spec.name, generation, 1, 1, spec.default, UNLIMITED, reason)
         return [self._begin(now, Entry(generation, "generation", configuration))]
 

@@ -22,6 +22,12 @@ ORIGIN: Position = (0, 0)
 REPORT_GAP = 0.25
 MEASUREMENTS_PER_REPORT = 500
 
+# A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
+JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
+# Each replica sends its `Presence` this often, and it is answered. Silence closes the channel.
+HEARTBEAT_S = 2.0
+SILENCE_S = 3 * HEARTBEAT_S
+
 
 class GenerationRequest(Struct, frozen=True):
     """Asks for the generation that follows `after`. A late copy names an old one, so is void."""

@@ -1,0 +1,143 @@
+"""A connection to whichever controller replica leads, for job leads and link monitors.
+
+It keeps a channel open to every replica, and follows the one that claims the latest term. So a
+failover waits for no timeout here, and sets off no stampede of new connections.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Sequence
+from typing import Self
+
+import msgspec
+
+from cotune.core.tickets import Address, Ticket
+from cotune.protocol import messages
+from cotune.protocol.messages import SILENCE_S, Presence, Reading, Report, Update
+from cotune.transport.channel import Channel, connect
+from cotune.transport.handshake import Refused
+
+_CONNECT_TIMEOUT_S = 3.0
+_FIRST_PAUSE_S = 0.05
+_LONGEST_PAUSE_S = 0.5
+_REFUSED_PAUSE_S = 5.0
+
+_decoder = msgspec.msgpack.Decoder(Presence | Update)
+_HEARTBEAT = messages.encode(Presence())
+_log = logging.getLogger(__name__)
+
+
+class Uplink:
+    """`on_leader` is called whenever a new term is heard of; what was sent before may be lost."""
+
+    def __init__(
+        self,
+        replicas: Sequence[Address],
+        identity: str,
+        key: bytes,
+        on_leader: Callable[[], None] = lambda: None,
+        on_update: Callable[[Update], None] = lambda _: None,
+        dscp: int = 0,
+    ) -> None:
+        self._replicas, self._identity, self._key, self._dscp = replicas, identity, key, dscp
+        self._on_leader, self._on_update = on_leader, on_update
+        self._terms: dict[Channel, int] = {}
+        self._leader: Channel | None = None
+        self._term: int | None = None
+        self._refusals: dict[Address, Refused] = {}
+        self._accepted = False
+        # The global generator belongs to the user's training.
+        self._random = random.Random()
+
+    @classmethod
+    def of_job(
+        cls, ticket: Ticket, on_leader: Callable[[], None], on_update: Callable[[Update], None]
+    ) -> Self:
+        identity = messages.JOB + ticket.job
+        return cls(ticket.controllers, identity, ticket.key, on_leader, on_update, ticket.dscp)
+
+    @property
+    def connected(self) -> bool:
+        return self._leader is not None
+
+    def send(self, message: Report | Reading) -> None:
+        """Never waits. With no leader, the message is dropped."""
+        if self._leader:
+            self._leader.send(messages.encode(message))
+
+    async def run(self) -> None:
+        """Until cancelled. Raises `Refused` if every replica refuses, and none ever accepted."""
+        tasks = [asyncio.create_task(self._keep_open(address)) for address in self._replicas]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _keep_open(self, address: Address) -> None:
+        pause = _FIRST_PAUSE_S
+        while True:
+            try:
+                channel = await connect(
+                    address, self._identity, self._key, timeout=_CONNECT_TIMEOUT_S, dscp=self._dscp
+                )
+            except Refused as refusal:
+                self._note_refusal(address, refusal)
+                pause = _REFUSED_PAUSE_S
+            except OSError:
+                pause = min(2 * pause, _LONGEST_PAUSE_S)
+            else:
+                self._accepted = True
+                await self._listen(channel)
+                pause = _FIRST_PAUSE_S
+            await asyncio.sleep(pause * self._random.uniform(0.5, 1.0))
+
+    def _note_refusal(self, address: Address, refusal: Refused) -> None:
+        is_new = address not in self._refusals
+        self._refusals[address] = refusal
+        if len(self._refusals) == len(self._replicas) and not self._accepted:
+            raise refusal
+        if is_new:
+            _log.warning("%s", refusal)
+
+    async def _listen(self, channel: Channel) -> None:
+        try:
+            while True:
+                async with asyncio.timeout(SILENCE_S):
+                    data = await channel.receive()
+                try:
+                    message = _decoder.decode(data)
+                except msgspec.DecodeError as error:
+                    _log.warning("a controller replica sent a malformed message: %s", error)
+                    break
+                if isinstance(message, Presence):
+                    channel.send(_HEARTBEAT)
+                    self._follow(channel, message.term)
+                elif channel is self._leader:
+                    self._on_update(message)
+        except OSError:
+            pass
+        finally:
+            channel.abort()
+            claimed = self._terms.pop(channel, None)
+        if claimed is not None:
+            self._follow(channel, None)
+
+    def _follow(self, channel: Channel, term: int | None) -> None:
+        if term is None:
+            self._terms.pop(channel, None)
+        else:
+            self._terms[channel] = term
+        leader = max(self._terms, key=self._terms.__getitem__, default=None)
+        term = self._terms[leader] if leader else None
+        # A paused leader still claims its old term after its successor has gone.
+        if term is not None and self._term is not None and term < self._term:
+            leader = None
+        if leader is not self._leader or (leader and term != self._term):
+            self._leader = leader
+            if leader:
+                self._term = term
+                self._on_leader()
+        if not self._terms:
+            self._term = None
