@@ -1,0 +1,26 @@
+"""What carries a job's steps: the cluster, or plain PyTorch."""
+
+from typing import Protocol
+
+from torch import Tensor
+
+from cotune.core.configuration import Setting
+from cotune.torch.updates import StepResult
+from cotune.worker.trainer import Contribution
+
+
+class Engine(Protocol):
+    """Called on the user's thread."""
+
+    def next_step(self) -> Setting | None:
+        """Wait for the next step; None once the job has ended."""
+
+    def backward(self, loss: Tensor, last: bool) -> None: ...
+
+    def end_backward(self) -> None:
+        """Called once a step, even on a worker that made no backward pass."""
+
+    def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
+        """None if the step was aborted."""
+
+    def close(self) -> None: ...

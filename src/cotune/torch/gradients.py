@@ -1,0 +1,146 @@
+"""Gathers a model's gradients into one flat fp32 array, as the backward pass produces them."""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.gradients import Floats, Shapes
+
+NORM_BLOCK = 4096
+
+
+class Gradients:
+    """`local` is this worker's sum over its micro-batches; `total` is the sum over workers."""
+
+    def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
+        self._optimizer = optimizer
+        self._trained = self._trained_now()
+        # A backward pass ends the last layers first.
+        named = [(name, p) for name, p in model.named_parameters() if p in self._trained][::-1]
+        if not named:
+            raise InputError("the optimizer has no parameter that requires a gradient")
+        self._names = [name for name, _ in named]
+        self.parameters = [parameter for _, parameter in named]
+        self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
+        self.local, self._local_views = self._allocate()
+        self.total, self._total_views = self._allocate()
+        self.used = np.zeros(len(named), np.float32)
+        self._in_step = self._in_backward = False
+        self._ready: Callable[[int], None] | None = None
+        self._arrived: set[int] = set()
+        self._final = 0
+        # Re-entrant checkpointing can deliver one parameter's gradient in several parts.
+        self._arrives_whole: bool | None = None
+
+    @contextmanager
+    def collected_during_backward(self) -> Iterator[None]:
+        with ExitStack() as hooks:
+            for index, parameter in enumerate(self.parameters):
+                hook = partial(self._on_gradient, index)
+                hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
+            yield
+
+    def begin(self) -> None:
+        if self._trained_now() != self._trained:
+            raise CotuneError("the trained parameters changed; make a new Job after (un)freezing")
+        for parameter in self.parameters:
+            parameter.grad = None
+        self.used[:] = 0
+        self._in_step = True
+
+    def backward(self, loss: Tensor, ready: Callable[[int], None] | None) -> None:
+        """`ready` is given for a step's last pass, and hears of each tensor as it becomes final."""
+        self._ready = ready if self._arrives_whole else None
+        self._arrived.clear()
+        self._final = 0
+        self._in_backward = True
+        try:
+            loss.backward()  # type: ignore[no-untyped-call]
+        finally:
+            self._in_backward = False
+        if self._arrives_whole is None:
+            self._arrives_whole = True
+
+    def end(self) -> None:
+        """Complete `local`, from whatever no hook has taken."""
+        self._in_step = False
+        for index, parameter in enumerate(self.parameters):
+            if parameter.grad is not None:
+                self._take(index)
+            elif not self.used[index]:
+                self._local_views[index].zero_()
+
+    def hand_to_optimizer(self, used_anywhere: Floats) -> None:
+        """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
+        for parameter, view, used in zip(
+            self.parameters, self._total_views, used_anywhere, strict=True
+        ):
+            if not used:
+                continue
+            alike = parameter.dtype == view.dtype and parameter.is_contiguous()
+            parameter.grad = view if alike else torch.empty_like(parameter).copy_(view)
+
+    @torch.no_grad()
+    def offer_weights(self) -> None:
+        for parameter, view in zip(self.parameters, self._local_views, strict=True):
+            view.copy_(parameter)
+
+    @torch.no_grad()
+    def adopt_weights(self) -> None:
+        for parameter, view in zip(self.parameters, self._total_views, strict=True):
+            parameter.copy_(view)
+
+    def _on_gradient(self, index: int, _: Tensor) -> None:
+        if not self._in_backward:
+            if self._in_step:
+                raise CotuneError("call step.backward(loss, count=...), not loss.backward()")
+            return
+        if index in self._arrived:
+            self._arrives_whole = False
+            if index < self._final:
+                raise CotuneError(
+                    f"{self._names[index]} got more gradient after it was sent; "
+                    "use torch.utils.checkpoint with use_reentrant=False"
+                )
+        self._take(index)
+        self._arrived.add(index)
+        if self._ready is not None and self._final in self._arrived:
+            while self._final in self._arrived:
+                self._final += 1
+            self._ready(self._final)
+
+    def _take(self, index: int) -> None:
+        parameter, view = self.parameters[index], self._local_views[index]
+        assert parameter.grad is not None
+        gradient = parameter.grad.detach()
+        if self.used[index]:
+            view.add_(gradient)
+        else:
+            view.copy_(gradient.to_dense() if gradient.is_sparse else gradient)
+        parameter.grad = None
+        self.used[index] = 1
+
+    def _trained_now(self) -> set[Tensor]:
+        groups = self._optimizer.param_groups
+        return {p for group in groups for p in group["params"] if p.requires_grad}
+
+    def _allocate(self) -> tuple[Floats, list[Tensor]]:
+        sizes = [parameter.numel() for parameter in self.parameters]
+        flat = torch.zeros(sum(sizes), dtype=torch.float32)
+        parts = zip(torch.split(flat, sizes), self.shapes, strict=True)
+        return flat.numpy(), [part.view(shape) for part, shape in parts]
+
+
+def norm(values: Floats) -> float:
+    """Independent of the thread count, unlike BLAS, so that all workers clip by the same factor."""
+    whole = len(values) - len(values) % NORM_BLOCK
+    blocks, rest = values[:whole].reshape(-1, NORM_BLOCK), values[whole:]
+    with np.errstate(over="ignore", invalid="ignore"):
+        squares = np.einsum("ij,ij->i", blocks, blocks).sum(dtype=np.float64)
+        return float(np.sqrt(squares + np.einsum("i,i", rest, rest)))

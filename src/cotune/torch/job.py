@@ -1,0 +1,187 @@
+"""A training job: the one class that a script builds."""
+
+import os
+import time
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Generic
+
+from torch import nn
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from cotune.codecs.ladder import wire_bits
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.jobs import JobSpec, Mode
+from cotune.history.events import TargetReached
+from cotune.history.files import HistoryWriter
+from cotune.torch import snapshots
+from cotune.torch.buffers import Buffers
+from cotune.torch.data import Batch, Batches
+from cotune.torch.engine import Engine
+from cotune.torch.gradients import Gradients
+from cotune.torch.launch import Launch
+from cotune.torch.learner import Learner
+from cotune.torch.limits import Limits, require_mode, require_positive
+from cotune.torch.loss_scale import LossScale
+from cotune.torch.plain import Alone, OnDDP
+from cotune.torch.schedule import Scaling, Schedule
+from cotune.torch.state import Stateful, TrainingState
+from cotune.torch.step import Step
+from cotune.torch.support import refuse_unsupported
+from cotune.torch.tuned import Tuned
+from cotune.torch.updates import Goal, StepResult, Updater
+
+
+class Job(Generic[Batch]):
+    """Trains `model` on every worker of a launch. docs/pytorch.md describes each option.
+
+    for step in job.steps():
+        for inputs, labels in step:
+            loss = cross_entropy(model(inputs), labels, reduction="sum")
+            step.backward(loss, count=len(labels))
+        result = step.commit()
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        loader: Iterable[Batch],
+        *,
+        # When to end.
+        target_loss: float | None = None,
+        stop_at_target: bool = True,
+        max_samples: int | None = None,
+        epochs: int | None = None,
+        # The update.
+        accumulation: int = 1,
+        lr: Callable[[int], float] | None = None,
+        scheduler: LRScheduler | None = None,
+        lr_scaling: Scaling = "auto",
+        max_grad_norm: float | None = None,
+        scaler: GradScaler | None = None,
+        # What the tuner may do.
+        mode: Mode = "full",
+        pin: tuple[float, int] | None = None,
+        min_bits: float = 0.0,
+        max_accumulation: int | None = None,
+        max_global_batch: int | None = None,
+        weight: float = 1.0,
+        family: str | None = None,
+        # Data and checkpoints.
+        seed: int = 0,
+        sharded: bool | None = None,
+        state: Mapping[str, Stateful] | None = None,
+        checkpoint_every: float = 600.0,
+        resume: str | Path | None = None,
+    ) -> None:
+        refuse_unsupported(model, optimizer, scheduler)
+        require_mode(mode)
+        require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
+        require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
+        require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
+        require_positive(float, checkpoint_every=checkpoint_every)
+
+        self._launch = launch = Launch.read(os.environ)
+        self.rank, self.workers = launch.rank, launch.workers
+        self._model = model
+        self._placement = launch.placement(checkpoint_every)
+        batch_size = getattr(loader, "batch_size", None)
+        global_micro_batch = batch_size and batch_size * self.workers
+        limits = Limits(
+            accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
+        )
+        offered = limits.offered()
+        rungs = sorted({setting.bits for setting in offered}, reverse=True)
+
+        gradients = Gradients(model, optimizer)
+        schedule = Schedule(optimizer, lr, scheduler, lr_scaling)
+        loss_scale = LossScale(scaler)
+        parts = _checkpoint_parts(
+            state or {},
+            model=model,
+            optimizer=optimizer,
+            scheduler=scheduler,
+            scaler=loss_scale.scaler,
+        )
+        self._learner = Learner(
+            rank=self.rank,
+            workers=self.workers,
+            rungs=rungs if self._placement else (),
+            batches=Batches(loader, self.rank, self.workers, seed, sharded),
+            gradients=gradients,
+            buffers=Buffers(model, self.rank, self.workers),
+            loss_scale=loss_scale,
+            updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
+            state=TrainingState(parts, list(model.parameters())),
+            goal=Goal(target_loss if stop_at_target else None, max_samples, epochs),
+        )
+        self._spec = JobSpec(
+            name=self._placement.ticket.job if self._placement else "",
+            offered=offered,
+            default=limits.default,
+            gradient_bytes=gradients.local.nbytes,
+            wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
+            target_loss=target_loss,
+            family=family,
+            weight=weight,
+            mode=mode,
+        )
+        self._started = False
+        if folder := resume or launch.path("COTUNE_RESUME"):
+            self._learner.restore(snapshots.read_folder(Path(folder)))
+
+    def steps(self) -> Iterator[Step[Batch]]:
+        """Each step until the job ends. After a restart they go on from the last checkpoint."""
+        if self._started:
+            raise CotuneError("job.steps() covers every epoch, and runs once; pass epochs=N")
+        self._started = True
+        with ExitStack() as stack:
+            engine = stack.enter_context(closing(self._engine(stack)))
+            while (setting := engine.next_step()) is not None:
+                step = Step(self._learner, engine, setting, self._on_commit)
+                yield step
+                if not step.committed:
+                    raise CotuneError("the last step was left without step.commit()")
+
+    def stop(self, *, reached_target: bool = False) -> None:
+        """End the job on every worker after the next step. Any one rank may call it."""
+        if reached_target and not self._learner.stop_requested:
+            self._note_target_reached()
+        self._learner.stop_requested = True
+
+    def export(self, folder: str | Path) -> None:
+        """Write all training state, for `resume`. Call it between steps, on any one rank."""
+        snapshots.write_folder(Path(folder), self._learner.state.tree())
+
+    def _engine(self, stack: ExitStack) -> Engine:
+        learner, default = self._learner, self._spec.default
+        if self._placement is None and self.workers > 1:
+            if not self._launch.disabled and self.rank == 0:
+                warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=3)
+            return OnDDP(learner, default, self._model, self._launch)
+        stack.enter_context(learner.gradients.collected_during_backward())
+        if self._placement is None:
+            return Alone(learner, default)
+        return Tuned(learner, self._placement, self._spec)
+
+    def _on_commit(self, result: StepResult) -> None:
+        reached = self._learner.goal.reached_target(self._learner.state.progress)
+        if self.rank == 0 and result.applied and reached:
+            self._note_target_reached()
+
+    def _note_target_reached(self) -> None:
+        if self._placement and self._placement.history:
+            name = self._spec.name
+            with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
+                history.write(TargetReached(time.time(), name, self._learner.state.progress.step))
+
+
+def _checkpoint_parts(extra: Mapping[str, Stateful], **own: Stateful | None) -> dict[str, Stateful]:
+    if clash := extra.keys() & own.keys():
+        raise InputError(f"state cannot use the name {min(clash)!r}, which the job saves already")
+    return {name: part for name, part in own.items() if part is not None} | dict(extra)

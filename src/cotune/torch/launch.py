@@ -1,0 +1,109 @@
+"""Where this process stands in its job, from the variables that torchrun or Slurm set."""
+
+import re
+import socket
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import xxhash
+
+from cotune.core.errors import InputError
+from cotune.core.tickets import Address, Ticket, read_ticket
+from cotune.worker.placement import Placement
+
+# Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
+DERIVED_PORTS = (20_000, 28_999)
+DEFAULT_MASTER_PORT = 29_500
+
+
+@dataclass(frozen=True)
+class Launch:
+    rank: int
+    workers: int
+    master: Address
+    environment: Mapping[str, str]
+
+    @classmethod
+    def read(cls, environment: Mapping[str, str]) -> "Launch":
+        host, port = "127.0.0.1", DEFAULT_MASTER_PORT
+        if "WORLD_SIZE" in environment:
+            rank, workers = _number(environment, "RANK"), _number(environment, "WORLD_SIZE")
+        elif "SLURM_STEP_NUM_TASKS" in environment:
+            # SLURM_NTASKS is also set in a batch script's own shell, which is a single process.
+            rank = _number(environment, "SLURM_PROCID")
+            workers = _number(environment, "SLURM_STEP_NUM_TASKS")
+            host = first_slurm_host(environment.get("SLURM_STEP_NODELIST", host))
+            port += _number(environment, "SLURM_JOB_ID") % 1000
+        else:
+            rank, workers = 0, 1
+        if not 0 <= rank < workers:
+            raise InputError(f"rank {rank} does not fit a job of {workers} workers")
+        if "MASTER_PORT" in environment:
+            port = _number(environment, "MASTER_PORT")
+        return cls(rank, workers, Address(environment.get("MASTER_ADDR", host), port), environment)
+
+    @property
+    def disabled(self) -> bool:
+        return self.environment.get("COTUNE_DISABLE", "").lower() not in ("", "0", "false", "no")
+
+    def path(self, variable: str) -> Path | None:
+        return Path(value) if (value := self.environment.get(variable)) else None
+
+    def placement(self, checkpoint_every: float) -> Placement | None:
+        """None if the job has no ticket, or is switched off."""
+        path = self.path("COTUNE_TICKET")
+        if path is None or self.disabled:
+            return None
+        ticket = read_ticket(path)
+        return Placement(
+            ticket=ticket,
+            rank=self.rank,
+            workers=self.workers,
+            pod=self._pod(ticket),
+            lead=Address(self.master.host, self._lead_port(ticket)),
+            host=self.environment.get("COTUNE_HOST") or self._own_address(),
+            history=self.path("COTUNE_HISTORY"),
+            checkpoint_every=checkpoint_every,
+        )
+
+    def _pod(self, ticket: Ticket) -> int:
+        if "COTUNE_POD" in self.environment:
+            return _number(self.environment, "COTUNE_POD")
+        host = socket.gethostname()
+        for name in (host, host.partition(".")[0]):
+            if name in ticket.host_pods:
+                return ticket.host_pods[name]
+        if len(set(ticket.host_pods.values())) > 1:
+            raise InputError(
+                f"the cluster file gives host {host} no pod: add it, or set COTUNE_POD"
+            )
+        return next(iter(ticket.host_pods.values()), 0)
+
+    def _lead_port(self, ticket: Ticket) -> int:
+        """MASTER_PORT belongs to torchrun, and the next one up is often another job's."""
+        if "COTUNE_PORT" in self.environment:
+            return _number(self.environment, "COTUNE_PORT")
+        low, high = ticket.ports or DERIVED_PORTS
+        return low + xxhash.xxh32_intdigest(ticket.job.encode()) % (high - low + 1)
+
+    def _own_address(self) -> str:
+        """The address from which this machine reaches rank 0. No packet is sent."""
+        with socket.socket(type=socket.SOCK_DGRAM) as route:
+            try:
+                route.connect(self.master)
+            except OSError as error:
+                raise InputError(f"cannot reach MASTER_ADDR {self.master.host}: {error}") from None
+            return str(route.getsockname()[0])
+
+
+def first_slurm_host(nodes: str) -> str:
+    """`rack[2-3]-gpu[07,09],login` gives `rack2-gpu07`."""
+    return re.sub(r"\[(\d+)[^]]*]", r"\1", nodes).partition(",")[0]
+
+
+def _number(environment: Mapping[str, str], name: str) -> int:
+    value = environment.get(name, "")
+    if not value.strip().isdecimal():
+        raise InputError(f"{name} must be a whole number, not {value!r}")
+    return int(value)

@@ -1,0 +1,141 @@
+"""One worker's side of a step, on the user's thread, whatever carries the exchange."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Generic
+
+import numpy as np
+
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
+from cotune.core.measurements import Signals
+from cotune.torch.buffers import Buffers
+from cotune.torch.data import Batch, Batches
+from cotune.torch.gradients import Gradients, norm
+from cotune.torch.loss_scale import LossScale
+from cotune.torch.state import TrainingState
+from cotune.torch.statistics import Statistics
+from cotune.torch.tally import Tally, spread
+from cotune.torch.updates import Goal, StepResult, Updater
+from cotune.worker.trainer import Commit, Contribution
+
+
+@dataclass
+class Learner(Generic[Batch]):
+    rank: int
+    workers: int
+    rungs: Sequence[float]
+    batches: Batches[Batch]
+    gradients: Gradients
+    buffers: Buffers
+    loss_scale: LossScale
+    updater: Updater
+    state: TrainingState
+    goal: Goal
+    stop_requested: bool = False
+    _statistics: Statistics = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._forget_statistics()
+
+    def restore(self, shards: Sequence[bytes]) -> None:
+        self.state.load(shards)
+        self.state.progress.finished = self.goal.met(self.state.progress)
+        self.stop_requested = False
+        self._forget_statistics()
+
+    def begin(self) -> None:
+        self.batches.seek(self.state.progress.epoch, self.state.progress.position)
+        self.gradients.begin()
+        self.buffers.begin()
+
+    def contribute(
+        self, count: float, loss: float, micro_batches: int, compute_s: float
+    ) -> Contribution:
+        self.gradients.end()
+        if self.loss_scale.scaler:
+            # Before the exchange, so that a codec's residual is never in another step's scale.
+            self.gradients.local *= 1 / self.loss_scale.value
+        finite = math.isfinite(loss) and math.isfinite(norm(self.gradients.local))
+        tally = Tally(
+            count=count,
+            loss=loss,
+            micro_batches=micro_batches,
+            more=self.batches.more,
+            stop=self.stop_requested,
+            fingerprint=spread(self.batches.fingerprint),
+            sketch=self._statistics.sketch(count * finite, self.state.progress.step + 1),
+            used=self.gradients.used,
+            buffers=self.buffers.offer(),
+        )
+        return Contribution(tally.pack(), finite, compute_s)
+
+    def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
+        progress = self.state.progress
+        tally = Tally.unpack(commit.tally, len(self.gradients.used))
+        self._check_data(tally)
+        progress.step += 1
+        result = StepResult(
+            "skipped",
+            progress.step,
+            setting,
+            progress.epoch,
+            progress.samples_seen,
+            non_finite_ranks=commit.non_finite_ranks,
+        )
+        if tally.count > 0 and not commit.non_finite_ranks:
+            self._estimate_noise(tally)
+            result = self.updater.update(progress, tally, result)
+        if result.applied:
+            self.buffers.adopt(tally.buffers)
+        else:
+            self.buffers.undo()
+        self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
+
+        if tally.more:
+            progress.position += setting.accumulation * self.workers
+        elif not progress.finished:
+            progress.epoch, progress.position = progress.epoch + 1, 0
+        progress.finished = bool(tally.stop) or self.goal.met(progress)
+        return result, self._signals(result, tally)
+
+    def _check_data(self, tally: Tally) -> None:
+        progress = self.state.progress
+        if not tally.micro_batches and progress.position == 0 and not progress.finished:
+            raise InputError("the loader gave no batch")
+        if not tally.fingerprints_agree(self.workers):
+            raise InputError(
+                "the workers' loaders hold different data: pass sharded=True if each holds its own "
+                "part, or sharded=False if they hold the same samples and only augment them apart"
+            )
+
+    def _estimate_noise(self, tally: Tally) -> None:
+        in_counts = self._statistics.noise_scale(tally.sketch)
+        if in_counts is not None:
+            one_micro_batch_each = tally.count / tally.micro_batches * self.workers
+            self.state.progress.noise_scale = in_counts / one_micro_batch_each
+
+    def _signals(self, result: StepResult, tally: Tally) -> Signals:
+        if math.isinf(result.grad_norm):
+            return Signals(math.nan)
+        if not result.applied:
+            # A loss tells the step loop that this skip is no sign of divergence.
+            routine = self.loss_scale.can_shrink and tally.count > 0 and math.isfinite(tally.loss)
+            return Signals(tally.loss / tally.count if routine else None)
+        return Signals(
+            loss=result.loss,
+            noise_scale=self.state.progress.noise_scale,
+            codec_errors=self._statistics.codec_errors(result.step) if self.rank == 0 else (),
+            learning_rate=result.lr * result.lr_factor,
+        )
+
+    def _forget_statistics(self) -> None:
+        optimizer = self.updater.schedule.optimizer
+        self._statistics = Statistics(self.gradients, optimizer, self.rungs)
+
+    def offer_weights(self) -> None:
+        if self.rank == 0:
+            self.gradients.offer_weights()
+        else:
+            np.copyto(self.gradients.local, 0)

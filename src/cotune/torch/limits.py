@@ -1,0 +1,67 @@
+"""The settings that an owner's limits leave to the tuner."""
+
+import math
+from dataclasses import dataclass
+from typing import get_args
+
+from cotune.codecs.ladder import RUNGS
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.errors import InputError
+from cotune.core.jobs import Mode
+
+DEFAULT_MAX_ACCUMULATION = 32
+
+
+@dataclass(frozen=True)
+class Limits:
+    accumulation: int
+    pin: tuple[float, int] | None
+    min_bits: float
+    max_accumulation: int | None
+    max_global_batch: int | None
+    # Samples in a step at accumulation 1, where the loader tells.
+    global_micro_batch: int | None
+
+    @property
+    def default(self) -> Setting:
+        bits, accumulation = self.pin or (FULL_BITS, self.accumulation)
+        return Setting(float(bits), accumulation)
+
+    def offered(self) -> tuple[Setting, ...]:
+        default, largest = self.default, self._largest_accumulation()
+        if default.bits not in RUNGS:
+            rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
+            raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
+        require_positive(int, pin=default.accumulation)
+        if default.bits < self.min_bits or default.accumulation > largest:
+            raise InputError(
+                f"the job's own setting, {default}, is outside its limits: at least "
+                f"{self.min_bits:g} bits, and accumulation of at most {largest}"
+            )
+        if self.pin:
+            return (default,)
+        accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
+        rungs_allowed = [bits for bits in RUNGS if bits >= self.min_bits]
+        return tuple(Setting(bits, a) for bits in rungs_allowed for a in sorted(accumulations))
+
+    def _largest_accumulation(self) -> int:
+        largest = self.max_accumulation or max(DEFAULT_MAX_ACCUMULATION, self.default.accumulation)
+        if self.max_global_batch is None:
+            return largest
+        if self.global_micro_batch is None:
+            raise InputError(
+                "max_global_batch needs a loader with a batch_size; use max_accumulation"
+            )
+        return min(largest, self.max_global_batch // self.global_micro_batch)
+
+
+def require_positive(kind: type[int] | type[float], **options: object) -> None:
+    for name, value in options.items():
+        if value is not None and not (isinstance(value, int | kind) and 0 < value < math.inf):
+            number = "whole number" if kind is int else "number"
+            raise InputError(f"{name} must be a {number} above 0, not {value!r}")
+
+
+def require_mode(mode: str) -> None:
+    if mode not in get_args(Mode):
+        raise InputError(f"mode must be one of {', '.join(get_args(Mode))}, not {mode!r}")

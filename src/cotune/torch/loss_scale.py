@@ -1,0 +1,33 @@
+"""Drives the owner's GradScaler from the job's verdict, so that all workers hold the same scale."""
+
+import math
+
+import torch
+from torch import Tensor
+from torch.amp.grad_scaler import GradScaler
+
+
+class LossScale:
+    def __init__(self, scaler: GradScaler | None) -> None:
+        self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
+        # A scaler learns of an overflow only by finding it in some optimizer's gradients.
+        self._messenger = torch.zeros((), requires_grad=True)
+        self._messenger_optimizer = torch.optim.SGD([self._messenger]) if self.scaler else None
+
+    @property
+    def value(self) -> float:
+        return self.scaler.get_scale() if self.scaler else 1.0
+
+    @property
+    def can_shrink(self) -> bool:
+        """While it can, an overflow is routine and no sign of divergence."""
+        return self.value > 1.0
+
+    def scale(self, loss: Tensor) -> Tensor:
+        return self.scaler.scale(loss) if self.scaler else loss
+
+    def update(self, overflowed: bool) -> None:
+        if self.scaler and self._messenger_optimizer:
+            self._messenger.grad = self.scaler.scale(torch.tensor(math.inf if overflowed else 0.0))
+            self.scaler.unscale_(self._messenger_optimizer)
+            self.scaler.update()

@@ -1,0 +1,97 @@
+"""Steps with no cluster: alone, or on stock DistributedDataParallel over gloo."""
+
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
+
+from cotune.core.configuration import Setting
+from cotune.torch.launch import Launch
+from cotune.torch.learner import Learner
+from cotune.torch.updates import StepResult
+from cotune.worker.trainer import Commit, Contribution
+
+
+class Alone:
+    def __init__(self, learner: Learner[Any], setting: Setting) -> None:
+        self._learner, self._setting = learner, setting
+
+    def next_step(self) -> Setting | None:
+        return None if self._learner.state.progress.finished else self._setting
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        self._learner.gradients.backward(loss, ready=None)
+
+    def end_backward(self) -> None:
+        pass
+
+    def commit(self, contribution: Contribution, setting: Setting) -> StepResult:
+        # DDP leaves the mean over workers.
+        gradients = self._learner.gradients
+        np.multiply(gradients.local, self._learner.workers, out=gradients.total)
+        return self._learner.apply(self._verdict(contribution), setting)[0]
+
+    def close(self) -> None:
+        pass
+
+    def _verdict(self, contribution: Contribution) -> Commit:
+        return Commit(contribution.tally, () if contribution.finite else (0,))
+
+
+class OnDDP(Alone):
+    def __init__(
+        self, learner: Learner[Any], setting: Setting, model: nn.Module, launch: Launch
+    ) -> None:
+        super().__init__(learner, setting)
+        self._owns_group = not dist.is_initialized()
+        if self._owns_group:
+            from_launcher = "WORLD_SIZE" in launch.environment
+            address = "env://" if from_launcher else f"tcp://{launch.master}"
+            dist.init_process_group("gloo", address, rank=launch.rank, world_size=launch.workers)
+        # Wrapping gives every worker rank 0's weights.
+        parameters = _Parameters(learner.gradients.parameters)
+        self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)
+        for frozen in model.parameters():
+            if not frozen.requires_grad:
+                dist.broadcast(frozen.detach(), 0)
+        self._reduced = False
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        if last:
+            super().backward(self._ddp(loss), last)
+        else:
+            with self._ddp.no_sync():
+                super().backward(self._ddp(loss), last)
+        self._reduced = last
+
+    def end_backward(self) -> None:
+        if not self._reduced:
+            # The others wait for this worker, though it had no last micro-batch.
+            self.backward(0 * self._learner.gradients.parameters[0].sum(), last=True)
+        self._reduced = False
+
+    def close(self) -> None:
+        if self._owns_group:
+            dist.destroy_process_group()
+
+    def _verdict(self, contribution: Contribution) -> Commit:
+        workers = self._learner.workers
+        non_finite = torch.zeros(workers)
+        non_finite[self._learner.rank] = not contribution.finite
+        sums = torch.cat([non_finite, torch.from_numpy(contribution.tally)])
+        dist.all_reduce(sums)
+        return Commit(sums[workers:].numpy(), tuple(sums[:workers].nonzero().flatten().tolist()))
+
+
+class _Parameters(nn.Module):
+    """Passes the loss through DDP, so that the script can go on calling its bare model."""
+
+    def __init__(self, parameters: list[nn.Parameter]) -> None:
+        super().__init__()
+        self.held = nn.ParameterList(reversed(parameters))
+
+    def forward(self, loss: Tensor) -> Tensor:
+        return loss

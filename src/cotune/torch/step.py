@@ -1,0 +1,80 @@
+"""One optimizer step, as the training script sees it."""
+
+import time
+from collections.abc import Callable, Iterator
+from typing import Generic
+
+from torch import Tensor
+
+from cotune.core.configuration import Setting
+from cotune.core.errors import CotuneError
+from cotune.torch.data import Batch
+from cotune.torch.engine import Engine
+from cotune.torch.learner import Learner
+from cotune.torch.updates import StepResult
+
+
+class Step(Generic[Batch]):
+    """Iterate over it for micro-batches, call `backward` on each one's loss, and then `commit`."""
+
+    def __init__(
+        self,
+        learner: Learner[Batch],
+        engine: Engine,
+        setting: Setting,
+        on_commit: Callable[[StepResult], None],
+    ) -> None:
+        self.setting = setting
+        self.committed = False
+        self._learner, self._engine, self._on_commit = learner, engine, on_commit
+        self._started = time.perf_counter()
+        self._taken = 0
+        self._awaits_backward = False
+        self._count = self._loss = 0.0
+        learner.begin()
+
+    def __iter__(self) -> Iterator[Batch]:
+        while self._has_more():
+            self._taken += 1
+            self._awaits_backward = True
+            yield self._learner.batches.take()
+
+    def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
+        """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
+        if not self._awaits_backward:
+            raise CotuneError("call step.backward once for each micro-batch; add the losses first")
+        if loss.numel() != 1:
+            raise CotuneError(f"the loss must be one number, not a tensor of shape {loss.shape}")
+        if not float(count) >= 0:
+            raise CotuneError(f"count must not be negative, but is {float(count)}")
+        self._awaits_backward = False
+        if count == 0:
+            return  # All padding. Its loss may well be 0/0.
+        self._count += float(count)
+        self._loss += loss.item()
+        self._engine.backward(self._learner.loss_scale.scale(loss), last=not self._has_more())
+
+    def commit(self) -> StepResult:
+        """Exchange, divide by the global count, clip, and update the weights."""
+        if self.committed:
+            raise CotuneError("this step is already committed")
+        if self._has_more():
+            raise CotuneError("commit the step after the loop over its micro-batches, not inside")
+        self.committed, self._awaits_backward = True, False
+        self._engine.end_backward()
+        compute_s = time.perf_counter() - self._started
+        contribution = self._learner.contribute(self._count, self._loss, self._taken, compute_s)
+        result = self._engine.commit(contribution, self.setting) or self._aborted()
+        self._on_commit(result)
+        return result
+
+    def _has_more(self) -> bool:
+        if self.committed or self._learner.state.progress.finished:
+            return False
+        return self._taken < self.setting.accumulation and self._learner.batches.more
+
+    def _aborted(self) -> StepResult:
+        progress = self._learner.state.progress
+        return StepResult(
+            "aborted", progress.step + 1, self.setting, progress.epoch, progress.samples_seen
+        )

@@ -1,0 +1,42 @@
+"""Refuses, by name and at start-up, what would otherwise train wrongly or fail much later."""
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+
+from cotune.core.errors import InputError
+
+DTYPES = (torch.float32, torch.bfloat16, torch.float16)
+
+# By class name, so that none of these need be imported.
+REFUSED = {
+    "DistributedDataParallel": "pass the bare model, as the job exchanges the gradients itself",
+    "DataParallel": "pass the bare model, and run one process for each device",
+    "FullyShardedDataParallel": "every worker must hold the whole model",
+    "FSDPModule": "every worker must hold the whole model",
+    "DTensor": "every worker must hold the whole model",
+    "SyncBatchNorm": "it makes exchanges of its own; use BatchNorm or GroupNorm",
+    "UninitializedParameter": "run one forward pass first, so that lazy modules have shapes",
+    "LBFGS": "it computes the loss again inside its step",
+    "SparseAdam": "gradients are exchanged dense; use Adam",
+    "ZeroRedundancyOptimizer": "every worker must hold the whole optimizer state",
+    "ReduceLROnPlateau": "it follows a metric and not the samples seen; use another scheduler",
+}
+
+
+def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object) -> None:
+    for part in (*model.modules(), *model.parameters(), optimizer, scheduler):
+        for kind in type(part).__mro__:
+            if why := REFUSED.get(kind.__name__):
+                raise InputError(f"{kind.__name__} is not supported: {why}")
+    for name, parameter in model.named_parameters():
+        if parameter.device.type != "cpu":
+            device = parameter.device.type.upper()
+            raise InputError(f"{name} is on {device}, and only the CPU is supported")
+        if parameter.requires_grad and parameter.dtype not in DTYPES:
+            raise InputError(f"{name} is {parameter.dtype}, but gradients are summed in float32")
+    owned = set(model.parameters())
+    if any(p not in owned for group in optimizer.param_groups for p in group["params"]):
+        raise InputError(
+            "the optimizer has a parameter that is not in the model; register it there"
+        )

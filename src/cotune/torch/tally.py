@@ -1,0 +1,51 @@
+"""The short vector that a step sums over workers with no codec."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from cotune.collective.statistics import SKETCH_LENGTH
+from cotune.core.gradients import Floats
+
+SCALARS = 5
+# Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
+DIGIT_BASE = 16
+DIGITS = 4
+
+
+@dataclass(frozen=True)
+class Tally:
+    count: float
+    loss: float
+    micro_batches: float
+    # How many workers have data left in this epoch, and how many want the job to end.
+    more: float
+    stop: float
+    # From `spread`.
+    fingerprint: Floats
+    sketch: Floats
+    # For each parameter, how many workers used it.
+    used: Floats
+    buffers: Floats
+
+    def pack(self) -> Floats:
+        scalars = self.count, self.loss, self.micro_batches, self.more, self.stop
+        parts = scalars, self.fingerprint, self.sketch, self.used, self.buffers
+        return np.concatenate(parts, dtype=np.float32)
+
+    @classmethod
+    def unpack(cls, values: Floats, parameters: int) -> "Tally":
+        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, parameters])
+        scalars, *vectors = np.split(values, ends)
+        return cls(*scalars.tolist(), *vectors)
+
+    def fingerprints_agree(self, workers: int) -> bool:
+        """Numbers are all equal exactly when their variance is zero."""
+        sums, squares = self.fingerprint.astype(np.float64).reshape(2, DIGITS)
+        return bool((workers * squares == sums**2).all())
+
+
+def spread(fingerprint: int) -> Floats:
+    """Some of a number's digits, and their squares."""
+    digits = np.array([fingerprint // DIGIT_BASE**i % DIGIT_BASE for i in range(DIGITS)])
+    return np.concatenate([digits, digits**2], dtype=np.float32)

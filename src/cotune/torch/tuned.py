@@ -1,0 +1,176 @@
+"""Steps on a cluster. The step loop runs on a thread of its own, and calls the user's thread."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from queue import SimpleQueue
+from threading import Thread
+from typing import Any, TypeVar
+
+from torch import Tensor
+
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.gradients import StandIn
+from cotune.core.jobs import JobSpec
+from cotune.torch import snapshots
+from cotune.torch.learner import Learner
+from cotune.torch.updates import StepResult
+from cotune.worker import run_worker
+from cotune.worker.placement import Placement
+from cotune.worker.trainer import Applied, Commit, Contribution
+
+T = TypeVar("T")
+
+# Of weights; the optimizer's state adds about twice that.
+SHARD_BYTES = 32_000_000
+CLOSING_S = 5.0
+
+
+@dataclass(frozen=True)
+class _Compute:
+    setting: Setting
+    ready: Callable[[int], None]
+    answer: Future[Contribution]
+
+
+@dataclass(frozen=True)
+class _Apply:
+    commit: Commit
+    answer: Future[Applied]
+
+
+@dataclass(frozen=True)
+class _Call:
+    work: Callable[[], Any]
+    answer: Future[Any]
+
+
+@dataclass(frozen=True)
+class _Ended:
+    error: BaseException | None
+
+
+_Request = _Compute | _Apply | _Call | _Ended
+
+
+class _Trainer:
+    """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
+
+    def __init__(self, learner: Learner[Any]) -> None:
+        self.requests: SimpleQueue[_Request] = SimpleQueue()
+        self._learner = learner
+        self.shapes = learner.gradients.shapes
+        self.gradient, self.result = learner.gradients.local, learner.gradients.total
+        self.stand_in: StandIn | None = None
+        self.shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
+        # For a restart before the first checkpoint.
+        self._start = [snapshots.pack(learner.state.tree(), 0, 1)]
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        request = _Compute(configuration.setting, ready, Future())
+        self.requests.put(request)
+        return await asyncio.wrap_future(request.answer)
+
+    async def apply(self, commit: Commit) -> Applied:
+        request = _Apply(commit, Future())
+        self.requests.put(request)
+        return await asyncio.wrap_future(request.answer)
+
+    async def snapshot(self, shard: int) -> bytes:
+        state = self._learner.state
+        return await self._call(lambda: snapshots.pack(state.tree(), shard, self.shards))
+
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+        if fetch is None:
+            packed = self._start
+        else:
+            packed = await asyncio.gather(*map(fetch, range(shards)))
+            self._start = []
+        await self._call(lambda: self._learner.restore(packed))
+        return await self._call(self._learner.state.digest)
+
+    async def offer_weights(self) -> None:
+        await self._call(self._learner.offer_weights)
+
+    async def adopt_weights(self) -> int:
+        await self._call(self._learner.gradients.adopt_weights)
+        return await self._call(self._learner.state.digest)
+
+    async def _call(self, work: Callable[[], T]) -> T:
+        answer: Future[T] = Future()
+        self.requests.put(_Call(work, answer))
+        return await asyncio.wrap_future(answer)
+
+
+class Tuned:
+    def __init__(self, learner: Learner[Any], placement: Placement, spec: JobSpec) -> None:
+        self._learner = learner
+        trainer = _Trainer(learner)
+        self._requests = trainer.requests
+        self._unserved: _Request | None = None
+        self._computing: _Compute | None = None
+        self._stop: Future[None] = Future()
+        self._thread = Thread(
+            target=self._run, args=(placement, spec, trainer), name="cotune", daemon=True
+        )
+        self._thread.start()
+
+    def next_step(self) -> Setting | None:
+        while True:
+            request, self._unserved = self._unserved or self._requests.get(), None
+            if isinstance(request, _Ended):
+                if request.error is not None:
+                    raise request.error
+                return None
+            if not request.answer.set_running_or_notify_cancel():
+                continue
+            if isinstance(request, _Compute):
+                self._computing = request
+                return request.setting
+            assert isinstance(request, _Call)
+            request.answer.set_result(request.work())
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        assert self._computing is not None
+        # A scaled gradient is final only once it has been unscaled.
+        streams = last and not self._learner.loss_scale.scaler
+        self._learner.gradients.backward(loss, self._computing.ready if streams else None)
+
+    def end_backward(self) -> None:
+        pass
+
+    def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
+        assert self._computing is not None
+        self._computing.answer.set_result(contribution)
+        request = self._requests.get()
+        if not isinstance(request, _Apply):
+            self._unserved = request
+            return None
+        if not request.answer.set_running_or_notify_cancel():
+            return None
+        result, signals = self._learner.apply(request.commit, setting)
+        state = self._learner.state
+        request.answer.set_result(Applied(signals, state.digest(), state.progress.finished))
+        return result
+
+    def close(self) -> None:
+        self._stop.cancel()
+        self._thread.join(CLOSING_S)
+
+    def _run(self, placement: Placement, spec: JobSpec, trainer: _Trainer) -> None:
+        async def until_stopped() -> None:
+            work = asyncio.ensure_future(run_worker(placement, spec, trainer))
+            asyncio.wrap_future(self._stop).add_done_callback(lambda _: work.cancel())
+            with contextlib.suppress(asyncio.CancelledError):
+                await work
+
+        try:
+            asyncio.run(until_stopped())
+        except BaseException as error:
+            self._requests.put(_Ended(error))
+        else:
+            self._requests.put(_Ended(None))

@@ -1,0 +1,111 @@
+"""Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from cotune.core.configuration import Setting
+from cotune.torch.gradients import Gradients, norm
+from cotune.torch.schedule import Schedule
+from cotune.torch.state import Progress
+from cotune.torch.tally import Tally
+
+# The smoothed loss forgets over about 1 / (1 - LOSS_DECAY) micro-batches a worker.
+LOSS_DECAY = 0.98
+# No target is reached on the luck of the first few batches.
+SETTLED_LOSS_WEIGHT = 0.25
+CLIP_EPSILON = 1e-6
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """What became of a step. It is the same on every worker.
+
+    applied: the weights moved.
+    skipped: they did not, as a gradient was not finite or nothing counted; the data is passed.
+    aborted: the job is going back to a checkpoint, and will offer the data again.
+    """
+
+    outcome: Literal["applied", "skipped", "aborted"]
+    step: int
+    setting: Setting
+    epoch: int
+    samples_seen: int
+    # The mean over all workers; NaN unless the step was applied.
+    loss: float = math.nan
+    # Of the mean gradient, before clipping.
+    grad_norm: float = math.nan
+    # The schedule's rate for the first parameter group, and the batch size's factor on it.
+    lr: float = math.nan
+    lr_factor: float = math.nan
+    non_finite_ranks: tuple[int, ...] = ()
+
+    @property
+    def applied(self) -> bool:
+        return self.outcome == "applied"
+
+
+@dataclass(frozen=True)
+class Updater:
+    gradients: Gradients
+    schedule: Schedule
+    max_grad_norm: float | None
+    workers: int
+    # The accumulation for which the owner chose the learning rate and the schedule.
+    own_accumulation: int
+
+    def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
+        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
+        grad_norm = norm(self.gradients.total) / tally.count
+        if not math.isfinite(grad_norm):
+            return replace(skipped, grad_norm=math.inf)
+        clip = min(1.0, (self.max_grad_norm or math.inf) / (grad_norm + CLIP_EPSILON))
+        self.gradients.total *= clip / tally.count
+        self.gradients.hand_to_optimizer(tally.used)
+
+        own = self.own_accumulation
+        noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
+        factor = self.schedule.factor(skipped.setting.accumulation / own, noise_scale)
+        with self.schedule.applied(progress.samples_seen, factor) as lr:
+            self.schedule.optimizer.step()
+        self._record(progress, tally)
+        return replace(
+            skipped,
+            outcome="applied",
+            samples_seen=progress.samples_seen,
+            loss=tally.loss / tally.count,
+            grad_norm=grad_norm,
+            lr=lr,
+            lr_factor=factor,
+        )
+
+    def _record(self, progress: Progress, tally: Tally) -> None:
+        each = tally.micro_batches / self.workers
+        before = progress.batches_seen
+        progress.batches_seen += each / self.own_accumulation
+        self.schedule.advance(before, progress.batches_seen)
+        progress.samples_seen += round(tally.count)
+        kept = LOSS_DECAY**each
+        progress.loss_sum = kept * progress.loss_sum + (1 - kept) * tally.loss / tally.count
+        progress.loss_weight = kept * progress.loss_weight + (1 - kept)
+
+
+@dataclass(frozen=True)
+class Goal:
+    """The job ends at whichever comes first."""
+
+    target_loss: float | None
+    max_samples: int | None
+    epochs: int | None
+
+    def reached_target(self, progress: Progress) -> bool:
+        if self.target_loss is None or progress.loss_weight < SETTLED_LOSS_WEIGHT:
+            return False
+        return progress.loss_sum / progress.loss_weight <= self.target_loss
+
+    def met(self, progress: Progress) -> bool:
+        return (
+            self.reached_target(progress)
+            or progress.samples_seen >= (self.max_samples or math.inf)
+            or progress.epoch >= (self.epochs or math.inf)
+        )
