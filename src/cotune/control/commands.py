@@ -1,5 +1,8 @@
 """An operator's commands about one job."""
 
+from collections.abc import Iterable
+from difflib import get_close_matches
+
 from cotune.control.job import Job
 from cotune.control.work import Adopt, Cancel, Pin, Seed
 from cotune.core.configuration import Setting
@@ -10,7 +13,7 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
         case Seed(checkpoint=checkpoint):
-            require_unused(job)
+            _require_unused(job)
             job.seed = checkpoint
         case Adopt():
             if not job.behind:
@@ -30,7 +33,12 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
             job.pinned = setting
 
 
-def require_unused(job: Job) -> None:
+def unknown_job(name: str, known: Iterable[str]) -> InputError:
+    hint = "".join(f"; did you mean {near!r}?" for near in get_close_matches(name, known, n=1))
+    return InputError(f"there is no job named {name!r}{hint}")
+
+
+def _require_unused(job: Job) -> None:
     if job.latest.entry or job.latest.checkpoints or job.seed or job.request or job.behind:
         raise InputError(f"there is already a job named {job.name!r}")
     if job.cancelled:

@@ -12,12 +12,12 @@ from cotune.control import records
 from cotune.control.admission import MAX_LIVE_JOBS, spec_fault
 from cotune.control.author import Author
 from cotune.control.batch import Batch
-from cotune.control.commands import apply_command
+from cotune.control.commands import apply_command, unknown_job
 from cotune.control.job import Job
 from cotune.control.records import FleetRecord, JobRecord
 from cotune.control.rules import Links
 from cotune.control.tuner import Tuner
-from cotune.control.work import Collect, Command, Done, Freeze, Send, StepDown, Work
+from cotune.control.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
 from cotune.control.writer import Writer
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec
@@ -96,7 +96,7 @@ class Controller:
     def link_sample(self, now: float, sample: LinkSample) -> None:
         # A sample that spans a pause of its monitor says little about the present.
         if sample.pod in self.links.sampled_at and 0 < sample.seconds <= self.links.stale_after_s:
-            self.links.sampled_at[sample.pod] = now
+            self.links.sampled_at[sample.pod], self.links.samples[sample.pod] = now, sample
             self.tuner.policy.observe_link(now, sample)
 
     def tick(self, now: float) -> list[Work]:
@@ -115,6 +115,8 @@ class Controller:
             self.tuner.frozen = command.frozen
             self._fleet_commands.append(command_id)
             return self._write(now)
+        if command.job not in self.jobs and not isinstance(command, Seed):
+            raise unknown_job(command.job, self.jobs)
         job = self.jobs.get(command.job) or self._blank(now, command.job)
         apply_command(job, command)
         self.jobs[job.name] = job

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cotune.control.job import Job
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec
+from cotune.core.measurements import LinkSample
 from cotune.tuning.policy import Decision
 
 # A monitor that has been silent for this many control intervals is stale.
@@ -60,6 +61,7 @@ class Links:
         self.specs = {link.pod: link for link in fleet.links}
         self.caps = {link.pod: link.fleet_cap for link in fleet.links if link.fleet_cap is not None}
         self.sampled_at = {link.pod: -inf for link in fleet.links if link.monitored}
+        self.samples: dict[int, LinkSample] = {}
         self.stale_after_s = STALE_INTERVALS * fleet.control_interval
 
     def capacity(self, spec: JobSpec) -> float:
@@ -85,7 +87,7 @@ class Links:
         """The highest ceiling that the caps leave for a job."""
         room = inf
         for pod in self.caps.keys() & spec.pod_sizes.keys():
-            sharing = [other for other in _on(pod, jobs) if other is not job]
+            sharing = [other for other in jobs_on(pod, jobs) if other is not job]
             free = self.caps[pod] - sum(other.granted for other in sharing)
             # What is freed for a job that waits to start must not be taken by another.
             if not job.request and any(other.request for other in sharing):
@@ -108,7 +110,7 @@ class Links:
         """Lower ceilings that would let waiting jobs start, or fit a cap that has been lowered."""
         cuts: dict[Job, float] = {}
         for pod, cap in self.caps.items():
-            sharing = list(_on(pod, jobs))
+            sharing = list(jobs_on(pod, jobs))
             over = sum(job.granted for job in sharing) > cap * (1 + _ROUNDING)
             if over or any(job.opening for job in sharing):
                 share = cap / len(sharing)
@@ -118,10 +120,10 @@ class Links:
         return cuts
 
     def _share(self, pod: int, jobs: Collection[Job]) -> float:
-        return self.caps[pod] / sum(1 for _ in _on(pod, jobs))
+        return self.caps[pod] / sum(1 for _ in jobs_on(pod, jobs))
 
 
-def _on(pod: int, jobs: Iterable[Job]) -> Iterable[Job]:
+def jobs_on(pod: int, jobs: Iterable[Job]) -> Iterable[Job]:
     """The jobs that use a pod's link, or wait to."""
     for job in jobs:
         spec = job.latest.spec

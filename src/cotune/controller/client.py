@@ -1,0 +1,90 @@
+"""The operator's end of a request. It travels on the signed channel, so no key is ever sent."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.tickets import Address
+from cotune.protocol.messages import OPERATOR, SILENCE_S, Presence, encode
+from cotune.transport import Channel, Refused, connect
+
+PATIENCE_S = 10.0
+_RETRY_S = 0.1
+
+_decoder = msgspec.msgpack.Decoder(Presence | Answer | Rejection | Deposed)
+Value = TypeVar("Value")
+
+
+class NoLeader(CotuneError):
+    pass
+
+
+class Operator(NamedTuple):
+    replicas: Sequence[Address]
+    key: bytes
+    patience: float = PATIENCE_S
+
+    async def ask(self, request: Request, kind: type[Value]) -> Value:
+        """Ask whichever replica leads, waiting out a failover. `kind` is the answer's type."""
+        troubles = dict.fromkeys(self.replicas, "it did not answer")
+        refusals: set[Address] = set()
+        tries = [
+            asyncio.create_task(self._persist(address, request, troubles, refusals))
+            for address in self.replicas
+        ]
+        try:
+            done, _ = await asyncio.wait(
+                tries, timeout=self.patience, return_when=asyncio.FIRST_COMPLETED
+            )
+        finally:
+            for task in tries:
+                task.cancel()
+        if not done:
+            why = "; ".join(f"{address}: {trouble}" for address, trouble in troubles.items())
+            raise NoLeader(f"no leading controller answered in {self.patience:g} s ({why})")
+        reply = done.pop().result()
+        if isinstance(reply, Rejection):
+            raise InputError(reply.why)
+        return msgspec.msgpack.decode(reply.value, type=kind)
+
+    async def _persist(
+        self,
+        address: Address,
+        request: Request,
+        troubles: dict[Address, str],
+        refusals: set[Address],
+    ) -> Answer | Rejection:
+        while True:
+            try:
+                channel = await connect(address, OPERATOR, self.key)
+                troubles[address] = "it stands by"
+                try:
+                    return await _converse(channel, request)
+                finally:
+                    channel.abort()
+            except OSError as error:
+                troubles[address] = error.strerror or str(error) or "it fell silent"
+                if isinstance(error, Refused):
+                    refusals.add(address)
+                    if len(refusals) == len(self.replicas):
+                        raise
+            await asyncio.sleep(_RETRY_S)
+
+
+async def _converse(channel: Channel, request: Request) -> Answer | Rejection:
+    """Send the request whenever this replica begins to lead."""
+    asked_in: int | None = None
+    while True:
+        async with asyncio.timeout(SILENCE_S):
+            reply = _decoder.decode(await channel.receive())
+        if isinstance(reply, Answer | Rejection):
+            return reply
+        if isinstance(reply, Presence):
+            channel.send(encode(Presence()))
+            if reply.term not in (None, asked_in):
+                asked_in = reply.term
+                channel.send(encode(request))

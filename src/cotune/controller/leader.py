@@ -1,0 +1,179 @@
+"""One term of a replica as leader: feeds the pure controller, and does what it asks."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Callable
+from functools import partial
+
+import structlog
+
+from cotune.control import records, status
+from cotune.control.controller import Controller
+from cotune.control.work import Collect, Done, Send, StepDown, Work
+from cotune.controller.guard import GuardedPolicy
+from cotune.controller.metrics import Metrics
+from cotune.controller.requests import Explain, FindCheckpoint, Request, Status
+from cotune.core.entries import Entry
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec
+from cotune.core.measurements import LinkSample
+from cotune.core.transactions import Outcome, Transaction
+from cotune.ledger.term import Term
+from cotune.protocol.messages import Report
+from cotune.tuning.policies import make_policy
+
+# Time for leads to report to a new leader, before its first plan.
+_GATHERING_S = 0.1
+_UNIX_AT_ZERO = time.time() - time.monotonic()
+
+_log = structlog.get_logger()
+
+
+def now() -> float:
+    """Close to Unix time, so that replicas roughly agree; but it never jumps."""
+    return _UNIX_AT_ZERO + time.monotonic()
+
+
+class TermOver(Exception):
+    pass
+
+
+class Leader:
+    def __init__(
+        self,
+        term: Term,
+        fleet: FleetSpec,
+        metrics: Metrics,
+        send: Callable[[Send], None],
+        collect: Callable[[Collect], None],
+    ) -> None:
+        self.term = term
+        self._metrics, self._send, self._collect = metrics, send, collect
+        on_error = metrics.errors.labels("policy").inc
+        policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
+        self.controller = Controller(fleet, policy, term.values, now())
+        self._command_ids = itertools.count()
+        self._commands: dict[int, asyncio.Future[bool]] = {}
+        self._over = False
+
+    async def run(self) -> str:
+        """Lead until the term ends, and say why it did."""
+        ticking = asyncio.create_task(self._tick())
+        try:
+            return await self.term.ended()
+        finally:
+            ticking.cancel()
+            self._resign()
+            for saved in self._commands.values():
+                saved.set_result(False)
+
+    def report(self, job: str, report: Report) -> None:
+        self._step(partial(self.controller.report, now(), job, report))
+
+    def disconnected(self, job: str) -> None:
+        self.controller.disconnected(job)
+
+    def link_sample(self, sample: LinkSample) -> None:
+        self.controller.link_sample(now(), sample)
+
+    async def answer(self, request: Request) -> object:
+        """Raises `InputError` for a wrong request, and `TermOver`."""
+        match request:
+            case Status():
+                return status.fleet_status(self.controller, now())
+            case Explain(job, first, last):
+                return status.explain(self.controller, now(), job, first, last, self.log(job))
+            case FindCheckpoint(job, step):
+                return status.kept_checkpoint(self.controller, job, step)
+        command_id = next(self._command_ids)
+        self._step(partial(self.controller.command, now(), command_id, request))
+        if self._over:
+            raise TermOver
+        saved = self._commands[command_id] = asyncio.get_running_loop().create_future()
+        if not await asyncio.shield(saved):
+            raise TermOver
+        _log.info("command_saved", command=type(request).__name__, job=getattr(request, "job", None))
+        return None
+
+    def log(self, job: str) -> list[Entry]:
+        """The job's entries that the ledger still holds."""
+        last = status.find_job(self.controller, job).number
+        numbers = range(max(1, last - records.KEPT_ENTRIES), last + 1)
+        keys = [records.entry_key(job, number) for number in numbers]
+        values = self.term.values
+        return [records.decode(key, values[key], Entry) for key in keys if key in values]
+
+    async def _tick(self) -> None:
+        interval = self.controller.fleet.control_interval
+        due = now() + min(_GATHERING_S, interval)
+        while True:
+            await asyncio.sleep(due - now())
+            with self._metrics.plan_s.time():
+                self._step(partial(self.controller.tick, now()))
+            # After a stall, plans must not follow each other at once: the policy counts on its pace.
+            due = max(due + interval, now() + interval / 2)
+
+    def _step(self, event: Callable[[], list[Work]]) -> None:
+        if self._over:
+            return
+        try:
+            for work in event():
+                self._perform(work)
+        except InputError:
+            raise
+        except Exception:
+            # The controller's state is now in doubt, but the ledger's is not.
+            self._metrics.errors.labels("controller").inc()
+            _log.exception("controller_failed")
+            self._resign()
+
+    def _perform(self, work: Work) -> None:
+        match work:
+            case Send():
+                self._send(work)
+            case Transaction():
+                outcome = self.term.commit(work)
+                outcome.add_done_callback(partial(self._written, work, now()))
+            case Collect():
+                self._collect(work)
+            case Done(command_id):
+                self._commands.pop(command_id).set_result(True)
+            case StepDown(why):
+                _log.warning("stepping_down", why=why)
+                self._resign()
+
+    def _written(
+        self, transaction: Transaction, began: float, future: asyncio.Future[Outcome]
+    ) -> None:
+        outcome = future.result()
+        self._step(partial(self.controller.written, now(), transaction.id, outcome))
+        if outcome is Outcome.SAVED:
+            self._metrics.write_s.observe(now() - began)
+            self._metrics.written.inc(sum(map(len, transaction.put.values())))
+            for key, value in transaction.put.items():
+                if entry := records.decode_entry(key, value):
+                    self._note(entry)
+
+    def _note(self, entry: Entry) -> None:
+        self._metrics.entries.labels(entry.kind).inc()
+        configuration = entry.configuration
+        _log.info(
+            "entry_saved",
+            job=configuration.job,
+            number=entry.number,
+            kind=entry.kind,
+            generation=configuration.generation,
+            version=configuration.version,
+            step=configuration.effective_step,
+            bits=configuration.setting.bits,
+            accumulation=configuration.setting.accumulation,
+            ceiling=configuration.grant.ceiling,
+            reason=configuration.reason.code,
+            why=configuration.reason.text,
+            checkpoint=entry.checkpoint and entry.checkpoint.step,
+        )
+
+    def _resign(self) -> None:
+        self._over = True
+        self.term.resign()

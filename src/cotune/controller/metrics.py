@@ -1,0 +1,98 @@
+"""Prometheus metrics. Those of jobs and links are read at each scrape, so ended jobs leave none."""
+
+from collections.abc import Callable, Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cotune.control.status import FleetStatus, JobStatus, LinkStatus
+
+_SECONDS = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
+
+_JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
+    "step": ("Newest committed step", lambda job: job.step),
+    "generation": ("Starts so far", lambda job: job.generation),
+    "step_seconds": ("Length of the last step", lambda job: job.step_s),
+    "loss": ("Mean loss of the last few steps", lambda job: job.loss),
+    "diverged": ("1 if the last loss was not a number", lambda job: job.diverged),
+    "bits": ("Precision in force", lambda job: job.current and job.current.setting.bits),
+    "accumulation": (
+        "Micro-batches a step",
+        lambda job: job.current and job.current.setting.accumulation,
+    ),
+    "ceiling_bytes_per_second": (
+        "Grant in force",
+        lambda job: job.current and job.current.grant.ceiling,
+    ),
+    "version": ("Version in force", lambda job: job.current and job.current.version),
+    "pending": ("1 while a saved version has had no round", lambda job: job.pending is not None),
+    "checkpoint_step": ("Newest acknowledged step", lambda job: max(job.checkpoints, default=0)),
+}
+_LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {
+    "capacity_bytes_per_second": ("Capacity each way", lambda link: link.capacity),
+    "fleet_cap_bytes_per_second": ("Limit on the sum of ceilings", lambda link: link.fleet_cap),
+    "granted_bytes_per_second": ("Sum of the jobs' ceilings", lambda link: link.granted),
+    "load_ratio": ("All traffic, as a share of capacity", lambda link: link.load),
+    "fleet_load_ratio": ("The fleet's traffic, as a share", lambda link: link.fleet_load),
+    "monitor_stale": ("1 while its monitor is silent", lambda link: link.monitor == "stale"),
+}
+
+
+class Metrics(Collector):
+    """`fleet` gives None on a replica that stands by."""
+
+    def __init__(
+        self, fleet: Callable[[], FleetStatus | None], refused: Callable[[], int]
+    ) -> None:
+        self._fleet, self._refused = fleet, refused
+        self.registry = registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        registry.register(self)
+        self.leading = Gauge("cotune_leading", "1 on the replica that leads", registry=registry)
+        self.terms = Counter("cotune_terms", "Times this replica took the lead", registry=registry)
+        self.entries = Counter("cotune_entries", "Entries saved", ["kind"], registry=registry)
+        self.written = Counter("cotune_ledger_written_bytes", "Bytes saved", registry=registry)
+        self.errors = Counter(
+            "cotune_errors", "Faults that were logged and survived", ["where"], registry=registry
+        )
+        for where in ("policy", "controller", "collection", "message"):
+            self.errors.labels(where)
+        self.plan_s = Histogram(
+            "cotune_plan_seconds", "One planning pass", buckets=_SECONDS, registry=registry
+        )
+        self.write_s = Histogram(
+            "cotune_write_seconds", "One ledger write", buckets=_SECONDS, registry=registry
+        )
+
+    def collect(self) -> Iterator[Metric]:
+        why = "Callers refused for their key or protocol"
+        yield CounterMetricFamily("cotune_refused_callers", why, self._refused())
+        if fleet := self._fleet():
+            yield GaugeMetricFamily("cotune_frozen", "1 while tuning is frozen", fleet.frozen)
+            yield from _job_metrics(fleet)
+            yield from _link_metrics(fleet)
+
+
+def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
+    # Prometheus itself sets the label `job`, to the name of the scrape.
+    jobs = [job for job in fleet.jobs if job.state not in ("finished", "cancelled")]
+    states = GaugeMetricFamily("cotune_job_state", "1 for a job's state", labels=["name", "state"])
+    for job in jobs:
+        states.add_metric([job.name, job.state], 1)
+    yield states
+    for name, (meaning, read) in _JOB_GAUGES.items():
+        family = GaugeMetricFamily(f"cotune_job_{name}", meaning, labels=["name"])
+        for job in jobs:
+            if (value := read(job)) is not None:
+                family.add_metric([job.name], value)
+        yield family
+
+
+def _link_metrics(fleet: FleetStatus) -> Iterator[Metric]:
+    for name, (meaning, read) in _LINK_GAUGES.items():
+        family = GaugeMetricFamily(f"cotune_link_{name}", meaning, labels=["pod"])
+        for link in fleet.links:
+            if (value := read(link)) is not None:
+                family.add_metric([str(link.pod)], value)
+        yield family

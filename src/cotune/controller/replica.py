@@ -1,0 +1,107 @@
+"""One controller replica: it serves callers, stands by, and leads when it is elected."""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+
+from cotune.control.status import FleetStatus, fleet_status
+from cotune.controller.collector import Collector, StoreFinder
+from cotune.controller.leader import Leader, now
+from cotune.controller.metrics import Metrics
+from cotune.controller.switchboard import Switchboard
+from cotune.controller.web import serve_web, viewer_password
+from cotune.core.jobs import FleetSpec
+from cotune.core.tickets import Address, derive_key
+from cotune.history.events import LeaderElected
+from cotune.history.files import HistoryWriter
+from cotune.ledger import Ledger, LedgerAccess
+from cotune.ledger.term import Term
+from cotune.protocol.messages import JOB, MONITOR, OPERATOR
+from cotune.transport import Server, serve
+from cotune.tuning.policies import make_policy
+
+_log = structlog.get_logger()
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplicaPlan:
+    replica: int
+    # Where leads, monitors and operators call.
+    listen: Address
+    # The cluster's secret, from which every caller's key is derived.
+    secret: bytes
+    fleet: FleetSpec
+    ledger: LedgerAccess
+    # Metrics, status and the live report. None serves no HTTP.
+    http: Address | None = None
+    store_for: StoreFinder = lambda _: None
+    history: Path | None = None
+
+
+async def run_replica(plan: ReplicaPlan) -> None:
+    """Until cancelled."""
+    await _Replica(plan).run()
+
+
+class _Replica:
+    def __init__(self, plan: ReplicaPlan) -> None:
+        # A wrong name should fail now, and its imports should not slow a failover.
+        make_policy(plan.fleet.policy, plan.fleet)
+        self._plan = plan
+        self._server: Server | None = None
+        self._metrics = Metrics(self._status, lambda: self._server.refused if self._server else 0)
+        errors = self._metrics.errors
+        self._switchboard = Switchboard(plan.fleet, errors.labels("message").inc)
+        self._collector = Collector(plan.store_for, errors.labels("collection").inc)
+
+    async def run(self) -> None:
+        plan = self._plan
+        async with contextlib.AsyncExitStack() as stack:
+            self._server = await serve(plan.listen, self._key_for, self._switchboard.handle)
+            stack.callback(self._server.close)
+            if plan.http:
+                password = viewer_password(plan.secret)
+                web = serve_web(plan.http, password, self._metrics, self._switchboard)
+                await stack.enter_async_context(web)
+            ledger = Ledger(plan.ledger, nearest=plan.replica)
+            stack.push_async_callback(ledger.close)
+            _log.info("standing_by", listen=str(plan.listen))
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._switchboard.run())
+                tasks.create_task(self._collector.run())
+                while True:
+                    await self._lead(await ledger.campaign(plan.replica))
+
+    async def _lead(self, term: Term) -> None:
+        plan, switchboard = self._plan, self._switchboard
+        try:
+            leader = Leader(term, plan.fleet, self._metrics, switchboard.send, self._collector.add)
+            switchboard.lead(leader)
+            self._note_election(leader)
+            _log.warning("term_ended", term=term.number, why=await leader.run())
+        finally:
+            term.resign()
+            switchboard.lead(None)
+            self._metrics.leading.set(0)
+
+    def _note_election(self, leader: Leader) -> None:
+        plan = self._plan
+        _log.info("elected", term=leader.term.number, jobs=len(leader.controller.jobs))
+        self._metrics.terms.inc()
+        self._metrics.leading.set(1)
+        if plan.history:
+            writer = HistoryWriter(plan.history, f"controller-{plan.replica}")
+            with contextlib.closing(writer):
+                writer.write(LeaderElected(time.time(), plan.replica))
+
+    def _status(self) -> FleetStatus | None:
+        leader = self._switchboard.leader
+        return fleet_status(leader.controller, now()) if leader else None
+
+    def _key_for(self, identity: str) -> bytes | None:
+        may_call = identity == OPERATOR or identity.startswith((JOB, MONITOR))
+        return derive_key(self._plan.secret, identity) if may_call else None

@@ -1,0 +1,46 @@
+"""What an operator's command line asks of the leading replica, and what it answers."""
+
+from typing import TypeAlias
+
+from msgspec import Raw, Struct
+
+from cotune.control.work import Command
+
+LAST_STEP = 2**62
+
+
+class Status(Struct, frozen=True, tag=True):
+    """Answered with a `FleetStatus`."""
+
+
+class Explain(Struct, frozen=True, tag=True):
+    """Answered with an `Explanation`."""
+
+    job: str
+    first: int = 0
+    last: int = LAST_STEP
+
+
+class FindCheckpoint(Struct, frozen=True, tag=True):
+    """Answered with a kept `Manifest`: of `step`, or else the newest."""
+
+    job: str
+    step: int | None = None
+
+
+# A command is answered with None, once it is saved.
+Request: TypeAlias = Status | Explain | FindCheckpoint | Command
+
+
+class Answer(Struct, frozen=True, tag=True):
+    value: Raw
+
+
+class Rejection(Struct, frozen=True, tag=True):
+    """The request is wrong, and nothing was done."""
+
+    why: str
+
+
+class Deposed(Struct, frozen=True, tag=True):
+    """This replica does not lead. A command may or may not have been saved."""

@@ -1,0 +1,177 @@
+"""A replica's callers: job leads, link monitors and operators. They stay through changes of term."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from math import inf
+
+import msgspec
+import structlog
+
+from cotune.control.admission import report_fault
+from cotune.control.work import Send
+from cotune.controller.leader import Leader, TermOver, now
+from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec
+from cotune.protocol import messages
+from cotune.protocol.messages import JOB, MONITOR, Presence, Reading, Report, encode
+from cotune.transport import Channel
+
+# A job has one lead, but a new one may call before the old one's channel has timed out.
+CHANNELS_PER_JOB = 4
+MAX_MESSAGE_BYTES = 2 << 20
+# One identity gets this share of the replica's time, after a burst. Past that it has to wait.
+_TIME_SHARE = 0.05
+_BURST_S = 0.5
+# A message costs at least this share of a control interval, since it may cause a write.
+_LEAST_COST = 0.001
+# Steady clocks drift apart by less than this.
+_CLOCK_DRIFT = 1e-3
+
+_FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report)
+_FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
+_FROM_OPERATOR = msgspec.msgpack.Decoder(Presence | Request)
+_log = structlog.get_logger()
+
+
+class BadMessage(Exception):
+    pass
+
+
+@dataclass
+class _Caller:
+    """All that is connected under one identity."""
+
+    # When each channel was last heard, the oldest channel first.
+    channels: dict[Channel, float] = field(default_factory=dict)
+    # When its share of time will have paid for all that it has sent.
+    paid_up_at: float = -inf
+    # For a monitor: the least seen of our clock less its clock.
+    clock_offset: float = inf
+    offset_at: float = 0.0
+
+
+class Switchboard:
+    def __init__(self, fleet: FleetSpec, on_bad_message: Callable[[], None]) -> None:
+        self._interval = fleet.control_interval
+        self._on_bad_message = on_bad_message
+        self._bad_messages = 0
+        self._callers: dict[str, _Caller] = {}
+        self.leader: Leader | None = None
+
+    def lead(self, leader: Leader | None) -> None:
+        """Tell every caller that this replica now leads, or stands by."""
+        self.leader = leader
+        self._announce()
+
+    def send(self, send: Send) -> None:
+        if caller := self._callers.get(JOB + send.job):
+            message = encode(send.update)
+            for channel in caller.channels:
+                channel.send(message)
+
+    async def run(self) -> None:
+        """Send heartbeats, and hang up on the silent."""
+        while True:
+            before = now()
+            await asyncio.sleep(messages.HEARTBEAT_S)
+            self._announce()
+            # After a stall of our own, their answers may be waiting unread.
+            cutoff = before - (messages.SILENCE_S - messages.HEARTBEAT_S)
+            for identity, caller in list(self._callers.items()):
+                for channel, heard_at in caller.channels.items():
+                    if max(heard_at, caller.paid_up_at) < cutoff:
+                        channel.abort()
+                if not caller.channels and caller.paid_up_at < before:
+                    del self._callers[identity]
+
+    async def handle(self, channel: Channel) -> None:
+        identity = channel.identity
+        caller = self._callers.setdefault(identity, _Caller())
+        open_channels = [each for each in caller.channels if not each.closed]
+        if identity != messages.OPERATOR and len(open_channels) >= CHANNELS_PER_JOB:
+            open_channels[0].abort()
+        caller.channels[channel], caller.clock_offset = now(), inf
+        channel.send(self._presence())
+        try:
+            await self._listen(channel, caller)
+        except (BadMessage, msgspec.DecodeError) as error:
+            self._note_bad_message(identity, error)
+        finally:
+            del caller.channels[channel]
+            if self.leader and identity.startswith(JOB) and not caller.channels:
+                self.leader.disconnected(identity.removeprefix(JOB))
+
+    async def _listen(self, channel: Channel, caller: _Caller) -> None:
+        identity = channel.identity
+        while True:
+            data = await channel.receive()
+            began = caller.channels[channel] = now()
+            if len(data) > MAX_MESSAGE_BYTES:
+                raise BadMessage(f"a message of {len(data)} bytes is over {MAX_MESSAGE_BYTES}")
+            if identity.startswith(JOB):
+                self._from_lead(identity.removeprefix(JOB), data)
+            elif identity.startswith(MONITOR):
+                self._from_monitor(identity, caller, data)
+            else:
+                await self._from_operator(channel, data)
+                continue
+            cost = max(now() - began, _LEAST_COST * self._interval)
+            caller.paid_up_at = max(caller.paid_up_at, began) + cost / _TIME_SHARE
+            if (wait := caller.paid_up_at - began - _BURST_S / _TIME_SHARE) > 0:
+                await asyncio.sleep(wait)
+
+    def _from_lead(self, job: str, data: bytes) -> None:
+        report = _FROM_LEAD.decode(data)
+        if isinstance(report, Report) and self.leader:
+            if fault := report_fault(job, report):
+                raise BadMessage(f"a report is refused, as {fault}")
+            self.leader.report(job, report)
+
+    def _from_monitor(self, identity: str, caller: _Caller, data: bytes) -> None:
+        reading = _FROM_MONITOR.decode(data)
+        if not isinstance(reading, Reading):
+            return
+        sample = reading.sample
+        if identity != f"{MONITOR}{sample.pod}":
+            raise BadMessage(f"it sent a sample of pod {sample.pod}")
+        if not all(0 <= count < inf for count in (sample.total_bytes, sample.fleet_bytes or 0)):
+            raise BadMessage("its sample is out of range")
+        arrived = now()
+        offset = arrived - reading.taken_at
+        drift = (arrived - caller.offset_at) * _CLOCK_DRIFT
+        caller.clock_offset, caller.offset_at = min(offset, caller.clock_offset + drift), arrived
+        # A reading that was held up on its way is old news, however fresh it looks.
+        if self.leader and offset - caller.clock_offset <= 2 * self._interval:
+            self.leader.link_sample(sample)
+
+    async def _from_operator(self, channel: Channel, data: bytes) -> None:
+        request = _FROM_OPERATOR.decode(data)
+        if isinstance(request, Presence):
+            return
+        reply: Answer | Rejection | Deposed = Deposed()
+        try:
+            if self.leader:
+                reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
+        except InputError as error:
+            reply = Rejection(str(error))
+        except TermOver:
+            pass
+        channel.send(encode(reply))
+
+    def _presence(self) -> bytes:
+        return encode(Presence(self.leader.term.number if self.leader else None))
+
+    def _announce(self) -> None:
+        presence = self._presence()
+        for caller in self._callers.values():
+            for channel in caller.channels:
+                channel.send(presence)
+
+    def _note_bad_message(self, identity: str, error: Exception) -> None:
+        self._bad_messages += 1
+        self._on_bad_message()
+        # Logged at each doubling only, so that a faulty peer cannot fill a disk.
+        if self._bad_messages.bit_count() == 1:
+            _log.warning("bad_message", caller=identity, why=str(error), so_far=self._bad_messages)
