@@ -9,17 +9,14 @@ Body = TypeVar("Body")
 
 
 class Kind(IntEnum):
-    # These two belong to no attempt.
-    HEARTBEAT = 0
-    MESSAGE = 1
     # A partial sum on its way up a chunk's tree, and the whole sum on its way down.
-    PARTIAL = 2
-    RESULT = 3
+    PARTIAL = 1
+    RESULT = 2
     # A codec's payload, between the owners of a chunk.
-    ENCODED = 4
+    ENCODED = 3
     # A stand-in's bytes over the spine, and the word that starts and ends their crossing.
-    FILLER = 5
-    SIGNAL = 6
+    FILLER = 4
+    SIGNAL = 5
 
 
 class Label(NamedTuple):

@@ -1,0 +1,159 @@
+"""Moves records over one socket, on the event loop, with no buffer of its own."""
+
+import asyncio
+import socket
+from collections.abc import Callable
+
+from cotune.transport import tcp
+from cotune.transport.frames import BadFrame, Outbox, Reader
+from cotune.transport.pacer import LARGEST_WRITE, Pacer
+from cotune.transport.throttle import Throttle
+
+
+class Connection:
+    """Writes what is in `outbox`, through `pacer` if it crosses the spine, and feeds `reader`.
+
+    `scratch` may be shared by all connections on one loop.
+    """
+
+    def __init__(
+        self,
+        sock: socket.socket,
+        outbox: Outbox,
+        reader: Reader,
+        scratch: memoryview,
+        pacer: Pacer | None,
+        on_drained: Callable[[], None],
+        on_broken: Callable[[str], None],
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._socket, self._outbox, self.reader, self._scratch = sock, outbox, reader, scratch
+        self._pacer, self._on_drained, self._on_broken = pacer, on_drained, on_broken
+        tcp.tune(sock)
+        self._throttle = Throttle(sock, pacer, self.flush) if pacer else None
+        # The end of a write that the kernel had no room for.
+        self._unsent: list[bytes | memoryview] = []
+        self._flush_due = self._closed = False
+        # Set by traffic, and cleared by whoever watches for silence.
+        self.heard = self.spoke = False
+        self._loop.add_reader(sock.fileno(), self._read)
+
+    def flush(self) -> None:
+        """Make one write, and see to it that more follow. Other connections get turns between."""
+        if self._closed or self._unsent:
+            return
+        limit = LARGEST_WRITE
+        if self._throttle:
+            if not (waiting := len(self._outbox)):
+                self._throttle.idle()
+            limit = waiting and self._throttle.allowance(waiting)
+        of_frames = self._outbox.frame_bytes > 0
+        pieces = self._outbox.take(limit) if limit else []
+        if not pieces:
+            return
+        if self._throttle:
+            self._throttle.wrote(sum(map(len, pieces)), of_frames)
+        self._write(pieces)
+        if self._unsent:
+            self._loop.add_writer(self._socket.fileno(), self._write_unsent)
+        if of_frames and not self._outbox.frame_bytes:
+            self._on_drained()
+
+    def release_memory(self) -> None:
+        """Stop reading from payloads, which may now change."""
+        self._unsent = [bytes(piece) for piece in self._unsent]
+
+    def heed_cut(self) -> None:
+        """What the kernel holds from before a cut must leave soon or never.
+
+        Otherwise it would all go at once when a partition heals, at many times the new grant.
+        """
+        if self._throttle and self._pacer:
+            offset = self._throttle.written
+            self._loop.call_later(self._pacer.interval / 2, self._check_backlog, offset)
+
+    def close(self, *, discard: bool) -> None:
+        self._closed = True
+        if self._socket.fileno() < 0:
+            return
+        self._loop.remove_reader(self._socket.fileno())
+        self._loop.remove_writer(self._socket.fileno())
+        if self._throttle:
+            self._throttle.close()
+        if discard:
+            tcp.reset(self._socket)
+        else:
+            self._socket.close()
+
+    def _check_backlog(self, offset: int) -> None:
+        if self._closed or not (self._throttle and self._pacer):
+            return
+        if self._throttle.unacknowledged_before(offset) > 2 * self._pacer.burst_bytes:
+            self._fail("the connection held more bytes than the new grant allows")
+
+    def _write(self, pieces: list[bytes | memoryview]) -> None:
+        try:
+            sent = self._socket.sendmsg(pieces)
+        except BlockingIOError:
+            sent = 0
+        except OSError as error:
+            self._unsent = []
+            self._fail(f"the connection failed: {error.strerror}")
+            return
+        self.spoke = True
+        self._unsent = _after(pieces, sent)
+        if not self._unsent and len(self._outbox) and not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self._flush_again)
+
+    def _flush_again(self) -> None:
+        self._flush_due = False
+        self.flush()
+
+    def _write_unsent(self) -> None:
+        self._write(self._unsent)
+        if not self._unsent:
+            self._loop.remove_writer(self._socket.fileno())
+
+    def _read(self) -> None:
+        try:
+            if self._throttle and self._throttle.read_acknowledgements():
+                self.flush()
+            if not self._closed:
+                self._receive()
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._fail(f"the connection failed: {error.strerror}")
+        except BadFrame as error:
+            self._fail(str(error))
+
+    def _receive(self) -> None:
+        room = self.reader.room()
+        buffers = [self._scratch] if room is None else [room, self._scratch]
+        size = self._socket.recvmsg_into(buffers)[0]
+        if not size:
+            self._fail("the peer hung up")
+            return
+        self.heard = True
+        if self._throttle:
+            tcp.acknowledge_now(self._socket)
+        placed = 0 if room is None else min(size, len(room))
+        if placed:
+            self.reader.filled(placed)
+        self.reader.feed(self._scratch[: size - placed])
+
+    def _fail(self, why: str) -> None:
+        # Reported on a later turn, so that no caller of `flush` finds its own state changed.
+        if not self._closed:
+            self._closed = True
+            self._loop.call_soon(self._on_broken, why)
+
+
+def _after(pieces: list[bytes | memoryview], size: int) -> list[bytes | memoryview]:
+    """What is left of `pieces` without their first `size` bytes."""
+    for index, piece in enumerate(pieces):
+        if size < len(piece):
+            return [memoryview(piece)[size:], *pieces[index + 1 :]]
+        size -= len(piece)
+    return []

@@ -1,0 +1,199 @@
+"""One worker's links to its peers in one generation, kept up for as long as that lasts."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Collection, Mapping
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+from xxhash import xxh32_intdigest
+
+from cotune.collective.inbox import Label
+from cotune.core.configuration import Stamp
+from cotune.core.tickets import Address, Ticket
+from cotune.transport.connection import Connection
+from cotune.transport.frames import Frame, Outbox, Reader
+from cotune.transport.handshake import Session
+from cotune.transport.pacer import Pacer
+from cotune.transport.sockets import Listener, dial
+
+# An idle link carries a heartbeat every second tick. Heartbeats come from the event loop, so
+# neither a long computation nor a low grant makes a peer silent. Silence is counted in ticks and
+# not by the clock, so a worker that was itself paused blames nobody.
+TICK_S = 2.0
+SILENT_TICKS = 5
+
+_DIAL_TIMEOUT_S = 5.0
+_FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0
+_SCRATCH_BYTES = 1 << 16
+
+
+class MeshEvents(Protocol):
+    def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None: ...
+
+    def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None: ...
+
+    def on_message(self, peer: int, message: bytes) -> None: ...
+
+    def on_link(self, peer: int) -> None:
+        """A connection has been made, or made again."""
+
+    def on_break(self, peer: int, why: str) -> None:
+        """A connection has ended, and anything sent over it may be lost."""
+
+
+class Link:
+    """One peer. While there is no connection, frames wait and messages are dropped."""
+
+    def __init__(
+        self, peer: int, seed: int, scratch: memoryview, pacer: Pacer | None, events: MeshEvents
+    ) -> None:
+        self.peer, self.pacer = peer, pacer
+        self.connection: Connection | None = None
+        self.down, self.drained = asyncio.Event(), asyncio.Event()
+        self._seed, self._scratch, self._events = seed, scratch, events
+        self._outbox = Outbox(seed)
+        self._silent_ticks = 0
+        self.drained.set()
+        # With these, a link is its reader's `Sink`.
+        self.place = events.place
+        self.on_frame = partial(events.on_frame, peer)
+        self.on_message = partial(events.on_message, peer)
+
+    def attach(self, sock: socket.socket) -> None:
+        self._break(self.connection, "the peer called again")
+        reader = Reader(self._seed, self)
+
+        def on_broken(why: str) -> None:
+            self._break(connection, why)
+
+        self.connection = connection = Connection(
+            sock, self._outbox, reader, self._scratch, self.pacer, self.drained.set, on_broken
+        )
+        self._silent_ticks = 0
+        self.down.clear()
+        self._events.on_link(self.peer)
+        connection.flush()
+
+    def send_message(self, message: bytes) -> None:
+        if self.connection:
+            self._outbox.add_message(message)
+            self.connection.flush()
+
+    def send_frame(self, frame: Frame) -> None:
+        self._outbox.add_frame(frame)
+        self.drained.clear()
+        if self.connection:
+            self.connection.flush()
+
+    def forget(self, stamp: Stamp) -> None:
+        """End an attempt: touch its memory no more."""
+        self._outbox.drop_frames()
+        self.drained.set()
+        if self.connection:
+            self.connection.release_memory()
+            self.connection.reader.abandon(stamp)
+
+    def tick(self) -> None:
+        if (connection := self.connection) is None:
+            return
+        self._silent_ticks = 0 if connection.heard else self._silent_ticks + 1
+        idle = not connection.spoke and not len(self._outbox)
+        connection.heard = connection.spoke = False
+        if self._silent_ticks >= SILENT_TICKS:
+            self._break(connection, f"the peer was silent for {SILENT_TICKS * TICK_S:g} s")
+        elif idle:
+            self._outbox.add_heartbeat()
+            connection.flush()
+
+    def close(self) -> None:
+        if self.connection:
+            # Last messages may still leave, but not the bulk of an attempt under a grant now gone.
+            self.connection.close(discard=not self.drained.is_set())
+            self.connection = None
+
+    def _break(self, connection: Connection | None, why: str) -> None:
+        if connection is None or connection is not self.connection:
+            return
+        connection.close(discard=True)
+        self.connection, self._outbox = None, Outbox(self._seed)
+        self.down.set()
+        self.drained.set()
+        self._events.on_break(self.peer, why)
+
+
+class Mesh:
+    """Listens from the start. After `join` it calls the peers of lower rank; the others call it."""
+
+    def __init__(self, ticket: Ticket, rank: int, host: str, events: MeshEvents) -> None:
+        self._ticket, self._rank, self._events = ticket, rank, events
+        # Ties every checksum to the job.
+        self.seed = xxh32_intdigest(ticket.job.encode())
+        self.links: dict[int, Link] = {}
+        self._callers: dict[str, Link] | None = None
+        # Peers that heard of the generation before this worker did.
+        self._early: list[Session] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self._listener = Listener(
+            Address(host, 0), lambda _: ticket.key, self._on_session, ticket.ports, ticket.dscp
+        )
+        self.address = self._listener.address
+
+    def join(
+        self,
+        generation: int,
+        pacers: Mapping[int, Pacer | None],
+        addresses: Mapping[int, Address],
+    ) -> None:
+        """`pacers` names every peer, with a pacer if it is across the spine."""
+        scratch = np.empty(_SCRATCH_BYTES, np.uint8).data
+        self._callers = {}
+        for peer, pacer in pacers.items():
+            link = self.links[peer] = Link(peer, self.seed, scratch, pacer, self._events)
+            caller, callee = max(peer, self._rank), min(peer, self._rank)
+            identity = f"generation {generation}, rank {caller} to {callee}"
+            if peer == caller:
+                self._callers[identity] = link
+            else:
+                self._tasks.append(asyncio.create_task(self._call(link, addresses[peer], identity)))
+        self._tasks.append(asyncio.create_task(self._watch(self.links.values())))
+
+    def close(self) -> None:
+        self._listener.close()
+        for task in self._tasks:
+            task.cancel()
+        for link in self.links.values():
+            link.close()
+        for session in self._early:
+            session.socket.close()
+
+    def _on_session(self, session: Session) -> None:
+        if self._callers is None:
+            self._early.append(session)
+        elif link := self._callers.get(session.identity):
+            link.attach(session.socket)
+        else:
+            session.socket.close()
+
+    async def _call(self, link: Link, address: Address, identity: str) -> None:
+        loop, ticket, pause = asyncio.get_running_loop(), self._ticket, _FIRST_REDIAL_S
+        while True:
+            with contextlib.suppress(OSError):
+                session = await dial(address, identity, ticket.key, _DIAL_TIMEOUT_S, ticket.dscp)
+                began = loop.time()
+                link.attach(session.socket)
+                await link.down.wait()
+                if loop.time() - began > _LAST_REDIAL_S:
+                    pause = _FIRST_REDIAL_S
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, _LAST_REDIAL_S)
+
+    async def _watch(self, links: Collection[Link]) -> None:
+        while self._early:
+            self._on_session(self._early.pop(0))
+        while links:
+            await asyncio.sleep(TICK_S)
+            for link in links:
+                link.tick()

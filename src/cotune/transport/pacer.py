@@ -1,0 +1,78 @@
+"""Holds all that one gateway sends over the spine to its share of the job's grant."""
+
+import asyncio
+import time
+from math import ceil, inf
+
+from cotune.core.configuration import Grant
+from cotune.protocol.pacing import TokenBucket
+from cotune.transport.tcp import PACKET_HEADER_BYTES
+
+# One write, and also a connection's bytes in flight, may be this share of an interval's grant.
+BURST_SHARE = 1 / 8
+LARGEST_WRITE = 1 << 21
+
+_SMALLEST_WRITE = 64
+_ETHERNET_SEGMENT = 1448
+
+
+def wire_bytes(size: int, segment: int = _ETHERNET_SEGMENT) -> int:
+    return size + PACKET_HEADER_BYTES * ceil(size / segment)
+
+
+class Usage:
+    """What one attempt has sent, and for how long it had bytes on their way."""
+
+    def __init__(self, expected_bytes: int = 0) -> None:
+        self.bytes_left = expected_bytes
+        self.sent_bytes = 0
+        self.busy = Span()
+        self.capped = Span()
+
+
+class Span:
+    """The time covered by intervals that may overlap, given in about the order that they end."""
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+        self._until = -inf
+
+    def cover(self, start: float, end: float) -> None:
+        if end > self._until:
+            self.seconds += end - max(start, self._until)
+            self._until = end
+
+
+class Pacer:
+    """Shared by the gateway's connections and by its checkpoint uploads."""
+
+    def __init__(self, share: float, interval: float, buffer_s: float) -> None:
+        self.share = share
+        # However long the control interval, peers must hear from us well within their patience.
+        self.interval = min(interval, 1.0)
+        self.buffer_s = buffer_s
+        self.bucket = TokenBucket(inf)
+        self.floor, self.priority = 0.0, share
+        self.usage = Usage()
+
+    def obey(self, grant: Grant) -> None:
+        self.bucket.rate = grant.ceiling * self.share
+        self.floor = grant.floor * self.share
+        self.priority = grant.priority * self.share
+
+    @property
+    def burst_bytes(self) -> float:
+        return max(_SMALLEST_WRITE, self.bucket.rate * self.interval * BURST_SHARE)
+
+    @property
+    def quantum(self) -> int:
+        """The most that should be written at once under the present grant."""
+        return int(min(self.burst_bytes, LARGEST_WRITE))
+
+    async def spend(self, size: int) -> None:
+        """Wait until `size` bytes may be written to some other socket that crosses the spine."""
+        while size > 0:
+            piece = min(size, self.quantum)
+            now = time.monotonic()
+            await asyncio.sleep(self.bucket.take(wire_bytes(piece), now) - now)
+            size -= piece

@@ -1,0 +1,95 @@
+"""What Linux tells, and lets us choose, about one TCP connection.
+
+See tcp(7), and Documentation/networking/timestamping.rst in the kernel's source.
+"""
+
+import contextlib
+import fcntl
+import socket
+import struct
+import termios
+from collections.abc import Iterator
+from typing import NamedTuple
+
+# Ethernet, IPv4 and TCP with timestamps.
+PACKET_HEADER_BYTES = 66
+
+_TCP_INFO, _TCP_QUICKACK, _TCP_CONGESTION, _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 11, 12, 13, 44, 45
+_SO_TIMESTAMPING = 37
+_MSG_ERRQUEUE = 0x2000
+# SOF_TIMESTAMPING_: SOFTWARE, OPT_ID, TX_ACK and OPT_TSONLY.
+_STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
+# Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt and bytes_sent.
+_INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ")
+_TIMESPEC = struct.Struct("@ll")
+# Of struct sock_extended_err: ee_data, the offset of the last byte acknowledged.
+_EXTENDED_ERROR = struct.Struct("=12xI")
+_ANCILLARY_BYTES = 256
+# The default of 200 ms is longer than most of our transfers, and a loss at the end waits it out.
+_LEAST_RETRY_US = 30_000
+# Bounds how long a connection stays quiet after a partition has healed.
+_MOST_RETRY_MS = 1000
+
+
+class Info(NamedTuple):
+    segment: int
+    rtt: float
+    least_rtt: float
+    retransmissions: int
+    packets: int
+    # Retransmissions included.
+    payload_bytes: int
+
+
+def tune(sock: socket.socket) -> None:
+    """Each option is a gain where the kernel has it and allows it; none is needed."""
+    # BBR, often the default, paces by its own estimate, which would pass for a queue. Any user may
+    # choose reno, and cubic replaces it where allowed.
+    options: list[tuple[int, int | bytes]] = [
+        (_TCP_CONGESTION, b"reno"),
+        (_TCP_CONGESTION, b"cubic"),
+        (_TCP_RTO_MIN_US, _LEAST_RETRY_US),
+        (_TCP_RTO_MAX_MS, _MOST_RETRY_MS),
+    ]
+    for option, value in options:
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
+def reset(sock: socket.socket) -> None:
+    """Close, and have the kernel drop what it has not yet sent."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    sock.close()
+
+
+def acknowledge_now(sock: socket.socket) -> None:
+    sock.setsockopt(socket.IPPROTO_TCP, _TCP_QUICKACK, 1)
+
+
+def info(sock: socket.socket) -> Info:
+    raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _INFO.size).ljust(_INFO.size, b"\0")
+    segment, rtt_us, retransmissions, packets, least_rtt_us, payload_bytes = _INFO.unpack(raw)
+    return Info(segment, rtt_us / 1e6, least_rtt_us / 1e6, retransmissions, packets, payload_bytes)
+
+
+def unacknowledged(sock: socket.socket) -> int:
+    """Bytes written that the peer has not yet acknowledged, sent or not."""
+    return int(struct.unpack("i", fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))[0])
+
+
+def stamp_acknowledgements(sock: socket.socket) -> None:
+    """From now on the socket turns readable whenever a write has been acknowledged."""
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPING, _STAMP_ACKNOWLEDGEMENTS)
+
+
+def acknowledgements(sock: socket.socket) -> Iterator[tuple[int, float]]:
+    """(Bytes acknowledged so far, modulo 2**32; the kernel's Unix time when they were)."""
+    while True:
+        try:
+            _, ancillary, _, _ = sock.recvmsg(0, _ANCILLARY_BYTES, _MSG_ERRQUEUE)
+        except BlockingIOError:
+            return
+        (_, _, stamp), (_, _, error) = ancillary
+        seconds, nanoseconds = _TIMESPEC.unpack_from(stamp)
+        yield _EXTENDED_ERROR.unpack_from(error)[0] + 1, seconds + nanoseconds / 1e9

@@ -1,0 +1,157 @@
+"""Decides when one connection over the spine may write, from its pacer and its kernel's reports."""
+
+import asyncio
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+from cotune.protocol.pacing import YieldingWindow
+from cotune.transport import tcp
+from cotune.transport.pacer import Pacer, wire_bytes
+
+# How often the kernel's own counts are read while sending.
+_AUDIT_S = 0.01
+# The kernel drops acknowledgement stamps when the receive buffer is full, and some have none.
+_STAMP_PATIENCE_S = 0.02
+_JUMBO_SEGMENT = 8948
+_LEAST_RTT = 1e-5
+_OFFSET_RANGE = 1 << 32
+
+
+class _Write(NamedTuple):
+    # The offset in the stream just past its last byte.
+    end: int
+    # Unix time, which is what the kernel stamps with.
+    at: float
+
+
+class Throttle:
+    """`wake` is called when a write that was refused may be worth trying again."""
+
+    def __init__(self, sock: socket.socket, pacer: Pacer, wake: Callable[[], None]) -> None:
+        self._socket, self._pacer, self._wake = sock, pacer, wake
+        self._timer: asyncio.TimerHandle | None = None
+        tcp.stamp_acknowledgements(sock)
+        self._counts, self._audited_at = tcp.info(sock), time.monotonic()
+        self._segment = min(self._counts.segment, _JUMBO_SEGMENT)
+        least_rtt = max(self._counts.least_rtt, _LEAST_RTT)
+        self._window = YieldingWindow(pacer.buffer_s, self._segment, least_rtt)
+        self._writes: deque[_Write] = deque()
+        self._acknowledged, self.written = 0, tcp.unacknowledged(sock)
+        self._heard_at = self._held_back_at = -inf
+        # Bytes already taken from the bucket, and the time from which they may leave.
+        self._paid: tuple[int, float] | None = None
+        # Taken from the bucket since the last audit, less what the kernel had yet to send then.
+        self._charged = 0
+        self._waiting_since: float | None = None
+
+    def allowance(self, waiting: int) -> int:
+        """How many of `waiting` bytes to write now; then call `wrote`."""
+        now = time.monotonic()
+        self._waiting_since = self._waiting_since or now
+        if self._paid is None:
+            opens_at = self._opens_at(waiting, now)
+            if opens_at > now:
+                return self._wait(min(opens_at - now, self._patience(now)))
+            self._paid = self._pay(min(waiting, self._window.quantum, self._pacer.quantum), now)
+        size, leaves_at = self._paid
+        return size if leaves_at <= now else self._wait(leaves_at - now)
+
+    def wrote(self, size: int, of_frames: bool) -> None:
+        """Call just before the write, as a thread may wait for the interpreter just after."""
+        now, usage = time.monotonic(), self._pacer.usage
+        if not self._writes:
+            self._heard_at = now
+        self._paid = None
+        self.written += size
+        self._writes.append(_Write(self.written, time.time()))
+        self._window.wrote(size, now)
+        self._charged += wire_bytes(size, self._counts.segment)
+        if of_frames:
+            usage.bytes_left -= size
+            usage.sent_bytes += wire_bytes(size, self._counts.segment)
+            usage.busy.cover(self._waiting_since or now, now + self._window.rtt)
+        self._waiting_since = None
+
+    def idle(self) -> None:
+        self._paid = self._waiting_since = None
+
+    def read_acknowledgements(self) -> bool:
+        """Returns whether there were any."""
+        heard = False
+        for offset, stamped_at in tcp.acknowledgements(self._socket):
+            heard = True
+            ahead = (offset - self._acknowledged) % _OFFSET_RANGE
+            if ahead < _OFFSET_RANGE // 2:
+                self._advance(self._acknowledged + ahead, stamped_at)
+        return heard
+
+    def unacknowledged_before(self, offset: int) -> int:
+        return offset - (self.written - tcp.unacknowledged(self._socket))
+
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _opens_at(self, waiting: int, now: float) -> float:
+        if self._writes and now - self._heard_at >= _STAMP_PATIENCE_S:
+            self._poll(now)
+        in_flight = self.written - self._acknowledged if self._writes else 0
+        if in_flight >= self._pacer.burst_bytes:
+            return inf
+        # A single packet, such as a vote, has no effect on the queue worth waiting for.
+        opens_at = self._window.opens_at(in_flight) if waiting > self._segment else now
+        if opens_at > now:
+            self._held_back_at = time.time()
+        return opens_at
+
+    def _patience(self, now: float) -> float:
+        return self._heard_at + _STAMP_PATIENCE_S - now if self._writes else inf
+
+    def _pay(self, size: int, now: float) -> tuple[int, float]:
+        if now - self._audited_at >= _AUDIT_S:
+            self._audit(now)
+        leaves_at = self._pacer.bucket.take(wire_bytes(size, self._counts.segment), now)
+        if leaves_at > now:
+            self._pacer.usage.capped.cover(now, leaves_at)
+        return size, leaves_at
+
+    def _audit(self, now: float) -> None:
+        """Charge for what the kernel sent by itself: acknowledgements and retransmissions."""
+        before, counts = self._counts, tcp.info(self._socket)
+        packets = (counts.packets - before.packets) % _OFFSET_RANGE
+        sent = counts.payload_bytes - before.payload_bytes + packets * tcp.PACKET_HEADER_BYTES
+        extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
+        self._pacer.bucket.take(min(extra, self._pacer.burst_bytes), self._audited_at)
+        self._pacer.usage.sent_bytes += extra
+        if counts.retransmissions != before.retransmissions:
+            self._window.lost(now)
+        self._counts, self._audited_at = counts, now
+
+    def _poll(self, now: float) -> None:
+        self.read_acknowledgements()
+        self._heard_at = now
+        offset = self.written - tcp.unacknowledged(self._socket)
+        if self._writes and self._writes[0].end <= offset:
+            self._advance(offset, None)
+
+    def _advance(self, offset: int, stamped_at: float | None) -> None:
+        size, self._acknowledged = offset - self._acknowledged, offset
+        self._heard_at = now = time.monotonic()
+        last = None
+        while self._writes and self._writes[0].end <= offset:
+            last = self._writes.popleft()
+        # The peer may delay the acknowledgement of a lone packet, so that says little.
+        if last is None or size <= min(self._segment, self._pacer.quantum // 2):
+            return
+        rtt = tcp.info(self._socket).rtt if stamped_at is None else stamped_at - last.at
+        self._window.floor, self._window.weight = self._pacer.floor, self._pacer.priority
+        self._window.acknowledged(size, max(rtt, _LEAST_RTT), now, self._held_back_at >= last.at)
+
+    def _wait(self, seconds: float) -> int:
+        self.close()
+        self._timer = asyncio.get_running_loop().call_later(seconds, self._wake)
+        return 0
