@@ -20,7 +20,6 @@ from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 
-
 Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")
 
@@ -177,7 +176,9 @@ class Attempt:
             self._send(label(rank, other), merged)
         return [merged]
 
-    async def _code(self, call: Callable[[*Arguments], Returned], *arguments: *Arguments) -> Returned:
+    async def _code(
+        self, call: Callable[[*Arguments], Returned], *arguments: *Arguments
+    ) -> Returned:
         """One codec call for each turn of the loop, so that sockets are served in between."""
         async with self._codec_turn:
             await asyncio.sleep(0)

@@ -1,23 +1,18 @@
 """One worker's end of the collective, for one generation."""
 
 from collections.abc import Mapping
-from typing import Protocol
-
-import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk, split
 from cotune.codecs.interface import Coder
 from cotune.collective.costs import round_cost, spine_bytes
 from cotune.collective.duties import assign
-from cotune.collective.inbox import Inbox, Kind, Label, Ruling
 from cotune.collective.plan import Plan
 from cotune.core.configuration import FULL_BITS, Grant, Stamp
 from cotune.core.tickets import Address, Ticket
 from cotune.exchange.arrivals import Arrivals, Events
 from cotune.exchange.attempt import Attempt, Buffers, Seat
-from cotune.exchange.stand_in import FILLER_FRAME_BYTES, StandInAttempt
-from cotune.transport.frames import BadFrame
+from cotune.exchange.stand_in import StandInAttempt
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer, Usage
 

@@ -204,7 +204,7 @@ class Reader:
             self._record_left = length
             self.filled(0)
             return _PREFIX.size
-        end = _PREFIX.size + length
+        end: int = _PREFIX.size + length
         if len(data) < end:
             return 0
         if record == Record.MESSAGE:

@@ -1,0 +1,84 @@
+"""A job's exchanges on one event loop, with the test as their lead."""
+
+import asyncio
+import contextlib
+from math import inf, prod
+
+import numpy as np
+
+from cotune.collective.plan import Plan
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.tickets import Ticket
+from cotune.exchange import Exchange
+
+TICKET = Ticket(job="job", key=b"k" * 32)
+OPEN = Grant(ceiling=inf, floor=0.0)
+
+
+class Member:
+    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1"):
+        self.shapes, self.stand_in = shapes, stand_in
+        size = sum(map(prod, shapes))
+        # Whole numbers, so that every order of summing gives the same fp32 result.
+        self.gradient = np.random.default_rng(rank).integers(-99, 99, size).astype(np.float32)
+        self.result = np.zeros(size, np.float32)
+        self.messages, self.links, self.troubles = [], [], []
+        self.exchange = Exchange(ticket, rank, host, self, self)
+
+    def on_message(self, peer, message):
+        self.messages.append((peer, message))
+
+    def on_link(self, peer):
+        self.links.append(peer)
+
+    def on_trouble(self, stamp, peer, why):
+        self.troubles.append((stamp, peer, why))
+
+
+class Crew(list):
+    def begin(self, stamp, bits):
+        attempts = [member.exchange.begin(stamp, bits) for member in self]
+        for member, attempt in zip(self, attempts, strict=True):
+            attempt.ready(len(member.shapes))
+        return attempts
+
+    async def round(self, step, bits=32.0, attempt=0):
+        attempts = self.begin(Stamp(1, step, attempt, 1), bits)
+        reports = await asyncio.gather(*(each.finished() for each in attempts))
+        for member in self:
+            member.exchange.commit()
+        return reports
+
+    def abort(self):
+        for member in self:
+            member.exchange.abort()
+
+    def plain_sum(self):
+        return sum(member.gradient for member in self)
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+@contextlib.asynccontextmanager
+async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None):
+    """`detour(address)` may give another address by which to reach rank 0."""
+    members = Crew(Member(rank, shapes, stand_in) for rank in range(len(pod_of)))
+    size = stand_in.gradient_bytes if stand_in else members[0].gradient.nbytes
+    members.plan = plan = Plan(pod_of, size)
+    addresses = {rank: member.exchange.address for rank, member in enumerate(members)}
+    if detour:
+        addresses[0] = await detour(addresses[0])
+    try:
+        for member in members:
+            member.exchange.join(1, plan, addresses)
+            member.exchange.obey(grant)
+        wanted = sum(len(plan.peers(rank, stand_in=bool(stand_in))) for rank in addresses)
+        await until(lambda: sum(len(member.links) for member in members) >= wanted)
+        yield members
+    finally:
+        for member in members:
+            member.exchange.close()

@@ -1,0 +1,96 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from cotune.collective import plan
+from cotune.collective.costs import round_cost
+from cotune.core.configuration import Stamp
+from cotune.core.gradients import StandIn
+from tests.exchange.crew import crew
+
+SHAPES = ((300, 40), (40,), (64, 64), (7,), (20_000,), (90, 100), (3, 5, 7))
+LAYOUTS = {
+    "alone": [0],
+    "one pod": [3] * 5,
+    "one worker a pod": [0, 1],
+    "two uneven pods": [0] * 5 + [1] * 2,
+    "interleaved pods": [2, 0, 1] * 4,
+    "uneven groups": [0] * 35 + [1] * 4,
+}
+
+
+@pytest.fixture(autouse=True)
+def many_chunks_and_gateways(monkeypatch):
+    from cotune.codecs.chunks import split
+
+    monkeypatch.setattr("cotune.exchange.exchange.split", lambda shapes: split(shapes, 1000))
+    monkeypatch.setattr(plan, "BYTES_PER_GATEWAY", 50_000)
+
+
+@pytest.mark.parametrize("pod_of", LAYOUTS.values(), ids=LAYOUTS)
+def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
+    async def run():
+        async with crew(pod_of, SHAPES) as members:
+            exact = members.plain_sum()
+            tolerances = {32.0: 0, 16.0: 0.01, 8.0: 0.03, 1.0: 1.5, 0.25: 1.5}
+            for step, (bits, tolerance) in enumerate(tolerances.items(), 1):
+                reports = await members.round(step, bits)
+                assert len({member.result.tobytes() for member in members}) == 1
+                error = np.linalg.norm(members[0].result - exact) / np.linalg.norm(exact)
+                assert error <= tolerance
+                assert all(report.finite and not report.foreign_stamps for report in reports)
+                gateways = sum(report.transfer is not None for report in reports)
+                assert gateways == members.plan.gateways_per_pod * len(members.plan.pods)
+            assert not any(member.troubles for member in members)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("bits", [32.0, 2.0, 0.25])
+def test_some_worker_reports_a_result_that_is_not_finite(bits):
+    async def run():
+        async with crew([0, 0, 1, 1], SHAPES) as members:
+            members[3].gradient[5] = np.inf
+            assert not all(report.finite for report in await members.round(1, bits))
+
+    asyncio.run(run())
+
+
+def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
+    async def run():
+        async with crew([0, 0, 1, 1], SHAPES) as members:
+            first, exact = slice(300 * 40), members.plain_sum()
+            late = members[2].gradient[-1]
+            members[2].gradient[-1] = np.nan
+            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
+            for attempt in attempts:
+                await asyncio.to_thread(attempt.ready, 2)
+            while not all((member.result[first] == exact[first]).all() for member in members):
+                await asyncio.sleep(0.005)
+            members[2].gradient[-1] = late
+            for attempt in attempts:
+                attempt.ready(len(SHAPES))
+            await asyncio.gather(*(attempt.finished() for attempt in attempts))
+            assert all((member.result == exact).all() for member in members)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("pod_of", LAYOUTS.values(), ids=LAYOUTS)
+def test_a_stand_in_sums_exactly_and_sends_the_modelled_bytes(pod_of):
+    stand_in = StandIn(gradient_bytes=4_000_000, worker_link=1e8, codec_speed=1e9)
+    cost = round_cost(stand_in, 8.0, [pod_of.count(pod) for pod in set(pod_of)])
+
+    async def run():
+        async with crew(pod_of, ((8,), (8,)), stand_in) as members:
+            began = asyncio.get_running_loop().time()
+            reports = await members.round(1, 8.0)
+            assert asyncio.get_running_loop().time() - began >= cost.least_s
+            assert all((member.result == members.plain_sum()).all() for member in members)
+            transfers = [report.transfer for report in reports if report.transfer]
+            for pod in set(pod_of):
+                sent = sum(each.sent_bytes for each in transfers if each.pod == pod)
+                assert cost.spine_bytes <= sent <= 1.5 * cost.spine_bytes
+
+    asyncio.run(run())
