@@ -45,6 +45,10 @@ class Ticket(Struct, frozen=True, kw_only=True):
     # Each host name's pod, from the cluster file.
     host_pods: dict[str, int] = {}
     control_interval: float = 1.0
+    # Seconds of queue in front of a spine link.
+    spine_buffer: float = 0.010
+    # The switches give other tenants strict priority, so senders need not yield to them.
+    tenants_protected: bool = False
     dscp: int = 0
     # Workers listen on a port in this inclusive range; None lets the kernel choose.
     ports: tuple[int, int] | None = None
