@@ -2,6 +2,7 @@
 
 Votes go up a tree and the lead's verdict comes down it. A worker learns the configuration of step
 s + 1 only from the commit of step s, so all switch at the same step or do not step at all.
+A generation opens and closes with a round that trains nothing, in which all compare weights.
 
 Links may lose, repeat and reorder messages, provided that `relink` is called after a loss. A child
 is never ahead of its parent, through which it hears every verdict, and never more than one commit
@@ -45,14 +46,14 @@ Work = list[Send | Obey | Committed | Aborted]
 
 
 class Round:
-    """`decide` is given on the lead alone, and is called once a step with all workers' vote."""
+    """`decide` is given on the lead alone, and is called with each vote of all the workers."""
 
     def __init__(
         self,
         configuration: Configuration,
         parent: int | None,
         children: Sequence[int],
-        decide: Callable[[Ready], Sequel] | None = None,
+        decide: Callable[[Ready], Sequel | Objection] | None = None,
     ) -> None:
         self._parent = () if parent is None else (parent,)
         self._children = tuple(children)
@@ -60,7 +61,7 @@ class Round:
         # Of the step in `stamp`. Neither ever goes back.
         self.configuration = configuration
         self.stamp = Stamp(
-            configuration.generation, configuration.effective_step, 0, configuration.version
+            configuration.generation, configuration.effective_step - 1, 0, configuration.version
         )
         self.obeyed = Obey(configuration.version, configuration.grant)
         # For `stamp` only: the votes by child (None is our own), and what we told the parent.
@@ -121,11 +122,19 @@ class Round:
         total = combine([self._votes[voter] for voter in (None, *self._children)])
         if not self._decide:
             return self._tell(total)
-        following, snapshot = self._decide(total)
-        switch_to = None if following.version == self.stamp.version else following
-        return self._on_commit(
-            Committed(total.stamp, total.tally, total.non_finite_ranks, switch_to, snapshot)
+        decision = self._decide(total)
+        if isinstance(decision, Objection):
+            return self.object_to(decision.stamp, decision.why)
+        following, snapshot = decision
+        commit = Committed(
+            total.stamp,
+            total.tally,
+            total.non_finite_ranks,
+            total.result_finite,
+            switch_to=None if following.version == self.stamp.version else following,
+            snapshot=snapshot,
         )
+        return self._on_commit(commit)
 
     def _tell(self, message: Ready | Objection) -> Work:
         self._told = message
@@ -179,8 +188,10 @@ def combine(votes: Sequence[Ready]) -> Ready:
         tally = tallies.reshape(len(votes), -1).sum(axis=0) if tallies.size else tallies
     return Ready(
         votes[0].stamp,
+        votes[0].digest if len({vote.digest for vote in votes}) == 1 else None,
         tally.tobytes(),
         tuple(sorted(chain.from_iterable(vote.non_finite_ranks for vote in votes))),
+        all(vote.result_finite for vote in votes),
         max(vote.compute_s for vote in votes),
         max(vote.codec_s for vote in votes),
         tuple(chain.from_iterable(vote.transfers for vote in votes)),

@@ -8,7 +8,7 @@ from cotune.core.measurements import Transfer
 from cotune.core.tickets import Address
 
 
-class Message(Struct, frozen=True, array_like=True, tag=True):
+class Message(Struct, frozen=True, array_like=True, tag=True, omit_defaults=True):
     pass
 
 
@@ -19,9 +19,13 @@ class Ready(Message, frozen=True):
     """Up: every worker of the sender's subtree holds the result of this attempt."""
 
     stamp: Stamp
+    # Of the weights before this step; None if they differ within the subtree.
+    digest: int | None
     # The subtree's sum, as the bytes of an array.
-    tally: bytes
+    tally: bytes = b""
     non_finite_ranks: tuple[int, ...] = ()
+    # False if the result is not finite, which finite gradients can cause by overflow.
+    result_finite: bool = True
     compute_s: float = 0.0
     codec_s: float = 0.0
     # One for each gateway.
@@ -41,6 +45,7 @@ class Committed(Message, frozen=True):
     stamp: Stamp
     tally: bytes
     non_finite_ranks: tuple[int, ...] = ()
+    result_finite: bool = True
     switch_to: Configuration | None = None
     snapshot: bool = False
 
@@ -95,8 +100,8 @@ class Uploaded(Message, frozen=True):
     error: str = ""
 
 
-class Ping(Message, frozen=True):
-    """Sent only while no step commits. The lead sends it back."""
+class Finished(Message, frozen=True):
+    """The job has ended well. The lead tells all, and each says it back before it goes."""
 
 
 class Stop(Message, frozen=True):
@@ -105,7 +110,7 @@ class Stop(Message, frozen=True):
     why: str
 
 
-ToLead = Hello | Present | Uploaded | Ping | Stop
+ToLead = Hello | Present | Uploaded | Finished | Stop
 
 
 # From the lead straight to a rank.
@@ -125,12 +130,8 @@ class Start(Message, frozen=True):
     configuration: Configuration
     checkpoint: Manifest | None
     pods: tuple[int, ...]
-    # Only of the receiver's own peers.
+    # Only of the peers that the receiver dials.
     addresses: dict[int, Address]
 
 
-class Finished(Message, frozen=True):
-    """The job has ended well."""
-
-
-FromLead = RollCall | Start | Finished | Ping | Stop
+FromLead = RollCall | Start | Finished | Stop

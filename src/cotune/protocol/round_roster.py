@@ -29,11 +29,17 @@ class Roster:
         self._present: dict[int, Present] = {}
         # By rank, while a generation runs.
         self._starts: Sequence[Start] = ()
+        # Training is over and its state is stored, so a lost worker no longer matters.
+        self.closed = False
         self.ending: Finished | Stop | None = None
 
     @property
     def call(self) -> int:
         return self._call.call
+
+    @property
+    def why(self) -> str:
+        return self._call.why
 
     @property
     def running(self) -> bool:
@@ -56,7 +62,7 @@ class Roster:
             return Stop(f"rank {hello.rank} has another model or other settings than rank 0")
         if hello.process in self._retired:
             return Stop(f"another process has taken over rank {hello.rank}")
-        if isinstance(self.ending, Finished) and self._processes.get(hello.rank) != hello.process:
+        if self.closed and self._processes.get(hello.rank) != hello.process:
             return Stop("the job has already finished")
         return None
 

@@ -19,3 +19,10 @@ class Placement(Struct, frozen=True, kw_only=True):
     # The run's history folder; None records nothing.
     history: Path | None = None
     checkpoint_every: float = 600.0
+    # How long to wait for a worker or a store that does not answer, before the job fails.
+    patience: float = 1800.0
+
+    @property
+    def keeps_checkpoints(self) -> bool:
+        """Only the ledger can acknowledge one, so a store alone is not enough."""
+        return bool(self.ticket.controllers and self.ticket.store)

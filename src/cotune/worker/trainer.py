@@ -1,7 +1,7 @@
 """What the step loop asks of whatever trains."""
 
 from collections.abc import Awaitable, Callable
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -32,7 +32,7 @@ class Applied(Struct, frozen=True):
     """What a step did. `digest` and `finished` must be the same on every worker."""
 
     signals: Signals
-    # A hash of the weights after the step, for the history.
+    # An unsigned 64-bit hash of the weights after the step. The job stops if workers' differ.
     digest: int
     finished: bool = False
 
@@ -70,3 +70,19 @@ class Trainer(Protocol):
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         """Go back to a checkpoint, or to the very start if `fetch` is None; return the digest."""
+
+
+@runtime_checkable
+class SharesWeights(Protocol):
+    """A trainer whose workers may begin with different weights, and then take those of rank 0."""
+
+    async def offer_weights(self) -> None:
+        """Fill `gradient` with the weights on rank 0, and with zeros elsewhere."""
+
+    async def adopt_weights(self) -> int:
+        """Take the weights from `result`; return the digest."""
+
+
+def gradient_bytes(trainer: Trainer) -> int:
+    """The size, in fp32, of the gradient that the exchange is planned for."""
+    return trainer.stand_in.gradient_bytes if trainer.stand_in else trainer.gradient.nbytes
