@@ -6,9 +6,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+from cotune.control.commands import unknown_job
 from cotune.control.controller import Controller
 from cotune.control.job import Job
-from cotune.control.commands import unknown_job
 from cotune.control.rules import jobs_on
 from cotune.control.trace import Span
 from cotune.core.configuration import Configuration, Setting

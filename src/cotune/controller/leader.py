@@ -93,7 +93,9 @@ class Leader:
         saved = self._commands[command_id] = asyncio.get_running_loop().create_future()
         if not await asyncio.shield(saved):
             raise TermOver
-        _log.info("command_saved", command=type(request).__name__, job=getattr(request, "job", None))
+        _log.info(
+            "command_saved", command=type(request).__name__, job=getattr(request, "job", None)
+        )
         return None
 
     def log(self, job: str) -> list[Entry]:
@@ -111,7 +113,7 @@ class Leader:
             await asyncio.sleep(due - now())
             with self._metrics.plan_s.time():
                 self._step(partial(self.controller.tick, now()))
-            # After a stall, plans must not follow each other at once: the policy counts on its pace.
+            # Plans missed in a stall are not made up: the policy counts on their pace.
             due = max(due + interval, now() + interval / 2)
 
     def _step(self, event: Callable[[], list[Work]]) -> None:

@@ -1,12 +1,16 @@
 """Prometheus metrics. Those of jobs and links are read at each scrape, so ended jobs leave none."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from typing import TypeVar
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cotune.control.status import FleetStatus, JobStatus, LinkStatus
+from cotune.core.configuration import Configuration
+
+Subject = TypeVar("Subject")
 
 _SECONDS = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
 
@@ -16,18 +20,14 @@ _JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "step_seconds": ("Length of the last step", lambda job: job.step_s),
     "loss": ("Mean loss of the last few steps", lambda job: job.loss),
     "diverged": ("1 if the last loss was not a number", lambda job: job.diverged),
-    "bits": ("Precision in force", lambda job: job.current and job.current.setting.bits),
-    "accumulation": (
-        "Micro-batches a step",
-        lambda job: job.current and job.current.setting.accumulation,
-    ),
-    "ceiling_bytes_per_second": (
-        "Grant in force",
-        lambda job: job.current and job.current.grant.ceiling,
-    ),
-    "version": ("Version in force", lambda job: job.current and job.current.version),
     "pending": ("1 while a saved version has had no round", lambda job: job.pending is not None),
     "checkpoint_step": ("Newest acknowledged step", lambda job: max(job.checkpoints, default=0)),
+}
+_CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] = {
+    "bits": ("Precision in force", lambda current: current.setting.bits),
+    "accumulation": ("Micro-batches a step", lambda current: current.setting.accumulation),
+    "ceiling_bytes_per_second": ("Grant in force", lambda current: current.grant.ceiling),
+    "version": ("Version in force", lambda current: current.version),
 }
 _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {
     "capacity_bytes_per_second": ("Capacity each way", lambda link: link.capacity),
@@ -42,9 +42,7 @@ _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {
 class Metrics(Collector):
     """`fleet` gives None on a replica that stands by."""
 
-    def __init__(
-        self, fleet: Callable[[], FleetStatus | None], refused: Callable[[], int]
-    ) -> None:
+    def __init__(self, fleet: Callable[[], FleetStatus | None], refused: Callable[[], int]) -> None:
         self._fleet, self._refused = fleet, refused
         self.registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
@@ -71,7 +69,8 @@ class Metrics(Collector):
         if fleet := self._fleet():
             yield GaugeMetricFamily("cotune_frozen", "1 while tuning is frozen", fleet.frozen)
             yield from _job_metrics(fleet)
-            yield from _link_metrics(fleet)
+            links = {str(link.pod): link for link in fleet.links}
+            yield from _gauges("link", "pod", _LINK_GAUGES, links)
 
 
 def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
@@ -81,18 +80,20 @@ def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
     for job in jobs:
         states.add_metric([job.name, job.state], 1)
     yield states
-    for name, (meaning, read) in _JOB_GAUGES.items():
-        family = GaugeMetricFamily(f"cotune_job_{name}", meaning, labels=["name"])
-        for job in jobs:
-            if (value := read(job)) is not None:
-                family.add_metric([job.name], value)
-        yield family
+    yield from _gauges("job", "name", _JOB_GAUGES, {job.name: job for job in jobs})
+    in_force = {job.name: job.current for job in jobs if job.current}
+    yield from _gauges("job", "name", _CONFIGURATION_GAUGES, in_force)
 
 
-def _link_metrics(fleet: FleetStatus) -> Iterator[Metric]:
-    for name, (meaning, read) in _LINK_GAUGES.items():
-        family = GaugeMetricFamily(f"cotune_link_{name}", meaning, labels=["pod"])
-        for link in fleet.links:
-            if (value := read(link)) is not None:
-                family.add_metric([str(link.pod)], value)
+def _gauges(
+    kind: str,
+    label: str,
+    gauges: Mapping[str, tuple[str, Callable[[Subject], float | None]]],
+    subjects: Mapping[str, Subject],
+) -> Iterator[Metric]:
+    for name, (meaning, read) in gauges.items():
+        family = GaugeMetricFamily(f"cotune_{kind}_{name}", meaning, labels=[label])
+        for subject_name, subject in subjects.items():
+            if (value := read(subject)) is not None:
+                family.add_metric([subject_name], value)
         yield family

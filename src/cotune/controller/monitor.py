@@ -61,7 +61,11 @@ def difference(pod: int, seconds: float, before: Counters, after: Counters) -> L
         None if old is None or new is None else new - old
         for old, new in zip(before, after, strict=True)
     )
-    if up is None or down is None or min(up, down, dropped or 0, fleet_up or 0, fleet_down or 0) < 0:
+    if (
+        up is None
+        or down is None
+        or min(up, down, dropped or 0, fleet_up or 0, fleet_down or 0) < 0
+    ):
         return None
     total, fleet = (up, fleet_up) if up >= down else (down, fleet_down)
     return LinkSample(pod, seconds, total, fleet, int(dropped or 0))

@@ -1,7 +1,7 @@
-"""A replica's callers: job leads, link monitors and operators. They stay through changes of term."""
+"""A replica's callers: job leads, link monitors and operators. They outlast its terms."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
 
