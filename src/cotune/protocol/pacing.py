@@ -1,0 +1,101 @@
+"""How fast a gateway may send: never above its ceiling, and under it only into free capacity."""
+
+from math import exp, inf, log, sqrt
+
+# A sender that wakes this late loses none of its rate.
+BUCKET_DEPTH_S = 0.02
+
+
+class TokenBucket:
+    """Kept as the time at which all bytes taken so far are paid for, so a change of rate leaves
+    neither a debt nor a credit of the old rate's size. Takers are served in order.
+    """
+
+    def __init__(self, rate: float) -> None:
+        self.rate = rate
+        self._paid_until = -inf
+
+    def take(self, size: float, now: float) -> float:
+        """Returns the time from which these bytes may leave."""
+        self._paid_until = max(self._paid_until, now - BUCKET_DEPTH_S) + size / self.rate
+        return self._paid_until
+
+
+# The queue that a sender aims for, as a share of the buffer, falls with the logarithm of its rate
+# over its weight. All senders on a link see one queue, so their rates settle in proportion to
+# their weights, and the queue stays inside the buffer from 10 kB/s to 10 GB/s.
+_SLOW_RATE = 1e4
+_SLOW_TARGET = 0.7
+_TARGET_PER_E_FOLD = 0.04
+_LEAST_TARGET, _MOST_TARGET = 0.1, 0.8
+# E-folds of window in a round trip, for a queue that misses its target by one buffer.
+_GAIN = 2.0
+_MOST_CHANGE = 0.7
+_LONGEST_PAUSE_S = 0.5
+# A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
+_QUANTUM_SCALE = 12_800
+# Timers are coarser than this, so a write that is due so soon goes now.
+_TIMER_SLACK_S = 0.0005
+_LOSS_MEMORY_S = 10.0
+
+
+class YieldingWindow:
+    """The bytes that one connection keeps in flight, steered by queueing delay.
+
+    It sends one window each round trip, so it slows the moment a queue grows and speeds up the
+    moment one drains. Forty jobs on a nearly full link cannot keep even a packet each in the queue,
+    so the window may be a small part of one write, which then is followed by a pause.
+    """
+
+    def __init__(self, buffer_s: float, segment: int, least_rtt: float) -> None:
+        self.weight = 1.0
+        self.floor = 0.0
+        self.rtt = least_rtt
+        self._buffer_s = buffer_s
+        self._pair = 2 * segment
+        self._bytes = float(self._pair)
+        self._least_rtt = least_rtt
+        # The round trip with no queue, as the latest loss implies it, and when that was.
+        self._loss = inf, -inf
+        self._written_at, self._written = -inf, 0
+
+    @property
+    def quantum(self) -> int:
+        """Bytes in one write. Pairs of segments are acknowledged without delay."""
+        return self._pair * max(1, int(sqrt(_QUANTUM_SCALE * self._bytes) / self._pair))
+
+    def opens_at(self, in_flight: int) -> float:
+        """When the next write may go; infinity if it must wait for an acknowledgement."""
+        if in_flight >= self._bytes:
+            return inf
+        return self._due() - _TIMER_SLACK_S
+
+    def wrote(self, size: int, now: float) -> None:
+        self._written_at = max(now - 2 * _TIMER_SLACK_S, min(self._due(), now + _TIMER_SLACK_S))
+        self._written = size
+
+    def acknowledged(self, size: int, rtt: float, now: float, held_back: bool) -> None:
+        """`held_back` says that the window kept bytes waiting; if not, it has no cause to grow."""
+        self.rtt = rtt
+        self._least_rtt = min(self._least_rtt, rtt)
+        miss = self._target() - self._queue_s(now) / self._buffer_s
+        change = max(-_MOST_CHANGE, min(_GAIN * miss, _MOST_CHANGE if held_back else 0.0))
+        self._bytes *= exp(change * min(1.0, size / self._bytes))
+        least_rate = max(self.floor, self._pair / _LONGEST_PAUSE_S)
+        self._bytes = max(self._bytes, least_rate * rtt)
+
+    def lost(self, now: float) -> None:
+        """A loss shows that a queue is full, even to a sender that has never seen it empty."""
+        self._loss = max(0.0, self.rtt - self._buffer_s), now
+
+    def _due(self) -> float:
+        return self._written_at + self._written * self.rtt / self._bytes
+
+    def _queue_s(self, now: float) -> float:
+        implied, lost_at = self._loss
+        recent = now - lost_at < _LOSS_MEMORY_S
+        return self.rtt - (min(self._least_rtt, implied) if recent else self._least_rtt)
+
+    def _target(self) -> float:
+        e_folds = log(self._bytes / self.rtt / self.weight / _SLOW_RATE)
+        return max(_LEAST_TARGET, min(_SLOW_TARGET - _TARGET_PER_E_FOLD * e_folds, _MOST_TARGET))
