@@ -1,0 +1,95 @@
+"""The lead's channel to each rank. These lie idle while a generation runs."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from cotune.protocol.round_messages import Finished, Hello, Present, Stop, ToLead, Uploaded
+from cotune.protocol.round_roster import Mail, Roster
+from cotune.transport import Channel, ChannelClosed
+
+# How long a lead that is done waits for the last ranks to hear of it.
+FAREWELL_S = 10.0
+
+_decode = msgspec.msgpack.Decoder(ToLead).decode
+_log = logging.getLogger(__name__)
+
+
+class Gathering:
+    def __init__(
+        self,
+        roster: Roster,
+        workers: int,
+        on_answer: Callable[[], None],
+        on_uploaded: Callable[[Uploaded], None],
+    ) -> None:
+        self._roster = roster
+        self._on_answer, self._on_uploaded = on_answer, on_uploaded
+        self._clock = asyncio.get_running_loop().time
+        self._channels: dict[int, Channel] = {}
+        self._away_since = dict.fromkeys(range(workers), self._clock())
+        self._to_see_off: set[int] = set()
+        self._all_gone = asyncio.Event()
+
+    def away_longer_than(self, seconds: float) -> list[int]:
+        before = self._clock() - seconds
+        return [rank for rank, since in self._away_since.items() if since < before]
+
+    def post(self, mail: Mail) -> None:
+        for rank, message in mail:
+            if channel := self._channels.get(rank):
+                channel.send(msgspec.msgpack.encode(message))
+
+    async def see_off(self) -> None:
+        """Wait until every rank has heard that the job is over."""
+        self._leave(0)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FAREWELL_S):
+                await self._all_gone.wait()
+
+    async def attend(self, channel: Channel) -> None:
+        hello = msgspec.msgpack.decode(await channel.receive(), type=Hello)
+        if refusal := self._roster.refusal(hello):
+            _log.warning("turned a worker away: %s", refusal.why)
+            channel.send(msgspec.msgpack.encode(refusal))
+            return
+        rank = hello.rank
+        if earlier := self._channels.get(rank):
+            earlier.abort()
+        self._channels[rank] = channel
+        self._away_since.pop(rank, None)
+        self._to_see_off.add(rank)
+        self.post(self._roster.hello(hello))
+        try:
+            while True:
+                message = _decode(await channel.receive())
+                if self._channels.get(rank) is not channel:
+                    return
+                self._handle(rank, message)
+        except ChannelClosed as closed:
+            if self._channels.get(rank) is channel and not self._roster.ending:
+                _log.warning("lost rank %d (%s); waiting for it or its replacement", rank, closed)
+        finally:
+            if self._channels.get(rank) is channel:
+                del self._channels[rank]
+                self._away_since[rank] = self._clock()
+                self._roster.disconnected(rank)
+
+    def _handle(self, rank: int, message: ToLead) -> None:
+        match message:
+            case Present():
+                self._roster.answer(rank, message)
+                self._on_answer()
+            case Uploaded():
+                self._on_uploaded(message)
+            case Stop() | Finished():
+                self.post(self._roster.end_job(message))
+                self._leave(rank)
+
+    def _leave(self, rank: int) -> None:
+        self._to_see_off.discard(rank)
+        if not self._to_see_off:
+            self._all_gone.set()

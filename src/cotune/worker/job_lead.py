@@ -1,0 +1,276 @@
+"""What rank 0 does besides training: it starts generations, decides rounds and ends the job."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable
+
+from msgspec.structs import replace
+
+from cotune.collective.plan import Plan
+from cotune.core.configuration import Setting
+from cotune.core.entries import Manifest
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement, Transfer
+from cotune.core.tickets import Address
+from cotune.history.events import CheckpointAcknowledged
+from cotune.protocol import lead as ledger_side
+from cotune.protocol.messages import Report, Update
+from cotune.protocol.round import Sequel
+from cotune.protocol.round_health import Health
+from cotune.protocol.round_messages import (
+    Cut,
+    Finished,
+    Hello,
+    Objection,
+    Present,
+    Ready,
+    Start,
+    Stop,
+    Uploaded,
+)
+from cotune.protocol.round_roster import Roster
+from cotune.protocol.round_uploads import Uploads
+from cotune.transport import serve
+from cotune.transport.uplink import Uplink
+from cotune.worker.gathering import Gathering
+from cotune.worker.placement import Placement
+from cotune.worker.recorder import Recorder
+from cotune.worker.tasks import Tasks
+from cotune.worker.trainer import Applied, Trainer, gradient_bytes
+
+_log = logging.getLogger(__name__)
+
+
+class JobLead:
+    def __init__(
+        self,
+        placement: Placement,
+        spec: JobSpec,
+        trainer: Trainer,
+        hello: Hello,
+        recorder: Recorder,
+        randomness: random.Random,
+    ) -> None:
+        self._placement, self._spec, self._trainer = placement, spec, trainer
+        self._recorder, self._randomness = recorder, randomness
+        self._clock = asyncio.get_running_loop().time
+        ticket = placement.ticket
+        kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
+        self._lead = kind(ticket.control_interval)
+        self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
+        self._roster = Roster(placement.workers, hello.fingerprint, randomness.getrandbits(62))
+        self._gathering = Gathering(
+            self._roster, placement.workers, self._request_generation, self._on_uploaded
+        )
+        self._health = Health()
+        # The answers with which a generation was last requested.
+        self._requested_with: list[Present] | None = None
+        self._closed_at = math.inf
+        self._enter(generation=0, restored_step=0)
+
+    def _enter(self, generation: int, restored_step: int) -> None:
+        self._restored_step = restored_step
+        self._uploads = Uploads(generation, self._trainer.shards)
+        self._vote: Ready | None = None
+        self._cut: Cut | None = None
+        self._relay_cut: Callable[[Cut], None] | None = None
+        # Rank 0 has applied the last step; and so has every rank.
+        self._trained = self._all_trained = False
+
+    @contextlib.asynccontextmanager
+    async def serving(self, tasks: Tasks) -> AsyncIterator[Address]:
+        ticket = self._placement.ticket
+        keys = {ticket.job: ticket.key}
+        server = await serve(
+            self._placement.lead, keys.get, self._gathering.attend, dscp=ticket.dscp
+        )
+        with contextlib.closing(server):
+            tasks.start(self._keep_time())
+            if ticket.controllers:
+                tasks.start(self._uplink.run())
+            try:
+                yield server.address
+            finally:
+                if self._roster.ending:
+                    await self._gathering.see_off()
+
+    def fail(self, stop: Stop) -> None:
+        self._gathering.post(self._roster.end_job(stop))
+
+    def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
+        self._relay_cut = relay
+        if self._cut:
+            relay(self._cut)
+
+    def decide(self, vote: Ready) -> Sequel | Objection:
+        """Every worker is ready. Nothing here waits, least of all for the controller."""
+        step = vote.stamp.step
+        opening = step == self._restored_step
+        if vote.digest is None:
+            why = f"the workers' weights differ after step {step if opening else step - 1}"
+            if not opening:
+                self.fail(Stop(why))
+            return Objection(vote.stamp, why)
+        if self._trained:
+            self._all_trained = True
+            self._review_uploads()
+            return Sequel(self._lead.announce(step), snapshot=False)
+        self._vote = vote
+        snapshot = (
+            not opening
+            and self._placement.keeps_checkpoints
+            and self._lead.snapshot_due(self._clock(), step, self._placement.checkpoint_every)
+        )
+        if snapshot:
+            self._uploads.expect(step)
+        return Sequel(self._lead.announce(step + 1), snapshot)
+
+    def applied(self, setting: Setting, step_s: float, applied: Applied) -> None:
+        """Rank 0 has applied the step that was decided last."""
+        assert self._vote
+        self._trained = applied.finished
+        if not self._roster.running:
+            return
+        measurement = _measure(self._spec.name, self._vote, setting, step_s, applied)
+        self._recorder.measured(measurement)
+        self._perform(self._lead.committed(self._clock(), measurement))
+        if applied.finished:
+            if self._placement.keeps_checkpoints:
+                self._uploads.expect(measurement.step)
+        elif why := self._health.diverged(measurement):
+            if self._health.hopeless or not self._placement.ticket.controllers:
+                self.fail(Stop(why))
+            else:
+                self._gathering.post(self._roster.end_generation("diverged", why))
+                self._perform(self._lead.end_generation(self._clock()))
+
+    def _request_generation(self) -> None:
+        answers = self._roster.gathered()
+        if answers is None or answers == self._requested_with:
+            return
+        self._requested_with = answers
+        spec = replace(self._spec, pod_sizes=dict(Counter(answer.pod for answer in answers)))
+        token = self._randomness.getrandbits(63)
+        after = max(answer.last_generation for answer in answers)
+        cause = self._roster.cause
+        self._perform(self._lead.request_generation(self._clock(), spec, cause, token, after))
+
+    def _begin(self, begin: ledger_side.Begin) -> None:
+        answers = self._roster.gathered()
+        if answers is None:  # A rank went away meanwhile, so this generation stays unused.
+            self._requested_with = None
+            self._perform(self._lead.end_generation(self._clock()))
+            return
+        configuration = begin.configuration
+        self._enter(configuration.generation, configuration.effective_step - 1)
+        self._health.begin(self._restored_step)
+        _log.info(
+            "generation %d begins after step %d: %s",
+            configuration.generation,
+            self._restored_step,
+            self._roster.why,
+        )
+        pods = tuple(answer.pod for answer in answers)
+        plan = Plan(pods, gradient_bytes(self._trainer))
+        starts = []
+        for rank in range(len(pods)):
+            peers = plan.peers(rank, stand_in=self._trainer.stand_in is not None)
+            addresses = {peer: answers[peer].address for peer in peers if peer < rank}
+            starts.append(
+                Start(self._roster.call, configuration, begin.checkpoint, pods, addresses)
+            )
+        self._gathering.post(self._roster.start(starts))
+
+    def _on_uploaded(self, report: Uploaded) -> None:
+        self._uploads.add(report)
+        self._review_uploads()
+
+    def _review_uploads(self) -> None:
+        if not self._roster.running:
+            return
+        match self._uploads.conclude():
+            case Manifest() as manifest:
+                self._perform(self._lead.uploaded(self._clock(), manifest))
+            case Uploaded(step=step, error=error):
+                _log.error("step %d has no checkpoint; earlier ones are safe: %s", step, error)
+                self._perform(self._lead.uploaded(self._clock(), None))
+        if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
+            self._roster.closed, self._closed_at = True, self._clock()
+            self._perform(self._lead.finish(self._clock()))
+
+    def _on_leader(self) -> None:
+        self._perform(self._lead.connected(self._clock()))
+
+    def _on_update(self, update: Update) -> None:
+        self._perform(self._lead.receive(self._clock(), update))
+
+    async def _keep_time(self) -> None:
+        patience = self._placement.patience
+        while True:
+            await asyncio.sleep(self._placement.ticket.control_interval)
+            self._perform(self._lead.tick(self._clock()))
+            if self._clock() - self._closed_at > patience:
+                self.fail(Stop(f"no controller recorded the job's end within {patience:g} s"))
+            elif away := self._gathering.away_longer_than(patience):
+                self.fail(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
+
+    def _perform(self, work: Iterable[ledger_side.Work]) -> None:
+        for item in work:
+            match item:
+                case Report():
+                    self._uplink.send(item)
+                case ledger_side.Begin():
+                    self._begin(item)
+                case ledger_side.Cut(version, grant):
+                    self._cut = Cut(version, grant)
+                    if self._relay_cut and self._roster.running:
+                        self._relay_cut(self._cut)
+                case ledger_side.Acknowledged(manifest):
+                    self._recorder.record(
+                        CheckpointAcknowledged, manifest.generation, manifest.step
+                    )
+                case ledger_side.Stop(reason):
+                    well = reason.code == "finished" and self._roster.closed
+                    self._gathering.post(
+                        self._roster.end_job(Finished() if well else Stop(reason.text))
+                    )
+                case ledger_side.Alarm(reason):
+                    _log.error("refusing the controller's word: %s", reason.text)
+
+
+def _measure(
+    job: str, vote: Ready, setting: Setting, step_s: float, applied: Applied
+) -> Measurement:
+    stamp = vote.stamp
+    return Measurement(
+        job,
+        stamp.generation,
+        stamp.step,
+        stamp.version,
+        setting,
+        step_s,
+        vote.compute_s,
+        vote.codec_s,
+        _by_pod(vote.transfers),
+        applied.signals,
+        skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
+        attempts=stamp.attempt + 1,
+    )
+
+
+def _by_pod(transfers: Iterable[Transfer]) -> tuple[Transfer, ...]:
+    """A pod's gateways send side by side."""
+    pods: dict[int, Transfer] = {}
+    for transfer in transfers:
+        other = pods.get(transfer.pod, Transfer(transfer.pod, 0, 0.0))
+        pods[transfer.pod] = Transfer(
+            transfer.pod,
+            transfer.sent_bytes + other.sent_bytes,
+            max(transfer.busy_s, other.busy_s),
+            max(transfer.capped_s, other.capped_s),
+        )
+    return tuple(pods[pod] for pod in sorted(pods))

@@ -1,0 +1,194 @@
+"""Carries out one worker's rounds: joins the pure `Round` to the exchange's sockets."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from cotune.collective.plan import Plan
+from cotune.core.configuration import Configuration, Stamp
+from cotune.exchange import Exchange
+from cotune.history.events import GrantHeard, RoundAborted
+from cotune.protocol.round import TALLY_TYPE, Obey, Round, Send, Sequel, Work
+from cotune.protocol.round_messages import (
+    Aborted,
+    Committed,
+    Cut,
+    Objection,
+    Ready,
+    Start,
+    TreeMessage,
+)
+from cotune.worker.placement import Placement
+from cotune.worker.recorder import Recorder
+from cotune.worker.trainer import Contribution, Trainer
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(TreeMessage).decode
+
+
+class Settled(NamedTuple):
+    commit: Committed
+    foreign_stamps: tuple[Stamp, ...]
+
+
+class Rounds:
+    """Lasts one generation. It listens from the start, and `join` names its peers.
+
+    A round is `begin`, any calls of `ready`, then `settle`. Aborted attempts are redone in here,
+    from the gradient that the trainer still holds, so the step loop sees only commits.
+    """
+
+    def __init__(self, placement: Placement, trainer: Trainer, recorder: Recorder) -> None:
+        self._placement = placement
+        self._tensors = len(trainer.shapes)
+        self._recorder = recorder
+        self.exchange = Exchange(placement.ticket, placement.rank, placement.host, trainer, self)
+        self._loop = asyncio.get_running_loop()
+        # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
+        self._bits: float | None = None
+        self._final_tensors = 0
+        self._ballot: tuple[Contribution, int] | None = None
+        self._voter: asyncio.Task[None] | None = None
+        self._foreign_stamps: tuple[Stamp, ...] = ()
+        self._verdict: asyncio.Future[Committed | None] | None = None
+
+    def join(
+        self, start: Start, plan: Plan, decide: Callable[[Ready], Sequel | Objection] | None
+    ) -> None:
+        rank = self._placement.rank
+        self._share = plan.share(rank)
+        self._round = Round(
+            start.configuration, plan.vote_parent(rank), plan.vote_children(rank), decide
+        )
+        self.exchange.join(start.configuration.generation, plan, start.addresses)
+        self._obey(self._round.obeyed)
+
+    @property
+    def configuration(self) -> Configuration:
+        """Of the round under way, or else of the next."""
+        return self._round.configuration
+
+    @property
+    def stamp(self) -> Stamp:
+        return self._round.stamp
+
+    async def compare(self, digest: int) -> bool:
+        """A round with no data. False: not all hold these weights, and the round is still open."""
+        verdict = self._verdict = self._loop.create_future()
+        self._perform(self._round.ready(Ready(self.stamp, digest)))
+        return await verdict is not None
+
+    def begin(self, bits: float) -> None:
+        self._bits, self._final_tensors = bits, 0
+        self._attempt = self.exchange.begin(self.stamp, bits)
+
+    def ready(self, tensors: int) -> None:
+        """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
+        self._final_tensors = tensors
+        self._attempt.ready(tensors)
+
+    async def settle(self, contribution: Contribution, digest: int) -> Settled:
+        """Wait for the commit. `digest` is of the weights that the gradient was computed on."""
+        verdict = self._verdict = self._loop.create_future()
+        self._ballot = contribution, digest
+        self.ready(self._tensors)
+        self._start_voter()
+        commit = await verdict
+        assert commit
+        return Settled(commit, self._foreign_stamps)
+
+    def cut(self, cut: Cut) -> None:
+        self._perform(self._round.cut(cut))
+
+    def close(self) -> None:
+        self._stop_voter()
+        self.exchange.close()
+
+    def on_message(self, peer: int, message: bytes) -> None:
+        self._perform(self._round.receive(peer, _decode(message)))
+
+    def on_link(self, peer: int) -> None:
+        self._perform(self._round.relink(peer))
+
+    def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
+        why = f"rank {self._placement.rank}, about rank {peer}: {why}"
+        self._perform(self._round.object_to(stamp, why))
+
+    def _start_voter(self) -> None:
+        self._voter = self._loop.create_task(self._vote(self.stamp))
+
+    def _stop_voter(self) -> None:
+        if self._voter:
+            self._voter.cancel()
+            self._voter = None
+
+    async def _vote(self, stamp: Stamp) -> None:
+        assert self._ballot
+        contribution, digest = self._ballot
+        try:
+            report = await self._attempt.finished()
+            self._voter = None
+            self._foreign_stamps = report.foreign_stamps
+            vote = Ready(
+                stamp,
+                digest,
+                contribution.tally.astype(TALLY_TYPE, copy=False).tobytes(),
+                () if contribution.finite else (self._placement.rank,),
+                report.finite,
+                contribution.compute_s,
+                report.codec_s,
+                (report.transfer,) if report.transfer else (),
+            )
+            self._perform(self._round.ready(vote))
+        except Exception as error:
+            if self._verdict and not self._verdict.done():
+                self._verdict.set_exception(error)
+
+    def _perform(self, work: Work) -> None:
+        for item in work:
+            match item:
+                case Send():
+                    self._send(item.peers, item.message)
+                case Obey():
+                    self._obey(item)
+                case Committed():
+                    self._commit(item)
+                case Aborted():
+                    self._redo(item)
+
+    def _send(self, peers: Sequence[int], message: TreeMessage) -> None:
+        data = _encode(message)
+        for peer in peers:
+            self.exchange.send(peer, data)
+
+    def _obey(self, obey: Obey) -> None:
+        self.exchange.obey(obey.grant)
+        if self._share is not None:
+            place = self._placement
+            self._recorder.record(GrantHeard, place.rank, place.pod, obey.version, self._share)
+
+    def _commit(self, commit: Committed) -> None:
+        if self._bits is not None:
+            # A skipped step must leave the codec's residuals as they were.
+            sound = commit.result_finite and not commit.non_finite_ranks
+            self.exchange.commit() if sound else self.exchange.abort()
+        self._bits = self._ballot = None
+        self._announce(commit)
+
+    def _redo(self, abort: Aborted) -> None:
+        self._recorder.record(RoundAborted, self._placement.rank, abort.stamp, abort.why)
+        if self._bits is None:
+            self._announce(None)
+            return
+        self._stop_voter()
+        self.exchange.abort()
+        self._attempt = self.exchange.begin(self.stamp, self._bits)
+        self._attempt.ready(self._final_tensors)
+        if self._ballot:
+            self._start_voter()
+
+    def _announce(self, verdict: Committed | None) -> None:
+        if self._verdict and not self._verdict.done():
+            self._verdict.set_result(verdict)
