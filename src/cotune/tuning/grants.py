@@ -21,9 +21,16 @@ class EqualGrants:
     def __init__(self, fleet: FleetSpec, specs: Iterable[JobSpec]) -> None:
         self._links = {link.pod: link for link in fleet.links}
         self._jobs_on = Counter(pod for spec in specs for pod in spec.pod_sizes)
+        self._by_pods: dict[tuple[int, ...], Grant] = {}
 
     def of(self, spec: JobSpec) -> Grant:
-        links = [self._links[pod] for pod in spec.pod_sizes if pod in self._links]
+        pods = tuple(spec.pod_sizes)
+        if pods not in self._by_pods:
+            self._by_pods[pods] = self._grant(pods)
+        return self._by_pods[pods]
+
+    def _grant(self, pods: tuple[int, ...]) -> Grant:
+        links = [self._links[pod] for pod in pods if pod in self._links]
         ceilings, floors = [], []
         for link in links or self._links.values():
             jobs = max(1, self._jobs_on[link.pod])

@@ -1,0 +1,189 @@
+"""What the tuner believes about one job, and the outlook that it hands to the planner."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from cotune.core.configuration import Reason, Setting
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.tuning.arrays import Grid, Reals
+from cotune.tuning.efficiency import Points
+from cotune.tuning.failures import Failure, FailureKind
+from cotune.tuning.family import Family
+from cotune.tuning.observer import JobMemory, Observer
+from cotune.tuning.outlook import Outlook
+from cotune.tuning.stalls import stall_onset
+from cotune.tuning.timing import nominal_bytes
+from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
+
+# A setting this likely to fail is ruled out.
+_RULED_OUT = 0.7
+# What a failure costs: the time to notice it, and a share of the run for the work that is undone.
+_FAILURE_S, _FAILURE_SHARE = 90.0, 0.15
+# A choice lasts a while, so it is made for a phase this far ahead.
+_LOOK_AHEAD = 0.1
+# Without a curve or a target, a job is expected to run for this much, or as long again.
+_USUAL_PROGRESS = 500.0
+_LEAST_SHARE_LEFT = 0.03
+_MAX_FAILURES = 32
+_TRIAL_SPACING = 0.2
+
+
+class Belief:
+    def __init__(self, spec: JobSpec, family: Family, memory: JobMemory) -> None:
+        self.spec = spec
+        self.family = family
+        self.memory = memory
+        self.grid = Grid(spec.offered)
+        self._observer = Observer(memory)
+        self._bytes = np.array([nominal_bytes(spec, bits) for bits in self.grid.bits.tolist()])
+        self._rates: dict[Setting, float] = {}
+        self._revision = -1
+        self._stall_check_due = False
+        self._next_trial_phase = 0.0
+        family.join(spec.name, memory.trace, spec.offered)
+        if family.target is None:
+            family.target = spec.target_loss
+        for failure in memory.failures:
+            family.blame(failure)
+
+    @property
+    def is_stale(self) -> bool:
+        """Whether there is news since the last outlook."""
+        return self._revision != self.family.revision
+
+    @property
+    def progress(self) -> float:
+        block = self.memory.open_block
+        return self.memory.trace.progress + (block.progress if block else 0.0)
+
+    def observe(self, step: Measurement) -> None:
+        memory, index = self.memory, self.grid.index.get(step.setting)
+        if index is None:
+            return
+        memory.timing.observe(step, self._bytes[index])
+        if not self._rates:
+            self._predict()
+        rate = self._rates[step.setting]
+        closed = self._observer.observe(step, rate)
+        if memory.trial and memory.trial.setting == step.setting:
+            memory.trial.begun = True
+            memory.trial.progress -= rate
+        if closed:
+            self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
+            self._stall_check_due = True
+        if closed or memory.timing.micro_batch_s.count <= 2:
+            self._revision = -1
+
+    def check_for_stall(self) -> None:
+        if not self._stall_check_due:
+            return
+        self._stall_check_due = False
+        trace = self.memory.trace
+        onset = stall_onset(trace, self.spec.target_loss)
+        if onset is not None:
+            setting = trace.blocks[onset].setting
+            # Those steps made no progress, so the fit must not see them.
+            del trace.blocks[onset:]
+            if self.memory.open_block and self.memory.open_block.setting == setting:
+                self.memory.open_block = None
+            self._fail(setting, "stalled")
+
+    def restart(self, cause: StartCause, step: int, setting: Setting | None) -> None:
+        """The job goes back to `step`. It was last given `setting`."""
+        trial = self.memory.trial
+        if cause == "diverged" and setting:
+            self._fail(setting, "diverged")
+        elif trial and (trial.begun or trial.setting == setting):
+            self._fail(trial.setting, "interrupted")
+        self.memory.trial = None
+        self._observer.rewind(step)
+        self.memory.setting = None
+        self._revision = -1
+
+    def may_try(self) -> bool:
+        """Whether a trial is worth considering: once for each stretch of progress."""
+        phase = phase_of(self.progress)
+        if phase < self._next_trial_phase:
+            return False
+        self._next_trial_phase = phase + _TRIAL_SPACING
+        return True
+
+    def end_trial(self) -> None:
+        self._next_trial_phase = phase_of(self.progress) + _TRIAL_SPACING
+        self.memory.trial = None
+        self._observer.close_block()
+        self.family.news = math.inf
+
+    def outlook(self, usual_micro_batch_s: float) -> Outlook:
+        timing = self.memory.timing
+        own_s, hidden_s = timing.own_and_hidden(self.grid, usual_micro_batch_s)
+        log_rates = self._predict()
+        progress = self.progress
+        progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))
+        seconds_left = progress_left * float((own_s / np.exp(log_rates)).min())
+        chance = self._failure_chance()
+        hazard = np.log1p(chance * (_FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)))
+        self._revision = self.family.revision
+        return Outlook(
+            log_steps=hazard - log_rates,
+            own_s=own_s,
+            hidden_s=hidden_s,
+            sent_bytes=self._bytes * (timing.overhead.value if timing.overhead.count else 1.0),
+            ruled_out=chance > _RULED_OUT,
+            progress=progress,
+            progress_left=progress_left,
+        )
+
+    def doubt(self, base: int) -> Reals:
+        """How uncertain each setting's log rate is, next to that of setting `base`."""
+        return self.family.learner.doubt(self._points(), base)
+
+    def objections(self) -> Iterator[tuple[Setting, Reason]]:
+        """Why each setting that is ruled out is so."""
+        failures = [*self.family.failures, *self.memory.failures]
+        direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
+        for index in np.flatnonzero(self._failure_chance() > _RULED_OUT):
+            setting = self.grid.settings[index]
+            related = Reason("suspect", f"it is too like {' and '.join(map(str, direct))}")
+            yield setting, direct.get(setting, related)
+
+    def _fail(self, setting: Setting, kind: FailureKind) -> None:
+        memory = self.memory
+        failure = Failure(self.spec.name, setting, kind, memory.step, phase_of(self.progress))
+        others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
+        memory.failures = [*others, failure][-_MAX_FAILURES:]
+        memory.trial = None
+        self.family.blame(failure)
+
+    def _failure_chance(self) -> Reals:
+        indices = self.family.learner.grid.indices(self.grid.settings)
+        chance = self.family.suspicion[indices]
+        for failure in self.memory.failures:
+            index = self.grid.index.get(failure.setting)
+            # Only a plateau excuses a setting in which this very job has failed.
+            if index is not None and failure.kind != "interrupted":
+                chance[index] = failure.kind == "diverged" or chance[index] > 0
+        return chance
+
+    def _points(self) -> Points:
+        count = len(self.grid)
+        return Points(
+            self.family.learner.grid.indices(self.grid.settings),
+            np.full(count, phase_of(self.progress) + _LOOK_AHEAD),
+            np.full(count, self._observer.log_noise_scale),
+            self._observer.log_errors(self.grid.rungs)[self.grid.rung_of],
+        )
+
+    def _predict(self) -> Reals:
+        log_rates = self.family.learner.log_rates(self._points())
+        self._rates = dict(zip(self.grid.settings, np.exp(log_rates).tolist(), strict=True))
+        return log_rates
+
+    def _final_progress(self) -> float:
+        learner, target = self.family.learner, self.spec.target_loss
+        if learner.curve is None or target is None:
+            return max(_USUAL_PROGRESS, 2 * self.progress)
+        return math.exp(learner.curve.final_phase(target, learner.seen)) - PROGRESS_OFFSET

@@ -1,0 +1,64 @@
+"""What keeps the fleet from herding: a gain that a move must show, and few moves at a time."""
+
+import math
+
+import numpy as np
+
+from cotune.core.configuration import Setting
+from cotune.tuning.arrays import Grid, Mask, Reals
+
+# A move must gain this share of the job's time; one that undoes a recent move, this much more.
+MIN_GAIN = 0.012
+_REVERSAL_GAIN = 0.10
+_REVERSAL_FORGOTTEN_S = 180.0
+# The share of a link's jobs that may move the same way in one interval.
+_MOVING_SHARE = 0.1
+# Too few jobs to make a herd.
+_FEW_JOBS = 10
+
+
+class Momentum:
+    """The way in which a job's precision and accumulation last moved, and when."""
+
+    def __init__(self) -> None:
+        self._bits = self._accumulation = (0.0, -math.inf)
+
+    def moved(self, now: float, old: Setting, new: Setting) -> None:
+        if new.bits != old.bits:
+            self._bits = new.bits - old.bits, now
+        if new.accumulation != old.accumulation:
+            self._accumulation = new.accumulation - old.accumulation, now
+
+    def resistance(self, now: float, grid: Grid, current: int, news_at: float) -> Reals:
+        """The gain that a move to each setting must show. A move made before the last news
+        about the job's links may be undone freely."""
+        needed = np.full(len(grid), MIN_GAIN)
+        for (way, at), values in ((self._bits, grid.bits), (self._accumulation, grid.accumulation)):
+            if at >= news_at:
+                reverses = (values - values[current]) * way < 0
+                needed += reverses * _REVERSAL_GAIN * math.exp((at - now) / _REVERSAL_FORGOTTEN_S)
+        return needed
+
+
+class MoveBudget:
+    """How many more of each link's jobs may move in this interval, to send less and to send more."""
+
+    def __init__(self, uses: Reals) -> None:
+        self._uses = uses
+        # One job may end before the moves are made.
+        jobs = uses.sum(axis=0)
+        allowed = np.maximum(np.floor(_MOVING_SHARE * jobs + 1e-9), 1.0)
+        self._left = np.tile(np.where(jobs < _FEW_JOBS, np.inf, allowed), (2, 1))
+
+    def has_room(self) -> Mask:
+        """For each job, whether it may move one way or the other."""
+        return np.asarray(((self._left < 1) @ self._uses.T == 0).any(axis=0))
+
+    def take(self, row: int, old: Setting, new: Setting) -> bool:
+        lighter = new.bits < old.bits or new.accumulation > old.accumulation
+        heavier = new.bits > old.bits or new.accumulation < old.accumulation
+        left = self._left - np.outer((lighter, heavier), self._uses[row])
+        if (left < 0).any():
+            return False
+        self._left = left
+        return True

@@ -1,0 +1,93 @@
+"""Jobs that learn together. A job without a family is a family of one."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+from cotune.tuning.arrays import Reals
+from cotune.tuning.failures import Failure, suspicion
+from cotune.tuning.learner import MAX_ROWS, Learner, most_telling
+from cotune.tuning.trace import Trace
+
+_MAX_FAILURES = 24
+# A refit is due when the members have, on average, advanced this far in phase.
+_REFIT_PHASE = 0.12
+
+
+class Heritage(Struct, array_like=True):
+    """What a family keeps of jobs that have ended."""
+
+    traces: list[Trace] = []
+    failures: list[Failure] = []
+
+
+class Family:
+    def __init__(self, heritage: Heritage | None = None) -> None:
+        self.heritage = heritage or Heritage()
+        self.traces: dict[str, Trace] = {}
+        self.failures = list(self.heritage.failures)
+        self.target: float | None = None
+        self._settings = {block.setting for t in self.heritage.traces for block in t.blocks}
+        self._settings |= {failure.setting for failure in self.failures}
+        self._learner: Learner | None = None
+        self.suspicion: Reals = np.zeros(0)
+        # Which settings some member has trained under for a while.
+        self.tried: set[Setting] = set()
+        # Phase that members have advanced since the last fit; infinite if a refit cannot wait.
+        self.news = 0.0
+        # Rises with every fit, so that members know when to look again.
+        self.revision = 0
+
+    @property
+    def learner(self) -> Learner:
+        if self._learner is None:
+            self._learner = Learner(self._settings)
+            self.suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
+            self.news = float("inf")
+        return self._learner
+
+    @property
+    def urgency(self) -> float:
+        """At 1 or more, a refit is due."""
+        return self.news / (_REFIT_PHASE * max(1, len(self.traces)) ** 0.75)
+
+    def join(self, job: str, trace: Trace, offered: Iterable[Setting]) -> None:
+        self.traces[job] = trace
+        settings = {*offered, *(block.setting for block in trace.blocks)}
+        if not settings <= self._settings:
+            self._settings |= settings
+            self._learner = None
+            self.revision += 1
+        if trace.blocks:
+            self.news = float("inf")
+
+    def leave(self, job: str) -> None:
+        traces = [*self.heritage.traces, self.traces.pop(job)]
+        self.heritage = Heritage(most_telling(traces, MAX_ROWS * 2 // 3), list(self.failures))
+
+    def blame(self, failure: Failure) -> None:
+        """Keep one failure of each kind for each setting."""
+        key = failure.setting, failure.kind
+        others = [each for each in self.failures if (each.setting, each.kind) != key]
+        self.failures = [*others, failure][-_MAX_FAILURES:]
+        if failure.setting not in self._settings:
+            self._settings.add(failure.setting)
+            self._learner = None
+        self.suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
+        self.revision += 1
+
+    def refit(self) -> int:
+        """Returns the number of blocks that it took in."""
+        traces, learner = self._all_traces(), self.learner
+        learner.fit(traces, self.target)
+        if self.failures:
+            self.suspicion = suspicion(learner.grid, self.failures, traces)
+        self.tried = {block.setting for trace in traces for block in trace.blocks[:-2]}
+        self.news = 0.0
+        self.revision += 1
+        return min(MAX_ROWS, sum(len(trace.blocks) for trace in traces))
+
+    def _all_traces(self) -> list[Trace]:
+        return [*self.heritage.traces, *self.traces.values()]

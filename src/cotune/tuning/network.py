@@ -1,0 +1,68 @@
+"""The capacity that the fleet can count on, for every link at once."""
+
+import math
+
+import numpy as np
+
+from cotune.core.jobs import FleetSpec
+from cotune.core.measurements import LinkSample
+from cotune.tuning.arrays import Reals
+from cotune.tuning.forecast import LinkForecast, LinkMemory
+from cotune.tuning.queueing import implied_capacity
+
+# Senders get a share of what a monitor shows to be free. It is learned slowly, within bounds.
+_YIELD_MEMORY_S = 30.0
+_YIELD_BOUNDS = (0.3, 1.1)
+
+
+class Network:
+    def __init__(self, fleet: FleetSpec) -> None:
+        self._fleet = fleet
+        self.pods = tuple(link.pod for link in fleet.links)
+        self._forecasts = {link.pod: LinkForecast(link) for link in fleet.links}
+        self._fleet_rates = dict.fromkeys(self.pods, 0.0)
+        self._yield = 1.0
+
+    def memory(self) -> dict[int, LinkMemory]:
+        return {pod: forecast.memory for pod, forecast in self._forecasts.items()}
+
+    def restore(self, memory: dict[int, LinkMemory]) -> None:
+        for pod in memory.keys() & self._forecasts.keys():
+            self._forecasts[pod].memory = memory[pod]
+
+    def capacity(self, now: float) -> Reals:
+        return np.array(
+            [
+                forecast.capacity(now) * (self._yield if forecast.monitored(now) else 1.0)
+                for forecast in self._forecasts.values()
+            ]
+        )
+
+    def changed_at(self) -> Reals:
+        """When each link's load last changed for good."""
+        return np.array([forecast.changed_at for forecast in self._forecasts.values()])
+
+    def observe_sample(self, now: float, sample: LinkSample) -> None:
+        if sample.pod in self._forecasts:
+            self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])
+
+    def observe_transfers(
+        self, now: float, uses: Reals, share: Reals, rate: Reals, blame: Reals
+    ) -> None:
+        """Each job's measured share of time spent crossing, and its bytes a second."""
+        seconds = self._fleet.control_interval
+        self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
+        implied = implied_capacity(uses, share, rate).tolist()
+        weights = (share @ blame).tolist()
+        log_yield = total = 0.0
+        for forecast, capacity, weight in zip(self._forecasts.values(), implied, weights, strict=True):
+            if math.isnan(capacity):
+                continue
+            forecast.observe_transfers(capacity, seconds)
+            if forecast.monitored(now):
+                log_yield += weight * math.log(capacity / forecast.capacity(now))
+                total += weight
+        if total:
+            least, most = _YIELD_BOUNDS
+            seen = min(max(math.exp(log_yield / total), least), most)
+            self._yield *= (seen / self._yield) ** min(1.0, seconds / _YIELD_MEMORY_S)

@@ -1,0 +1,20 @@
+"""All that the planner needs to know about one job."""
+
+from typing import NamedTuple
+
+from cotune.tuning.arrays import Mask, Reals
+
+
+class Outlook(NamedTuple):
+    """Arrays have a value for each offered setting, in the order of the job's grid."""
+
+    # Steps for a unit of progress, with an allowance for the risk of failure.
+    log_steps: Reals
+    # A step's time apart from crossing the spine, and how much of the crossing runs beside that.
+    own_s: Reals
+    hidden_s: float
+    # Over each of the job's links, in one step.
+    sent_bytes: Reals
+    ruled_out: Mask
+    progress: float
+    progress_left: float

@@ -1,0 +1,74 @@
+"""What to expect of a setting before the loss has spoken, from signals that may be absent or wrong.
+
+Everything here is a logarithm, as a mean and a standard deviation; NaN means no signal.
+"""
+
+import numpy as np
+
+from cotune.tuning.arrays import Reals
+
+# The critical batch of a job about which nothing is known: small at first, and growing with phase.
+_BATCH_PHASES = (2.0, 5.5, 9.0)
+_TYPICAL_BATCHES = np.log((1.5, 9.0, 16.0))
+_BATCH_SPREAD = 1.3
+# A sound noise scale reads somewhat under the critical batch, most of all during warm-up.
+_BATCH_PER_NOISE_SCALE = 1.5
+_WARM_UP_BATCH = 0.6
+_SOUND_SPREAD = 0.6
+# A broken one may be off by a hundred times.
+_BROKEN_SPREAD = 3.0
+_BROKEN_SHARE = 0.2
+
+# Extra steps, as a share, that each rung typically costs at the reference accumulation.
+_RUNGS = np.log((1 / 64, 0.125, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0))
+_TYPICAL_PENALTIES = np.log((8.0, 1.2, 0.28, 0.13, 0.035, 0.008, 1e-3, 1e-4, 1e-6))
+PENALTY_SPREAD = 1.1
+# The error that a sound rung reports. With error feedback, 1 bit reads 7 and yet is nearly free.
+_TYPICAL_ERRORS = np.log((4.0, 2.0, 0.8, 7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6))
+_PENALTY_PER_ERROR = 0.7
+_LARGEST_ERROR_SHIFT = 1.6
+# Theory fixes a quantiser's error to within this, so a larger gap is the signal's fault.
+_QUANTISER_SLACK = 1.0
+
+
+def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
+    """The critical batch in micro-batches. The less plausible a signal, the less it counts."""
+    typical = np.interp(phase, _BATCH_PHASES, _TYPICAL_BATCHES)
+    reading = np.log(_BATCH_PER_NOISE_SCALE * np.exp(noise_scale) + _WARM_UP_BATCH)
+    absent = np.isnan(reading)
+    surprise = np.where(absent, 0.0, reading - typical)
+
+    sound, broken = _BATCH_SPREAD**2 + _SOUND_SPREAD**2, _BATCH_SPREAD**2 + _BROKEN_SPREAD**2
+    log_odds = np.log(_BROKEN_SHARE / (1 - _BROKEN_SHARE) * (sound / broken) ** 0.5)
+    log_odds = log_odds + surprise**2 * (1 / sound - 1 / broken) / 2
+    trust = np.where(absent, 0.0, 1 / (1 + np.exp(np.minimum(log_odds, 50.0))))
+    pull = _BATCH_SPREAD**2 * (trust / sound + (1 - trust) / broken)
+    between = trust * (1 - trust) * (surprise * _BATCH_SPREAD**2 * (1 / sound - 1 / broken)) ** 2
+    variance = trust * 2 * _SOUND_SPREAD**2 + (1 - trust) * _BATCH_SPREAD**2 + between
+    return typical + pull * surprise, np.sqrt(variance)
+
+
+def codec_penalty(bits: Reals, codec_error: Reals) -> Reals:
+    """The extra steps that each rung costs, as a share: the usual, moved by an unusual error."""
+    log_bits = np.log(bits)
+    surprise = np.nan_to_num(codec_error - _typical_error(bits))
+    # A quantiser without error feedback reports less error and does worse, so less is no comfort.
+    surprise = np.where(bits >= 1, np.maximum(surprise, 0.0), surprise)
+    shift = _LARGEST_ERROR_SHIFT * np.tanh(_PENALTY_PER_ERROR * surprise / _LARGEST_ERROR_SHIFT)
+    return np.asarray(np.interp(log_bits, _RUNGS, _TYPICAL_PENALTIES) + shift)
+
+
+def calibrated_errors(bits: Reals, codec_error: Reals) -> Reals:
+    """Errors with the signal's own bias taken out, as the quantisers' known errors reveal it."""
+    known = (bits >= 2) & (bits <= 8) & ~np.isnan(codec_error)
+    if not known.any():
+        return codec_error
+    bias = float(np.mean(codec_error[known] - _typical_error(bits[known])))
+    return codec_error - bias * min(1.0, max(0.0, abs(bias) / _QUANTISER_SLACK - 1))
+
+
+def _typical_error(bits: Reals) -> Reals:
+    low_rank = np.interp(np.log(bits), _RUNGS[:3], _TYPICAL_ERRORS[:3]) - np.log(
+        np.maximum(2 * bits, 1.0)
+    )
+    return np.where(bits < 1, low_rank, np.interp(np.log(bits), _RUNGS, _TYPICAL_ERRORS))

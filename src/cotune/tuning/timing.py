@@ -1,0 +1,127 @@
+"""How long a job's steps take at any setting, from the steps that it has made.
+
+    step = accumulation * micro-batch + codec + rest + max(crossing, hidden)
+
+`hidden` is the part of the crossing that runs beside other work, so that shortening it buys nothing.
+"""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+
+from cotune.core.configuration import FULL_BITS
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
+from cotune.tuning.arrays import Grid, Reals
+
+_MEMORY_STEPS = 8
+# Steps are grouped by the length of their crossing, this many groups to a factor of e.
+_BINS_PER_E = 2.5
+_MAX_BINS = 14
+# Some of the crossing counts as hidden only if that explains this much more of the steps' times.
+_HIDDEN_EVIDENCE = 0.5
+_SPLITTING_BITS = 16.0
+
+
+class Mean(Struct, array_like=True):
+    """A running mean that becomes a moving one after `memory` values."""
+
+    value: float = math.nan
+    count: int = 0
+
+    def add(self, value: float, memory: float = _MEMORY_STEPS) -> None:
+        self.count += 1
+        if self.count == 1:
+            self.value = value
+        else:
+            self.value += (value - self.value) / min(self.count, memory)
+
+
+class Timing(Struct, array_like=True):
+    micro_batch_s: Mean
+    step_s: Mean
+    busy_s: Mean
+    sent_bytes: Mean
+    # Bytes really sent over those that the rung's name implies.
+    overhead: Mean
+    codec_s: dict[float, Mean]
+    # By bin: the crossing's time, and all of the step's time but compute and codec.
+    exchanges: dict[int, tuple[Mean, Mean]]
+
+    @classmethod
+    def unmeasured(cls) -> "Timing":
+        return cls(Mean(), Mean(), Mean(), Mean(), Mean(), {}, {})
+
+    def observe(self, step: Measurement, nominal_bytes: float) -> None:
+        if step.attempts > 1:
+            return
+        busy_s = sent = 0.0
+        for transfer in step.transfers:
+            busy_s, sent = max(busy_s, transfer.busy_s), max(sent, transfer.sent_bytes)
+        self.step_s.add(step.step_s, 2)
+        self.busy_s.add(busy_s, 2)
+        self.sent_bytes.add(sent, 2)
+        if sent and nominal_bytes:
+            self.overhead.add(sent / nominal_bytes)
+        # The first step of a real job also builds its caches, so the second replaces it.
+        memory = 1 if self.micro_batch_s.count == 1 else _MEMORY_STEPS
+        self.micro_batch_s.add(step.compute_s / step.setting.accumulation, memory)
+        self.codec_s.setdefault(step.setting.bits, Mean()).add(step.codec_s, memory)
+        if self.micro_batch_s.count > 1:
+            self._observe_exchange(busy_s, step.step_s - step.compute_s - step.codec_s)
+
+    def _observe_exchange(self, busy_s: float, exchange_s: float) -> None:
+        key = round(_BINS_PER_E * math.log(busy_s + 1e-4))
+        busy, exchange = self.exchanges.pop(key, None) or (Mean(), Mean())
+        busy.add(busy_s)
+        exchange.add(exchange_s)
+        self.exchanges[key] = busy, exchange
+        if len(self.exchanges) > _MAX_BINS:
+            del self.exchanges[next(iter(self.exchanges))]
+
+    def own_and_hidden(self, grid: Grid, usual_micro_batch_s: float) -> tuple[Reals, float]:
+        """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
+        micro_batch_s = self.micro_batch_s.value if self.micro_batch_s.count else usual_micro_batch_s
+        rest_s, hidden_s = self._rest_and_hidden()
+        codec_s = np.array([self._codec_at(bits) for bits in grid.rungs.tolist()])
+        compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
+        return compute_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
+
+    def _rest_and_hidden(self) -> tuple[float, float]:
+        if not self.exchanges:
+            return 0.0, 0.0
+        rows = [(x.value, y.value, min(x.count, 4)) for x, y in self.exchanges.values()]
+        busy, exchange, weight = np.array(rows).T
+        weight /= weight.sum()
+        knees = np.concatenate(([0.0], busy, busy * 0.85, np.minimum(busy * 1.2, busy.max())))
+        rests = exchange - np.maximum(busy, knees[:, None])
+        rest = rests @ weight
+        misfit = (rests - rest[:, None]) ** 2 @ weight
+        best = int(misfit.argmin())
+        if misfit[best] >= (1 - _HIDDEN_EVIDENCE) * misfit[0]:
+            best = 0
+        return float(rest[best]), float(knees[best])
+
+    def _codec_at(self, bits: float) -> float:
+        """As measured; else as at the nearest rung, one of the same kind of codec if there is one."""
+        if bits in self.codec_s:
+            return self.codec_s[bits].value
+        if not self.codec_s or bits >= FULL_BITS:
+            return 0.0
+
+        def distance(other: float) -> tuple[bool, float]:
+            return _kind(other) != _kind(bits), abs(math.log(other / bits))
+
+        return self.codec_s[min(self.codec_s, key=distance)].value
+
+
+def _kind(bits: float) -> int:
+    return (bits >= 1) + (bits >= _SPLITTING_BITS)
+
+
+def nominal_bytes(spec: JobSpec, bits: float) -> float:
+    """Payload over each of the job's links in one step."""
+    pods = max(1, len(spec.pod_sizes))
+    real_bits = dict(spec.wire_bits).get(bits, bits)
+    return spec.gradient_bytes * real_bits / FULL_BITS * 2 * (pods - 1) / pods
