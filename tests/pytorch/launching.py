@@ -1,0 +1,81 @@
+"""Runs a training function on several processes, as a launcher would."""
+
+import multiprocessing
+import os
+import socket
+import traceback
+
+import msgspec
+import torch
+
+from cotune.core.tickets import Ticket
+
+# Forking from a server that has imported torch saves seconds for each worker.
+_context = multiprocessing.get_context("forkserver")
+_context.set_forkserver_preload(["torch._dynamo", "cotune.torch"])
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+class Launcher:
+    """engine: `ddp` is the off switch; `cotune` is our exchange, with a pod for each worker."""
+
+    def __init__(self, folder, engine, workers=2, ticket=None):
+        self.workers = workers
+        path = folder / "ticket.json"
+        path.write_bytes(msgspec.json.encode(ticket or Ticket(job="job", key=os.urandom(32))))
+        self.environment = {
+            "WORLD_SIZE": workers,
+            "MASTER_ADDR": "127.0.0.1",
+            "MASTER_PORT": free_port(),
+            "COTUNE_PORT": free_port(),
+            "COTUNE_TICKET": path,
+            "COTUNE_HISTORY": folder / "history",
+            "COTUNE_DISABLE": int(engine == "ddp"),
+        }
+
+    def start(self, rank, train, *arguments):
+        environment = {**self.environment, "RANK": rank, "COTUNE_POD": rank}
+        ours, theirs = _context.Pipe(duplex=False)
+        process = _context.Process(target=_work, args=(environment, theirs, train, arguments))
+        process.start()
+        theirs.close()
+        return Worker(process, ours)
+
+    def run(self, train, *arguments):
+        """What `train` returned on each rank."""
+        workers = [self.start(rank, train, *arguments) for rank in range(self.workers)]
+        try:
+            return [worker.result() for worker in workers]
+        finally:
+            for worker in workers:
+                worker.kill()
+
+
+class Worker:
+    def __init__(self, process, pipe):
+        self.process, self._pipe = process, pipe
+
+    def result(self):
+        assert self._pipe.poll(120), "the worker hangs"
+        failure, value = self._pipe.recv()
+        if failure:
+            raise RuntimeError(failure)
+        return value
+
+    def kill(self):
+        self.process.kill()
+        self.process.join()
+
+
+def _work(environment, pipe, train, arguments):
+    os.environ.update({name: str(value) for name, value in environment.items()})
+    torch.set_num_threads(1)
+    try:
+        pipe.send((None, train(*arguments)))
+    except Exception:
+        pipe.send((traceback.format_exc(), None))

@@ -1,0 +1,222 @@
+"""What one step does to the weights, alone and on two workers with each engine."""
+
+import math
+import os
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import cross_entropy
+from torch.utils.checkpoint import checkpoint
+
+from cotune.codecs.ladder import RUNGS
+from cotune.torch import Job
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import Line, classifier, line_job, line_updates, points, train, weights
+
+
+@pytest.fixture(params=["cotune", "ddp"])
+def pair(request, tmp_path):
+    return Launcher(tmp_path, request.param)
+
+
+def moves(steps):
+    return [move for _, move in steps]
+
+
+@pytest.mark.parametrize("batches", [[[4], [0, 0, 0]], [[4, 0], [], [0, 0]], [[0, 0, 4, 0]]])
+def test_the_mean_is_over_counts_however_they_are_split(batches):
+    assert moves(line_updates(batches, {"accumulation": 4})) == [1]
+
+
+def test_the_mean_is_over_counts_on_all_workers(pair):
+    ranks = pair.run(line_updates, [[4], [0, 0, 0], [], []], {"accumulation": 2})
+    assert [moves(steps) for steps in ranks] == [[1], [1]]
+
+
+def test_an_epochs_short_last_group_is_divided_by_its_own_count(pair):
+    assert moves(line_updates([[1]] * 10, {"accumulation": 4})) == [1, 1, 1]
+    # The second worker has no micro-batch at all in the last step.
+    ranks = pair.run(line_updates, [[1]] * 9, {"accumulation": 2, "epochs": 2})
+    assert [moves(steps) for steps in ranks] == [[1] * 6] * 2
+
+
+def test_clipping_sees_the_whole_step():
+    options = {"accumulation": 2, "max_grad_norm": 1}
+    assert moves(line_updates([[10], [-9], [10], [10]], options)) == pytest.approx([0.5, 1])
+
+
+def train_with_spare_parameters():
+    model = nn.ModuleDict({name: Line() for name in ("always", "early", "never", "frozen")})
+    model["frozen"].requires_grad_(False)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    job = Job(model, optimizer, [4, 0, 0, 0], sharded=False, accumulation=2, epochs=1)
+    for step in job.steps():
+        for value in step:
+            loss = model["always"](1) + model["frozen"](1)
+            step.backward(loss + model["early"](value) if value else loss, count=1)
+        step.commit()
+    return {k: None if m.weight.grad is None else m.weight.grad.item() for k, m in model.items()}
+
+
+def test_a_parameter_that_one_early_micro_batch_used_reaches_every_worker(pair):
+    expected = {"always": 1, "early": 1, "never": None, "frozen": None}
+    assert pair.run(train_with_spare_parameters) == [expected, expected]
+
+
+def non_finite_under_each_rung():
+    batches = [[1], [1], [1], [math.nan], [1], [1], [1], [math.inf], [1], [1]]
+    return [line_updates(batches, {"pin": (bits, 1)}, size=512) for bits in RUNGS]
+
+
+def test_all_skip_a_non_finite_step_and_name_the_worker(tmp_path):
+    first, second = Launcher(tmp_path, "cotune").run(non_finite_under_each_rung)
+    assert [moves(steps) for steps in first] == [moves(steps) for steps in second]
+    for steps in first:
+        assert [result.non_finite_ranks for result, _ in steps] == [(), (1,), (), (1,), ()]
+        assert [move == 0 for move in moves(steps)] == [False, True, False, True, False]
+        assert np.isfinite(moves(steps)).all()
+
+
+def train_with_overflow():
+    model = Line()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    scaler = torch.amp.GradScaler("cpu", init_scale=1024)
+    values = [1, 1, 1, 1e37, 1, 1, 1, 1, 1, 1]
+    job = Job(model, optimizer, values, sharded=False, epochs=1, scheduler=scheduler, scaler=scaler)
+    for step in job.steps():
+        for value in step:
+            step.backward(model(value + 0 * model.weight.item()), count=1)
+        step.commit()
+    return model.weight.item(), scheduler.last_epoch, scaler.get_scale()
+
+
+def test_an_overflow_moves_neither_weights_nor_schedule_and_all_hold_one_scale(pair):
+    assert pair.run(train_with_overflow) == [(-1.875, 4, 512)] * 2
+
+
+def rates_by_samples(accumulation, scheduled):
+    model = Line()
+    optimizer = torch.optim.AdamW(model.parameters(), lr=1)
+    schedule = {"lr": lambda samples: 1 / (1 + samples / 8)}
+    if scheduled:
+        schedule = {"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 4, 0.5)}
+    batches = [[1] * 8] * 24
+    job = Job(
+        model, optimizer, batches, sharded=False, epochs=1, pin=(32, accumulation), **schedule
+    )
+    rates, seen = {}, 0
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=len(batch))
+        result = step.commit()
+        rates[seen], seen = (result.lr, result.lr_factor), result.samples_seen
+    return rates
+
+
+def test_schedules_count_samples_and_the_batch_factor_stands_apart(pair):
+    assert rates_by_samples(1, False)[128] == (1 / 17, 1)
+    assert rates_by_samples(4, False)[128] == (1 / 17, 2)
+    assert pair.run(rates_by_samples, 4, False)[0][128] == (1 / 17, 2)
+    assert rates_by_samples(1, True)[128] == (1 / 16, 1)
+    assert rates_by_samples(4, True)[128] == (1 / 16, 2)
+
+
+class Tied(nn.Module):
+    """Uses one matrix three times, twice under re-entrant checkpointing."""
+
+    def __init__(self):
+        super().__init__()
+        self.first, self.again, self.last = nn.Linear(8, 8), nn.Linear(8, 8), nn.Linear(8, 3)
+        self.again.weight = self.first.weight
+
+    def forward(self, inputs):
+        hidden = self.first(inputs).tanh()
+        for _ in range(2):
+            hidden = checkpoint(self.again, hidden, use_reentrant=True).tanh()
+        return self.last(hidden)
+
+
+def build(kind, seed):
+    torch.manual_seed(seed)
+    model = Tied() if kind == "tied" else classifier(seed)
+    return model, torch.optim.AdamW(model.parameters(), lr=0.01)
+
+
+def train_from_own_seed(kind):
+    model, optimizer = build(kind, int(os.environ["RANK"]))
+    train(Job(model, optimizer, points(), accumulation=2, epochs=2, max_grad_norm=0.5), model)
+    return weights(model)
+
+
+def plain_pytorch(kind):
+    model, optimizer = build(kind, 0)
+    inputs, labels = points().dataset.tensors
+    for batch, answers in 2 * list(zip(inputs.split(16), labels.split(16), strict=True)):
+        optimizer.zero_grad()
+        cross_entropy(model(batch), answers).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+        optimizer.step()
+    return weights(model)
+
+
+@pytest.mark.parametrize(
+    ("engine", "kind"), [("cotune", "mlp"), ("cotune", "tied"), ("ddp", "mlp")]
+)
+def test_32_bits_match_one_process_from_rank_0s_weights(tmp_path, engine, kind):
+    first, second = Launcher(tmp_path, engine).run(train_from_own_seed, kind)
+    assert (first == second).all()
+    np.testing.assert_allclose(first, plain_pytorch(kind), atol=1e-5)
+
+
+def train_batch_norm():
+    model = nn.Sequential(nn.BatchNorm1d(1, momentum=0.5))
+    values = [2, 100, math.nan, 100, 4, 100]
+    batches = [torch.tensor([[value], [value]], dtype=torch.float32) for value in values]
+    job = Job(model, torch.optim.SGD(model.parameters()), batches, sharded=False, epochs=1)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).sum(), count=2)
+        step.commit()
+    return model[0].running_mean.item(), model[0].num_batches_tracked.item()
+
+
+def test_buffers_follow_rank_0_and_forget_a_skipped_step(pair):
+    assert pair.run(train_batch_norm) == [(2.5, 2)] * 2
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_training_under_autocast_stops_at_the_target(dtype):
+    model = classifier().to(dtype)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.02)
+    with torch.autocast("cpu", cache_enabled=False):
+        results = train(Job(model, optimizer, points(), target_loss=0.3, epochs=50), model)
+    assert results[-1].epoch < 49
+    assert np.mean([result.loss for result in results[-25:]]) < 0.3 < results[0].loss
+
+
+def test_sparse_gradients_are_summed_dense():
+    model = nn.Embedding.from_pretrained(torch.zeros(3, 2), freeze=False, sparse=True)
+    job = Job(model, torch.optim.SGD(model.parameters(), lr=1), [0, 2], accumulation=2, epochs=1)
+    for step in job.steps():
+        for index in step:
+            step.backward(model(torch.tensor([index])).sum(), count=1)
+        step.commit()
+    assert weights(model).tolist() == [-0.5, -0.5, 0, 0, -0.5, -0.5]
+
+
+def stop_from_rank_1():
+    model, job = line_job([[1]] * 100)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        result = step.commit()
+        if result.step == 3 and job.rank == 1:
+            job.stop()
+    return result.step
+
+
+def test_one_rank_stops_all(pair):
+    assert pair.run(stop_from_rank_1) == [4, 4]
