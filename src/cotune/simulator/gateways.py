@@ -21,6 +21,10 @@ class Gateways:
         self._copies: dict[int, Flow] = {}
 
     @property
+    def crossing(self) -> bool:
+        return self._round is not None
+
+    @property
     def sent_in_rounds(self) -> float:
         """Bytes up each of the job's links."""
         self._spine.count()

@@ -1,0 +1,40 @@
+"""What the recording says has gone wrong for a job, whatever its tuner has noticed."""
+
+import math
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement
+from cotune.history.events import SettingFailed
+from cotune.scenario.cursor import Failure
+from cotune.scenario.replay import Replay
+from cotune.simulator.world import World
+
+# A job is given up once it has wasted both this much time and this many steps with no new best loss.
+WASTE_LIMIT_S = 1800.0
+WASTE_LIMIT_STEPS = 200
+
+
+class Setbacks:
+    def __init__(self, world: World, replay: Replay) -> None:
+        self._world = world
+        self._replay = replay
+        self._recorded: set[tuple[Setting, Failure]] = set()
+        self._best_loss = math.inf
+        self._wasted_s = 0.0
+        self._wasted_steps = 0
+
+    @property
+    def hopeless(self) -> bool:
+        return self._wasted_s > WASTE_LIMIT_S and self._wasted_steps > WASTE_LIMIT_STEPS
+
+    def observe(self, step: Measurement) -> None:
+        if self._replay.cursor.best_loss < self._best_loss:
+            self._best_loss = self._replay.cursor.best_loss
+            self._wasted_s, self._wasted_steps = 0.0, 0
+        elif failure := self._replay.failure:
+            self._wasted_s += step.step_s
+            self._wasted_steps += 1
+            if (step.setting, failure) not in self._recorded:
+                self._recorded.add((step.setting, failure))
+                now = self._world.clock.now
+                self._world.record(SettingFailed(now, step.job, step.setting, failure))
