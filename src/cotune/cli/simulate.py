@@ -17,7 +17,9 @@ Seed = Annotated[int | None, typer.Option(min=0, help="Replaces the scenario's s
 @app.command()
 def simulate(
     path: ScenarioPath,
-    policy: Annotated[str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")] = "joint",
+    policy: Annotated[
+        str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")
+    ] = "joint",
     seed: Seed = None,
     out: Annotated[Path | None, typer.Option(help="A folder for the run's history.")] = None,
     as_json: JsonFlag = False,

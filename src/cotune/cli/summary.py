@@ -43,7 +43,12 @@ def print_comparison(policies: Mapping[str, "Results"]) -> None:
     """The first policy is the one that the others are measured against."""
     first_name, first = next(iter(policies.items()))
     table = _table(
-        "policy", "time to loss", f"over {first_name}", "worker-hours", "tenants kept", "largest move"
+        "policy",
+        "time to loss",
+        f"over {first_name}",
+        "worker-hours",
+        "tenants kept",
+        "largest move",
     )
     for name, results in policies.items():
         ratio = results.geomean_s and first.geomean_s and results.geomean_s / first.geomean_s

@@ -93,7 +93,7 @@ class ControlPlane:
     def _catch_up(self) -> None:
         """Only a majority is sure to hold every saved write."""
         if self._has_quorum():
-            self._behind -= set(filter(self._replicas.is_up, self._behind))
+            self._behind = {each for each in self._behind if not self._replicas.is_up(each)}
 
     def _depose(self) -> None:
         if self._write:

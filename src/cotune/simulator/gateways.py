@@ -64,7 +64,9 @@ class Gateways:
         for pod in self._pod_sizes.keys() - {store}:
             hops = hops_between(pod, store) if upload else hops_between(store, pod)
             part = size * self._pod_sizes[pod] / workers
-            self._copies[pod] = Flow(self._spine.route(hops), part, partial(self._copied, pod, done))
+            self._copies[pod] = Flow(
+                self._spine.route(hops), part, partial(self._copied, pod, done)
+            )
             self._spine.add(self._copies[pod])
         self._reshare()
 

@@ -9,7 +9,7 @@ from cotune.scenario.cursor import Failure
 from cotune.scenario.replay import Replay
 from cotune.simulator.world import World
 
-# A job is given up once it has wasted both this much time and this many steps with no new best loss.
+# A job is given up once it has wasted both this time and this many steps with no new best loss.
 WASTE_LIMIT_S = 1800.0
 WASTE_LIMIT_STEPS = 200
 

@@ -20,7 +20,6 @@ from cotune.tuning.policies import make_policy
 STANDSTILL_S = 1800.0
 
 
-
 def simulate(scenario: Scenario, policy: str) -> list[ev.Event]:
     """The history of a run, in order of time."""
     events: list[ev.Event] = []
@@ -45,10 +44,14 @@ class Simulation:
         replays = {job.name: Replay(job, scenario.seed) for job in replay_jobs(scenario)}
         fleet = scenario.fleet(policy)
         names = tuple(replays)
-        record(ev.RunStarted(0.0, ev.FORMAT, "simulated", scenario.name, fleet, names, scenario.scale))
+        record(
+            ev.RunStarted(0.0, ev.FORMAT, "simulated", scenario.name, fleet, names, scenario.scale)
+        )
         self.world = world = World(scenario, record)
         future = ScenarioFuture(scenario, replays)
-        self.control = ControlPlane(world, fleet, partial(make_policy, policy, fleet, future=future))
+        self.control = ControlPlane(
+            world, fleet, partial(make_policy, policy, fleet, future=future)
+        )
         self.jobs = {
             name: JobActor(world, self.control, replay, self._job_over)
             for name, replay in replays.items()

@@ -97,7 +97,7 @@ class Spine:
             if flow.rate > 0 and flow.left < soonest * flow.rate:
                 soonest, first = flow.left / flow.rate, flow
         self._clock.cancel(self._next_end)
-        self._next_end = first and self._clock.at(self._clock.now + soonest, first.done)
+        self._next_end = self._clock.at(self._clock.now + soonest, first.done) if first else None
 
     def _await_load(self, link: Link, changes: Iterator[tuple[float, float]]) -> None:
         if change := next(changes, None):
@@ -120,7 +120,7 @@ class Spine:
 
 
 def free_capacity(network: Network, load: float) -> float:
-    """What the fleet can take from a link at this load, if all of its jobs insist on their floors."""
+    """What the fleet can take at this load, if all its jobs insist on their floors."""
     least = 0.0 if network.protect_tenants else network.min_share
     free = max(1 - load, least) * network.spine
     return min(free, network.fleet_cap or math.inf)
