@@ -43,7 +43,7 @@ class JobActor:
         self.stopped = False
         self._world, self._clock, self._record = world, world.clock, world.record
         self._control = control
-        self._replay = replay
+        self.replay = replay
         self._over = over
         self._interval = world.scenario.control_interval
         self._gateways = Gateways(world.spine, job.pod_sizes, world.scenario.network.store_pod)
@@ -178,7 +178,7 @@ class JobActor:
         self._storage.download(begin.checkpoint, downloaded)
 
     def _enter_generation(self, state: Snapshot) -> None:
-        self._replay.cursor, self._digest = state
+        self.replay.cursor, self._digest = state
         self._health.begin(self._step - 1)
         entered = self._configuration.generation, self._step - 1, self._digest
         self._record(ev.GenerationEntered(self._clock.now, self.job.name, 0, *entered))
@@ -205,7 +205,7 @@ class JobActor:
         now = self._clock.now
         lead, step, current = self._lead, self._step, self._configuration
         measurement = self._apply()
-        if self._replay.reached:
+        if self.replay.reached:
             self._perform(lead.committed(now, measurement))
             self._finish()
             return
@@ -227,7 +227,7 @@ class JobActor:
     def _apply(self) -> Measurement:
         now, name, steps = self._clock.now, self.job.name, self._steps
         stamp, setting = self._stamp(), self._configuration.setting
-        self._replay.advance(setting)
+        self.replay.advance(setting)
         self._digest = hash((self._digest, stamp.step, stamp.version))
         measurement = Measurement(
             name,
@@ -239,7 +239,7 @@ class JobActor:
             compute_s=steps.compute_s,
             codec_s=steps.cost.codec_s,
             transfers=steps.transfers,
-            signals=self._replay.signals(),
+            signals=self.replay.signals(),
             attempts=steps.attempts,
         )
         self._record(ev.RoundApplied(now, name, 0, stamp, setting, self._digest))
@@ -257,7 +257,7 @@ class JobActor:
             self._resume(lead_returned=False)
 
     def _upload(self, done: Callable[[Manifest | None], None]) -> None:
-        state = Snapshot(self._replay.cursor, self._digest)
+        state = Snapshot(self.replay.cursor, self._digest)
         self._storage.upload(self._configuration.generation, self._step, state, done)
 
     def _uploaded(self, manifest: Manifest | None) -> None:
