@@ -89,14 +89,18 @@ def ratio(what: str, floor: float, goal: float, *rivals: str) -> Target:
     def congested(seed: int) -> bool:
         return kind_of(seed).congested
 
-    return Target(f"{what} over joint", floor, goal, lead_over(*rivals), rivals, True, congested, True)
+    return Target(
+        f"{what} over joint", floor, goal, lead_over(*rivals), rivals, True, congested, True
+    )
 
 
 def own(
     what: str, floor: float, goal: float, figure: Callable[[Results], float | None], **rest: object
 ) -> Target:
     higher = goal > floor
-    return Target(what, floor, goal, lambda runs: figure(runs["joint"]), higher_is_better=higher, **rest)
+    return Target(
+        what, floor, goal, lambda runs: figure(runs["joint"]), higher_is_better=higher, **rest
+    )
 
 
 def steady(seed: int) -> bool:
@@ -119,7 +123,9 @@ TARGETS = (
     own("tenants kept", 0.98, 0.995, lambda r: r.tenants_kept),
     own("tenants kept, worst 10 s", 0.90, 0.97, lambda r: r.tenants_kept_worst_10s),
     own("largest move", 0.25, 0.10, lambda r: r.herding.largest_move),
-    own("reversals, steady", 0.5, 0.1, lambda r: r.herding.reversals_per_job_minute, applies=steady),
+    own(
+        "reversals, steady", 0.5, 0.1, lambda r: r.herding.reversals_per_job_minute, applies=steady
+    ),
     own("swing, steady", 0.25, 0.10, lambda r: r.herding.swing, applies=steady),
     own("rates settled, s", 10, 3, lambda r: r.settling.rates_s),
     own("settings settled, s", 30, 10, lambda r: r.settling.settings_s),

@@ -92,7 +92,9 @@ def _demand(job: ReplayJob, setting: Setting, scenario: Scenario) -> Demand:
     compute_s = job.compute * setting.accumulation * (1 - luck)
     crossing_s = cost.before_s + cost.wire_bytes / scenario.network.spine + cost.after_s
     round_s = max(cost.least_s, crossing_s) - job.overlap * job.compute
-    return Demand(job, steps if run.steps else math.inf, compute_s + max(round_s, 0), cost.wire_bytes)
+    return Demand(
+        job, steps if run.steps else math.inf, compute_s + max(round_s, 0), cost.wire_bytes
+    )
 
 
 class _Supply:
@@ -122,7 +124,9 @@ def _bound(demands: Sequence[Demand], supplies: Sequence[_Supply]) -> float:
     starts = np.array([demand.job.start for demand in demands])
     delay = 0.0
     for supply in supplies:
-        sizes = np.array([d.steps * d.step_bytes * (supply.pod in d.job.pods_used) for d in demands])
+        sizes = np.array(
+            [d.steps * d.step_bytes * (supply.pod in d.job.pods_used) for d in demands]
+        )
         if (on := sizes > 0).any():
             delay = max(delay, _least_delay(sizes[on], starts[on], alone[on], supply))
     return (float(np.log(alone).sum()) + delay) / max(len(demands), 1)
