@@ -16,13 +16,15 @@ from cotune.workloads.emulation import EmulatedJob
 OPTIONS = dict(
     model="wide-lm", a=2, steps=480, seed=0, bits=0.0625, fb=2, shared=0, norm=0.0, source="owed",
     decay=1.0, gain=1.0, iters=1, warm=1, vb=2, alloc=0.0, lead=0.0, real=0, late=0.0, hist=0,
-    mom=0.0, lr=1.0, thin=0.0, beta=0.0,
+    mom=0.0, lr=1.0, beta=0.0, core=0.0, oracle=0, kmax=128, forget=0.98, every=8, mix="2", ilead=0.0,
+    graded=0,
 )  # fmt: skip
 for argument in sys.argv[1:]:
     key, value = argument.split("=")
     OPTIONS[key] = type(OPTIONS[key])(value)
 o = type("Options", (), OPTIONS)
-SPACING = {1: 1.596, 2: 0.9957, 3: 0.586, 4: 0.3352, 8: 0.0308}
+VARIANCE = {1: 0.57, 2: 0.133, 4: 0.0115, 8: 0.0001}
+SPACING = {1: 1.596, 2: 0.9957, 3: 0.586, 4: 0.3352, 6: 0.104, 8: 0.0308}
 
 
 def rounded(factor, bits):
@@ -33,13 +35,23 @@ def rounded(factor, bits):
     return levels * ((levels * factor).sum(0) / levels.square().sum(0))
 
 
+def graded(factor):
+    """More bits for the leading columns and fewer for the rest, about 3 on average."""
+    if not o.graded:
+        return rounded(factor, o.fb)
+    rank = factor.shape[1]
+    cuts = [-(-rank // 8), -(-rank // 2)]
+    parts = zip(factor.tensor_split(cuts, 1), (6, 3, 2), strict=True)
+    return torch.cat([rounded(part, bits) for part, bits in parts], 1)
+
+
 def orthonormal(factor):
     return torch.linalg.qr(factor)[0]
 
 
 def rotated(values, bits):
     """Stands in for rotated quantisation, by adding noise of the same size."""
-    variance = {1: 0.57, 2: 0.133, 4: 0.0115, 8: 0.0001}[bits]
+    variance = VARIANCE[bits]
     return values + torch.randn_like(values) * (values.square().mean() * variance).sqrt()
 
 
@@ -54,7 +66,7 @@ class Matrix:
         if not o.norm:
             return 1.0
         squares = (owed if o.source == "owed" else fresh).square()
-        keep = 0.0 if o.source == "owed" else 0.9
+        keep = 0.0 if o.source == "owed" else 0.98 if o.core else 0.9
         self.rows[pod] = keep * self.rows[pod] + squares.mean(1, keepdim=True)
         self.columns[pod] = keep * self.columns[pod] + squares.mean(0, keepdim=True)
         rows, columns = (s / (s.mean() + 1e-30) + 1e-3 for s in (self.rows[pod], self.columns[pod]))
@@ -64,10 +76,10 @@ class Matrix:
         right = self.right[pod] if o.warm else torch.randn(self.shape[1], self.rank)
         for _ in range(o.iters - 1):
             right = matrix.T @ orthonormal(matrix @ orthonormal(right))
-        left = rounded(orthonormal(matrix @ orthonormal(right)), o.fb)
+        left = graded(orthonormal(matrix @ orthonormal(right)))
         gram = left.T @ left + 1e-6 * torch.eye(self.rank)
         self.right[pod] = torch.linalg.solve(gram, left.T @ matrix).T
-        return left, rounded(self.right[pod], o.fb)
+        return left, graded(self.right[pod])
 
     def code(self, owed, fresh):
         if o.shared:
@@ -94,6 +106,62 @@ class Matrix:
         return sent
 
 
+class Transform(Matrix):
+    """Coefficients in the leading eigenvectors of past gradients, and a low-rank rest."""
+
+    # Shares of the coefficients at 8, 4, 2 and 1 bits.
+    MIXES = {"1": (0, 0.02, 0.08, 0.9), "2": (0.01, 0.09, 0.4, 0.5), "3": (0.03, 0.27, 0.7, 0)}
+
+    def __init__(self, shape, rank, budget):
+        super().__init__(shape, rank)
+        self.k = [min(side, o.kmax) for side in shape]
+        shares = np.array(self.MIXES[o.mix])
+        count = min(prod(self.k), budget / (shares @ (8, 4, 2, 1) + 1 / 16))
+        self.widths = np.repeat(
+            (8, 4, 2, 1), np.diff(np.cumsum([0, *shares]) * count / 64 // 1).astype(int)
+        )
+        self.variance = torch.tensor([VARIANCE[w] for w in self.widths])[:, None]
+        self.spent = 64 * self.widths.sum() + 4 * len(self.widths)
+        order = torch.outer(*(torch.arange(k) + 2.0 for k in self.k)).flatten().argsort()
+        self.order = order[: 64 * len(self.widths)]
+        self.bases = [
+            orthonormal(torch.randn(side, k)) for side, k in zip(shape, self.k, strict=True)
+        ]
+        self.covariances = [torch.zeros(side, side) for side in shape]
+        self.steps, self.last, self.scale = 0, 0.0, 1.0
+
+    def code(self, owed, fresh):
+        lefts, rights = self.bases
+        sent, late = [], 0
+        for pod in range(2):
+            matrix = owed[pod] / self.scale
+            picked = (lefts.T @ matrix @ rights).flatten()[self.order].view(-1, 64)
+            core = torch.zeros(self.k)
+            core.view(-1)[self.order] = picked.flatten()
+            left, right = self.own(pod, matrix - lefts @ core @ rights.T)
+            noise = (
+                torch.randn_like(picked)
+                * (picked.square().mean(1, keepdim=True) * self.variance).sqrt()
+            )
+            core.view(-1)[self.order] += noise.flatten()
+            rest = left @ right.T * o.gain * self.scale
+            sent.append(lefts @ core @ rights.T * self.scale + rest)
+            late = late + rest
+        self.extra, self.last = o.ilead * (late - self.last), late
+        seen = sum(fresh) if o.oracle else sum(sent)
+        if o.norm:
+            self.scale = self.scales(0, seen, seen)
+        seen = seen / self.scale
+        seen = seen / (seen.norm() + 1e-30)
+        self.steps += 1
+        for side, view in enumerate((seen, seen.T)):
+            self.covariances[side].addmm_(view, view.T, beta=o.forget)
+            if self.steps % o.every == 0 or self.steps < o.every:
+                both = self.covariances[side] @ self.bases[side]
+                self.bases[side] = orthonormal(both + 1e-6 * torch.randn_like(both))
+        return sent
+
+
 class LabSpine:
     def __init__(self, shapes):
         self.shapes = [(s[0], prod(s[1:])) for s in shapes]
@@ -106,8 +174,14 @@ class LabSpine:
         for shape in self.shapes:
             if shape in wide:
                 budget = o.bits * prod(shape) ** (1 - o.alloc) / weight
-                rank = max(1, round(budget / (o.fb * sum(shape))))
-                self.matrices.append(Matrix(shape, rank))
+                rank = max(1, round((1 - o.core) * budget / (o.fb * sum(shape))))
+                if o.core:
+                    self.matrices.append(
+                        Transform(shape, rank, max(512, budget - rank * o.fb * sum(shape)))
+                    )
+                    spent += self.matrices[-1].spent
+                else:
+                    self.matrices.append(Matrix(shape, rank))
                 spent += rank * (o.fb * sum(shape) + 16) + (o.hist * rank) ** 2
             else:
                 self.matrices.append(None)
@@ -136,6 +210,8 @@ class LabSpine:
                     values += o.mom * predicted[pod]
                     predicted[pod] = 0.9 * predicted[pod] + 0.1 * values
                 result += values
+            if o.ilead and matrix is not None:
+                result += matrix.extra.flatten()
         self.residual *= o.decay
         if o.lead:
             now = total.clone()

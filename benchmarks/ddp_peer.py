@@ -5,11 +5,8 @@ It reads torchrun's variables. Rank 0 prints one JSON object at the end.
 
 import argparse
 import json
-import statistics
-import time
 from contextlib import nullcontext
 from itertools import islice
-from math import isfinite
 
 import torch
 import torch.distributed as dist
@@ -57,14 +54,13 @@ def train_step(ddp, optimizer, workload, samples, accumulation):
     optimizer.step()
 
 
-def should_stop(judge, model, batches):
+def should_stop(judge, model, accumulation):
     """Rank 0 evaluates, and tells the others its verdict and when the next is due."""
-    if batches < judge.due:
+    due = judge.batches + accumulation >= judge.due
+    judge.end_step(model if dist.get_rank() == 0 else None, accumulation)
+    if not due:
         return False
-    verdict = torch.zeros(2, dtype=torch.float64)
-    if dist.get_rank() == 0:
-        verdict[0] = judge.reached(model, batches) or not isfinite(judge.curve[-1][1])
-        verdict[1] = judge.due
+    verdict = torch.tensor([judge.reached or judge.diverged, judge.due], dtype=torch.float64)
     dist.broadcast(verdict, 0)
     stop, judge.due = verdict.tolist()
     return bool(stop)
@@ -75,27 +71,16 @@ def train(options):
     model = workload.seeded_model(options.seed)
     optimizer = workload.optimizer(model.parameters())
     samples, judge = shuffled(workload.samples, options.seed), Judge(workload)
-    workload.held_out()
     ddp = wrap(model, options.codec)
     dist.barrier()
-    began, step_times = time.monotonic(), []
     for step in range(1, options.max_batches // options.accumulation + 1):
-        step_began = time.monotonic()
+        judge.begin_step()
         for group in optimizer.param_groups:
             group["lr"] = options.rate * workload.rate_at(step, options.accumulation)
         train_step(ddp, optimizer, workload, samples, options.accumulation)
-        step_times.append(time.monotonic() - step_began)
-        if should_stop(judge, model, step * options.accumulation):
+        if should_stop(judge, model, options.accumulation):
             break
-    loss = judge.curve[-1][1] if judge.curve else None
-    return vars(options) | {
-        "reached": loss is not None and loss <= workload.target_loss,
-        "held_out_loss": loss,
-        "steps": len(step_times),
-        "seconds": time.monotonic() - began,
-        "median_step_s": statistics.median(step_times),
-        "curve": [(batches, round(loss, 4)) for batches, loss in judge.curve],
-    }
+    return vars(options) | judge.outcome()
 
 
 def main():

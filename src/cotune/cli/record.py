@@ -1,5 +1,105 @@
-"""Commands."""
+"""`cotune record`: a recording from real training, for scenarios to replay."""
+
+import os
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from cotune.cli.output import JsonFlag, console, print_json, progress_console
+from cotune.core.configuration import Setting
+from cotune.core.errors import CotuneError, InputError
+
+if TYPE_CHECKING:
+    from cotune.scenario.recording import Run
+
 app = typer.Typer()
+
+ACCUMULATIONS = (1, 2, 4, 8, 16)
+
+
+@app.command()
+def record(
+    workload: Annotated[
+        str, typer.Argument(help="tiny-lm, deep-lm, wide-lm, glyphs, or your own module:attribute.")
+    ],
+    out: Annotated[Path, typer.Option(help="The CSV file to write.")],
+    bits: Annotated[
+        list[float] | None, typer.Option(help="A rung to record; repeat it. Default: all.")
+    ] = None,
+    accumulation: Annotated[
+        list[int] | None, typer.Option(min=1, help="Repeat it. Default: 1, 2, 4, 8 and 16.")
+    ] = None,
+    max_batches: Annotated[
+        int, typer.Option(min=1, help="End a run that has not reached its target by then.")
+    ] = 6000,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    processes: Annotated[int, typer.Option(min=1, help="Runs to train at once.")] = 1,
+    resume: Annotated[
+        bool, typer.Option("--resume", help="Keep the runs that OUT has, and add the others.")
+    ] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Train a model at each precision and accumulation, and record how its loss falls."""
+    if find_spec("torch") is None:
+        raise CotuneError("recording needs PyTorch: pip install 'cotune[torch]'")
+    from cotune.workloads import catalogue, recorder
+
+    # As with `python -m`, the user's module may lie in the current folder.
+    sys.path.append(os.getcwd())
+    target = catalogue.find(workload).target_loss
+    settings = _grid(bits, accumulation)
+    runs = _runs_so_far(out, resume)
+    missing = [setting for setting in settings if setting not in runs]
+    for run in recorder.record(workload, missing, seed, max_batches, processes):
+        runs[run.setting] = run
+        _save(out, runs)
+        steps = _steps_to(target, run)
+        progress_console.print(f"{run.setting}: {f'{steps} steps' if steps else 'target missed'}")
+    if as_json:
+        rows = [
+            {"bits": each.bits, "accumulation": each.accumulation, "steps": _steps_to(target, run)}
+            for each, run in sorted(runs.items())
+        ]
+        print_json({"recording": str(out), "target_loss": target, "runs": rows})
+    else:
+        console.print(f"{out} holds {len(runs)} runs; replay it with target_loss = {target:g}")
+
+
+def _grid(bits: list[float] | None, accumulations: list[int] | None) -> list[Setting]:
+    from cotune.codecs.ladder import RUNGS
+
+    if unknown := set(bits or ()) - set(RUNGS):
+        rungs = ", ".join(f"{rung:g}" for rung in RUNGS)
+        raise InputError(f"--bits {min(unknown):g} is not a rung; the rungs are {rungs}")
+    # The longest runs go first, so that the processes end together.
+    grid = {Setting(b, a) for b in bits or RUNGS for a in accumulations or ACCUMULATIONS}
+    return sorted(grid, key=lambda setting: (-setting.accumulation, setting.bits))
+
+
+def _runs_so_far(out: Path, resume: bool) -> "dict[Setting, Run]":
+    from cotune.scenario.recording_csv import read_recording
+
+    if not (out.parent.is_dir() and os.access(out.parent, os.W_OK)):
+        raise InputError(f"cannot write {out}: {out.parent} is not a writable folder")
+    if not out.exists():
+        return {}
+    if not resume:
+        raise InputError(f"{out} exists; pass --resume to add to it, or name another file")
+    return {run.setting: run for run in read_recording(out).runs}
+
+
+def _save(out: Path, runs: "dict[Setting, Run]") -> None:
+    """Whole or not at all, since hours of training may be in the file."""
+    from cotune.scenario.recording_csv import write_recording
+
+    partial = out.with_name(f".{out.name}.partial")
+    write_recording(partial, (runs[setting] for setting in sorted(runs)))
+    partial.replace(out)
+
+
+def _steps_to(target: float, run: "Run") -> int | None:
+    rows = zip(run.steps, run.losses, strict=True)
+    return next((int(step) for step, loss in rows if loss <= target), None)

@@ -4,13 +4,15 @@ from collections.abc import Iterator
 from itertools import islice
 
 import numpy as np
-import torch
 from torch import nn
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
+from cotune.codecs.probe import probe
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
+from cotune.torch.gradients import Gradients
+from cotune.torch.statistics import Statistics
 from cotune.workloads.workload import Workload
 
 PODS = 2
@@ -50,47 +52,55 @@ class EmulatedJob:
     """One job at one fixed setting."""
 
     def __init__(self, workload: Workload, setting: Setting, seed: int) -> None:
-        self.workload, self.setting = workload, setting
+        self._workload, self._setting = workload, setting
         self.model = workload.seeded_model(seed)
-        self.parameters = [p for p in self.model.parameters() if p.requires_grad][::-1]
-        self.optimizer = workload.optimizer(self.parameters)
-        self.shapes: Shapes = tuple(tuple(parameter.shape) for parameter in self.parameters)
-        size = sum(parameter.numel() for parameter in self.parameters)
-        # The last step's gradients: each pod's exact sum, its count, and the decoded mean.
-        self.pod_sums: Floats = np.zeros((PODS, size), np.float32)
-        self.counts = [0] * PODS
-        self.mean: Floats = np.zeros(size, np.float32)
+        self.optimizer = workload.optimizer(self.model.parameters())
+        self._gradients = Gradients(self.model, self.optimizer)
+        self._statistics = Statistics(self._gradients, self.optimizer, rungs=())
+        self._pod_sums: Floats = np.zeros((PODS, len(self._gradients.local)), np.float32)
+        self._samples = shuffled(workload.samples, seed)
+        self.shapes = self._gradients.shapes
         self.spine = EmulatedSpine(setting.bits, self.shapes)
         self.steps = 0
-        self._samples = shuffled(workload.samples, seed)
+        # In units of the batch at accumulation 1, as workers report it.
+        self.noise_scale: float | None = None
 
     def step(self) -> None:
         self.steps += 1
-        self.counts = [self._accumulate(pod_sum) for pod_sum in self.pod_sums]
-        self.spine.add(self.pod_sums, self.steps, self.mean)
-        self.mean /= sum(self.counts)
-        self._update()
+        count, sketches, used = 0, [], np.zeros_like(self._gradients.used)
+        for pod_sum in self._pod_sums:
+            pod_count = self._accumulate()
+            pod_sum[:] = self._gradients.local
+            sketches.append(self._statistics.sketch(pod_count, self.steps))
+            count += pod_count
+            used += self._gradients.used
+        self.spine.add(self._pod_sums, self.steps, self._gradients.total)
+        self._update(count, used)
+        in_samples = self._statistics.noise_scale(np.sum(sketches, axis=0))
+        self.noise_scale = in_samples and in_samples * self._setting.accumulation / count
 
-    def _accumulate(self, pod_sum: Floats) -> int:
-        pod_sum.fill(0)
-        self._point_gradients_at(pod_sum)
+    def codec_error(self) -> float | None:
+        """What a worker's probe would report for this job's rung, on the last gradient."""
+        errors = probe(self._gradients.local, self.shapes, [self._setting.bits], self.steps)
+        return errors[0][1] if errors else None
+
+    def _accumulate(self) -> int:
         total = 0
-        for _ in range(self.setting.accumulation):
-            samples = list(islice(self._samples, self.workload.batch_size // PODS))
-            loss, count = self.workload.loss(self.model, self.workload.batch(samples))
-            torch.autograd.backward(loss)
-            total += count
+        self._gradients.begin()
+        with self._gradients.collected_during_backward():
+            for _ in range(self._setting.accumulation):
+                samples = list(islice(self._samples, max(1, self._workload.batch_size // PODS)))
+                loss, count = self._workload.loss(self.model, self._workload.batch(samples))
+                self._gradients.backward(loss, ready=None)
+                total += int(count)
+        self._gradients.end()
         return total
 
-    def _update(self) -> None:
-        self._point_gradients_at(self.mean)
-        if self.workload.max_grad_norm is not None:
-            nn.utils.clip_grad_norm_(self.parameters, self.workload.max_grad_norm)
+    def _update(self, count: int, used: Floats) -> None:
+        self._gradients.total /= count
+        self._gradients.hand_to_optimizer(used)
+        if self._workload.max_grad_norm is not None:
+            nn.utils.clip_grad_norm_(self._gradients.parameters, self._workload.max_grad_norm)
         for group in self.optimizer.param_groups:
-            group["lr"] = self.workload.rate_at(self.steps, self.setting.accumulation)
+            group["lr"] = self._workload.rate_at(self.steps, self._setting.accumulation)
         self.optimizer.step()
-
-    def _point_gradients_at(self, flat: Floats) -> None:
-        pieces = torch.split(torch.from_numpy(flat), [p.numel() for p in self.parameters])
-        for parameter, piece in zip(self.parameters, pieces, strict=True):
-            parameter.grad = piece.view_as(parameter)

@@ -1,6 +1,9 @@
-"""Decides when a job has reached its target, from as few evaluations as will do."""
+"""Times a run to its target held-out loss, with as few evaluations as will do."""
 
-from math import exp, log
+import time
+from math import exp, isfinite, log
+from statistics import median
+from typing import Any
 
 from torch import nn
 
@@ -17,24 +20,52 @@ SOONEST, LATEST = 1.03, 2.0
 class Judge:
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
+        # Loads the data before the clock starts.
+        workload.held_out()
+        self.batches = 0
         self.due: float = FIRST_EVALUATION
+        self.reached = self.diverged = False
         # (batches, held-out loss) of each evaluation.
-        self.curve: list[tuple[int, float]] = []
+        self._curve: list[tuple[int, float]] = []
+        self._began: float | None = None
+        self._step_began = self._evaluation_s = 0.0
+        self._step_times: list[float] = []
 
-    def reached(self, model: nn.Module, batches: int) -> bool:
-        """Evaluates if one is due."""
-        if batches < self.due:
-            return False
+    def begin_step(self) -> None:
+        self._step_began = time.time()
+        self._began = self._began or self._step_began
+
+    def end_step(self, model: nn.Module | None, accumulation: int) -> None:
+        """Evaluates `model` if that is due. A rank that only keeps count passes None."""
+        ended = time.time()
+        self._step_times.append(ended - self._step_began)
+        self.batches += accumulation
+        if model is None or self.batches < self.due:
+            return
         loss = self._workload.held_out_loss(model)
-        self.curve.append((batches, loss))
-        self.due = batches * self._growth(batches, loss)
-        return loss <= self._workload.target_loss
+        self._evaluation_s += time.time() - ended
+        self._curve.append((self.batches, loss))
+        self.reached, self.diverged = loss <= self._workload.target_loss, not isfinite(loss)
+        self.due = self.batches * self._growth(loss)
 
-    def _growth(self, batches: int, loss: float) -> float:
-        first_batches, first_loss = self.curve[0]
+    def outcome(self) -> dict[str, Any]:
+        return {
+            "reached": self.reached,
+            "held_out_loss": self._curve[-1][1] if self._curve else None,
+            "steps": len(self._step_times),
+            "batches": self.batches,
+            "began": self._began,
+            "seconds": time.time() - (self._began or 0.0),
+            "evaluation_s": self._evaluation_s,
+            "median_step_s": median(self._step_times),
+            "curve": [(batches, round(loss, 4)) for batches, loss in self._curve],
+        }
+
+    def _growth(self, loss: float) -> float:
+        """Takes the loss to fall in a straight line against the logarithm of the batches."""
+        first_batches, first_loss = self._curve[0]
         if not loss < first_loss:
             return LATEST
-        log_ratio_left = (
-            (loss - self._workload.target_loss) / (first_loss - loss) * log(batches / first_batches)
-        )
-        return max(SOONEST, exp(min(STRIDE * log_ratio_left, log(LATEST))))
+        slope = (first_loss - loss) / log(self.batches / first_batches)
+        remaining = (loss - self._workload.target_loss) / slope
+        return max(SOONEST, exp(min(STRIDE * remaining, log(LATEST))))
