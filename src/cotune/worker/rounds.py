@@ -46,6 +46,7 @@ class Rounds:
         self._recorder = recorder
         self.exchange = Exchange(placement.ticket, placement.rank, placement.host, trainer, self)
         self._loop = asyncio.get_running_loop()
+        self._closed = False
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
         self._bits: float | None = None
         self._final_tensors = 0
@@ -103,6 +104,7 @@ class Rounds:
         self._perform(self._round.cut(cut))
 
     def close(self) -> None:
+        self._closed = True
         self._stop_voter()
         self.exchange.close()
 
@@ -114,7 +116,8 @@ class Rounds:
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         why = f"rank {self._placement.rank}, about rank {peer}: {why}"
-        self._perform(self._round.object_to(stamp, why))
+        if not self._closed:
+            self._perform(self._round.object_to(stamp, why))
 
     def _start_voter(self) -> None:
         self._voter = self._loop.create_task(self._vote(self.stamp))

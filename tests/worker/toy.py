@@ -1,0 +1,109 @@
+"""A trainer whose every sum is known in advance, so that each worker can check each result."""
+
+import asyncio
+import math
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Signals
+from cotune.worker.trainer import Applied, Contribution
+
+JOB = "toy"
+
+
+def toy_spec(bits=(32, 16), values=8):
+    offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
+    return JobSpec(name=JOB, offered=offered, default=offered[0], gradient_bytes=4 * values)
+
+
+class State(msgspec.Struct):
+    step: int = 0
+    updates: int = 0
+    weights: int = 0
+    # The step from which the loss is NaN.
+    doomed_from: int | None = None
+
+
+class Toy:
+    """`wrong` lists the steps whose result was not the plain sum, within `tolerance`."""
+
+    stand_in = None
+    shards = 2
+
+    def __init__(self, rank, workers, steps, *, values=8, tolerance=0.0, weights=0):
+        self.rank, self.workers, self.steps = rank, workers, steps
+        self.shapes = ((values // 2,), (values - values // 2,))
+        self.gradient = np.zeros(values, np.float32)
+        self.result = np.zeros(values, np.float32)
+        self._tolerance, self._first_weights = tolerance, weights
+        self.state = State()
+        self.wrong = []
+        self.accumulated = []
+        self.commits = []
+        self.restored = []
+
+    async def compute(self, step):
+        """Tests override this and the next two."""
+        await asyncio.sleep(0)
+
+    def is_finite(self, step):
+        return True
+
+    def doom(self, step):
+        return None
+
+    def _pattern(self):
+        return (np.arange(self.gradient.size) + self._step) % 3 + np.float32(self._accumulation)
+
+    async def accumulate(self, step, configuration, ready):
+        assert step == self.state.step + 1
+        self._step, self._accumulation = step, configuration.setting.accumulation
+        self.configuration = configuration
+        self.accumulated.append(step)
+        finite = self.is_finite(step)
+        self.gradient[:] = self._pattern() * (self.rank % 4 + 1) if finite else math.nan
+        ready(1)
+        await self.compute(step)
+        return Contribution(np.array([1, step], np.float32), finite, 0.01)
+
+    async def apply(self, commit):
+        state = self.state
+        self.commits.append(commit)
+        state.step += 1
+        if commit.tally.tolist() != [self.workers, self.workers * state.step]:
+            self.wrong.append(state.step)
+        if not commit.non_finite_ranks:
+            expected = self._pattern() * sum(rank % 4 + 1 for rank in range(self.workers))
+            error = np.linalg.norm(self.result - expected)
+            if not error <= self._tolerance * np.linalg.norm(expected):
+                self.wrong.append(state.step)
+            state.updates += 1
+            state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), state.weights)
+        state.doomed_from = state.doomed_from or self.doom(state.step)
+        diverged = state.doomed_from is not None and state.step >= state.doomed_from
+        loss = math.nan if diverged else None if commit.non_finite_ranks else 1.0
+        finished = state.updates >= self.steps and state.doomed_from is None
+        return Applied(Signals(loss), state.weights, finished)
+
+    async def snapshot(self, shard):
+        return bytes([shard]) + msgspec.msgpack.encode(self.state)
+
+    async def restore(self, fetch, shards):
+        self.state = State(weights=self._first_weights)
+        if fetch:
+            parts = [await fetch(index) for index in range(shards)]
+            assert parts == [bytes([index]) + parts[0][1:] for index in range(shards)]
+            self.state = msgspec.msgpack.decode(parts[0][1:], type=State)
+        self.restored.append(msgspec.structs.replace(self.state))
+        return self.state.weights
+
+    async def offer_weights(self):
+        self.gradient[:] = 0 if self.rank else self.state.weights
+
+    async def adopt_weights(self):
+        self.state.weights = int(self.result[0])
+        return self.state.weights
