@@ -57,7 +57,6 @@ def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> di
         lr=warm_up,
         lr_scaling=workload.rate_scaling,
         max_grad_norm=workload.max_grad_norm,
-        family=workload.name,
         seed=seed,
         state={"warm_up": warm_up},
         **options,
@@ -88,6 +87,7 @@ def main(
     min_bits: float = 0.0,
     max_accumulation: int | None = None,
     weight: float = 1.0,
+    family: str | None = None,
     checkpoint_every: Annotated[float, typer.Option(help="Seconds.")] = 600.0,
 ) -> None:
     try:
@@ -102,6 +102,7 @@ def main(
             min_bits=min_bits,
             max_accumulation=max_accumulation,
             weight=weight,
+            family=family,
             checkpoint_every=checkpoint_every,
         )
     except CotuneError as error:

@@ -84,7 +84,7 @@ def _batch(samples: Sequence[int]) -> tuple[Tensor, Tensor]:
 
 
 def _held_out() -> list[tuple[Tensor, Tensor]]:
-    return [_shifted(windows) for windows in _passages()[1][:, : CONTEXT + 1].split(16)]
+    return [_shifted(windows) for windows in torch.split(_passages()[1][:, : CONTEXT + 1], 16)]
 
 
 def language_model(
