@@ -35,7 +35,11 @@ class Board:
             setattr(self, column, table)
         for column, fill in _COLUMNS.items():
             values = getattr(self, column)
-            setattr(self, column, np.concatenate([values, np.full_like(values, fill, shape=(1, *values.shape[1:]))]))
+            setattr(
+                self,
+                column,
+                np.concatenate([values, np.full_like(values, fill, shape=(1, *values.shape[1:]))]),
+            )
         self.uses[-1] = [pod in pods for pod in self._pods]
         self.row[name] = len(self.names)
         self.names.append(name)

@@ -41,7 +41,7 @@ class Momentum:
 
 
 class MoveBudget:
-    """How many more of each link's jobs may move in this interval, to send less and to send more."""
+    """How many more jobs on each link may move in this interval: to send less, and more."""
 
     def __init__(self, uses: Reals) -> None:
         self._uses = uses

@@ -65,7 +65,9 @@ class Efficiency:
                 over_phase,
                 priors.PENALTY_SPREAD**2 * np.kron(over_rungs, over_phase),
                 _LAG_SPREAD**2 * over_rungs,
-                sum(spread**2 * same for spread, same in zip(_RESIDUAL_SPREADS, alike, strict=True)),
+                sum(
+                    spread**2 * same for spread, same in zip(_RESIDUAL_SPREADS, alike, strict=True)
+                ),
             )
         )
 

@@ -90,7 +90,13 @@ def _causes(grid: Grid, setting: Setting) -> tuple[Mask, ...]:
     """The settings that each cause would break. The last is the setting alone."""
     rung, coarser = grid.bits == setting.bits, grid.bits <= setting.bits
     larger = grid.accumulation >= setting.accumulation
-    return rung, coarser, larger, coarser & larger, rung & (grid.accumulation == setting.accumulation)
+    return (
+        rung,
+        coarser,
+        larger,
+        coarser & larger,
+        rung & (grid.accumulation == setting.accumulation),
+    )
 
 
 def _healthy_spans(grid: Grid, phase: float, traces: Sequence[Trace]) -> tuple[Reals, Reals]:

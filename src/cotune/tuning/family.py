@@ -1,5 +1,6 @@
 """Jobs that learn together. A job without a family is a family of one."""
 
+import math
 from collections.abc import Iterable
 
 import numpy as np
@@ -45,13 +46,13 @@ class Family:
         if self._learner is None:
             self._learner = Learner(self._settings)
             self.suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
-            self.news = float("inf")
+            self.news = math.inf
         return self._learner
 
     @property
     def urgency(self) -> float:
         """At 1 or more, a refit is due."""
-        return self.news / (_REFIT_PHASE * max(1, len(self.traces)) ** 0.75)
+        return self.news / (_REFIT_PHASE * math.pow(len(self.traces) or 1, 0.75))
 
     def join(self, job: str, trace: Trace, offered: Iterable[Setting]) -> None:
         self.traces[job] = trace
@@ -61,7 +62,7 @@ class Family:
             self._learner = None
             self.revision += 1
         if trace.blocks:
-            self.news = float("inf")
+            self.news = math.inf
 
     def leave(self, job: str) -> None:
         traces = [*self.heritage.traces, self.traces.pop(job)]

@@ -55,7 +55,9 @@ class Network:
         implied = implied_capacity(uses, share, rate).tolist()
         weights = (share @ blame).tolist()
         log_yield = total = 0.0
-        for forecast, capacity, weight in zip(self._forecasts.values(), implied, weights, strict=True):
+        for forecast, capacity, weight in zip(
+            self._forecasts.values(), implied, weights, strict=True
+        ):
             if math.isnan(capacity):
                 continue
             forecast.observe_transfers(capacity, seconds)

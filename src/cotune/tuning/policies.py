@@ -4,17 +4,39 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.fixed import FixedPolicy
+from cotune.tuning.future import Future
+from cotune.tuning.oracle import OraclePolicy
 from cotune.tuning.policy import Policy
+from cotune.tuning.search import Levers, SearchPolicy
+
+# The search with some of its levers taken away: the rivals, and then the ablations.
+SEARCHES = {
+    "joint": Levers(),
+    "precision-only": Levers(accumulation=1, priority=False),
+    "accumulation-only": Levers(bits=16.0, priority=False),
+    "selfish": Levers(prices=False, priority=False),
+    "joint-no-prices": Levers(prices=False),
+    "joint-no-priority": Levers(priority=False),
+    "joint-no-trials": Levers(trials=False),
+    "joint-no-families": Levers(families=False),
+    "joint-no-learning": Levers(learning=False, trials=False),
+}
 
 
-def make_policy(name: str, fleet: FleetSpec) -> Policy:
+def make_policy(name: str, fleet: FleetSpec, future: Future | None = None) -> Policy:
+    """Only the oracle is given `future`, and only the simulator has one."""
+    if name in SEARCHES:
+        return SearchPolicy(fleet, SEARCHES[name])
     if name == "untuned":
         return FixedPolicy(fleet, Setting(FULL_BITS, 1))
     if name.startswith("fixed:"):
         return FixedPolicy(fleet, _fixed_setting(name))
-    if name == "joint":
-        return FixedPolicy(fleet, Setting(2.0, 4))
-    raise InputError(f"unknown policy {name!r}")
+    if name == "oracle":
+        if future is None:
+            raise InputError("the oracle must be told the future, so it runs only in the simulator")
+        return OraclePolicy(fleet, future)
+    known = ", ".join([*SEARCHES, "untuned", "fixed:BITS:ACCUMULATION", "oracle"])
+    raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 
 def _fixed_setting(name: str) -> Setting:

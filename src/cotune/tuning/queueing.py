@@ -62,7 +62,9 @@ def solve(demand: Demand, shares: Reals | None = None) -> Congestion:
         updated = waits / step_s[:, None]
         blame = (waits / (crossing_s[:, None] + 1e-30)) ** _BOTTLENECK_SHARPNESS
         # The share of a step by which a job slows when its crossing slows.
-        exposed = (crossing_s / (step_s - demand.own_s + 1e-30)) ** (_CORNER - 1) * crossing_s / step_s
+        exposed = (
+            (crossing_s / (step_s - demand.own_s + 1e-30)) ** (_CORNER - 1) * crossing_s / step_s
+        )
         growth = updated / stretch * (1 - blame * exposed[:, None])
         give = 1 - np.minimum((growth / (1 + growth)).sum(axis=0), 0.97)
         change = ((updated - shares) / (1 + growth)).sum(axis=0) / give

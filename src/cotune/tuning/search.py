@@ -121,9 +121,13 @@ class SearchPolicy:
             if name in board.row and view.changeable and not _forced(view.spec, view)
         }
         changes = dict(self._continue_trials(planner, tunable))
-        free = np.array([name in tunable and not beliefs[name].memory.trial for name in board.names])
+        free = np.array(
+            [name in tunable and not beliefs[name].memory.trial for name in board.names]
+        )
         news_at = np.where(board.uses, self._network.changed_at(), -math.inf)
-        for move in planner.improve(now, free, self._momenta, news_at.max(axis=1, initial=-math.inf)):
+        for move in planner.improve(
+            now, free, self._momenta, news_at.max(axis=1, initial=-math.inf)
+        ):
             changes[board.names[move.row]] = self._explain(now, move)
         if self._levers.trials:
             idle = [name for name in renewed if name in tunable and name not in changes]
@@ -149,7 +153,9 @@ class SearchPolicy:
         costs = self._planner.costs(slice(row, row + 1))[0, : len(belief.grid)]
         extra = (costs - costs.min()).tolist()
         return [
-            Assessment(setting, math.exp(cost) if cost < RULED_OUT / 2 else None, objections.get(setting))
+            Assessment(
+                setting, math.exp(cost) if cost < RULED_OUT / 2 else None, objections.get(setting)
+            )
             for cost, setting in sorted(zip(extra, belief.grid.settings, strict=True))
         ]
 
@@ -192,7 +198,9 @@ class SearchPolicy:
         measured = step_s > 0
         share = np.where(measured, np.minimum(busy_s / np.maximum(step_s, 1e-9), 1.0), 0.0)
         rate = np.where(measured, sent_bytes / np.maximum(step_s, 1e-9), 0.0)
-        self._network.observe_transfers(now, self._board.uses, share, rate, planner.congestion.blame)
+        self._network.observe_transfers(
+            now, self._board.uses, share, rate, planner.congestion.blame
+        )
 
     def _continue_trials(
         self, planner: Planner, tunable: Mapping[str, JobView]
@@ -288,6 +296,8 @@ def _off_limits(belief: Belief, levers: Levers) -> Mask:
     grid, held = belief.grid, np.zeros(len(belief.grid), dtype=bool)
     for values, wanted in ((grid.bits, levers.bits), (grid.accumulation, levers.accumulation)):
         if wanted is not None:
-            nearest = min(set(values.tolist()), key=lambda v: (round(abs(math.log(v / wanted)), 9), -v))
+            nearest = min(
+                set(values.tolist()), key=lambda v: (round(abs(math.log(v / wanted)), 9), -v)
+            )
             held |= values != nearest
     return held

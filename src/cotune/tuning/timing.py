@@ -2,7 +2,7 @@
 
     step = accumulation * micro-batch + codec + rest + max(crossing, hidden)
 
-`hidden` is the part of the crossing that runs beside other work, so that shortening it buys nothing.
+`hidden` is the part of the crossing that runs beside other work: shortening it buys nothing.
 """
 
 import math
@@ -73,7 +73,7 @@ class Timing(Struct, array_like=True):
 
     def _observe_exchange(self, busy_s: float, exchange_s: float) -> None:
         key = round(_BINS_PER_E * math.log(busy_s + 1e-4))
-        busy, exchange = self.exchanges.pop(key, None) or (Mean(), Mean())
+        busy, exchange = self.exchanges.pop(key) if key in self.exchanges else (Mean(), Mean())
         busy.add(busy_s)
         exchange.add(exchange_s)
         self.exchanges[key] = busy, exchange
@@ -82,7 +82,9 @@ class Timing(Struct, array_like=True):
 
     def own_and_hidden(self, grid: Grid, usual_micro_batch_s: float) -> tuple[Reals, float]:
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
-        micro_batch_s = self.micro_batch_s.value if self.micro_batch_s.count else usual_micro_batch_s
+        micro_batch_s = (
+            self.micro_batch_s.value if self.micro_batch_s.count else usual_micro_batch_s
+        )
         rest_s, hidden_s = self._rest_and_hidden()
         codec_s = np.array([self._codec_at(bits) for bits in grid.rungs.tolist()])
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
@@ -104,7 +106,7 @@ class Timing(Struct, array_like=True):
         return float(rest[best]), float(knees[best])
 
     def _codec_at(self, bits: float) -> float:
-        """As measured; else as at the nearest rung, one of the same kind of codec if there is one."""
+        """As measured; else as at the nearest rung, if possible of the same kind of codec."""
         if bits in self.codec_s:
             return self.codec_s[bits].value
         if not self.codec_s or bits >= FULL_BITS:
