@@ -28,7 +28,7 @@ class SharedMemory(msgspec.Struct, array_like=True):
 
 
 def encode(state: object) -> bytes:
-    return bytes([FORMAT]) + msgspec.msgpack.encode(state)
+    return bytes([FORMAT]) + msgspec.msgpack.encode(state, enc_hook=float)
 
 
 def decode(memory: bytes | None, kind: type[_State]) -> _State | None:
