@@ -1,5 +1,180 @@
-"""Commands."""
+"""Commands that make, start, stop and repair a cluster."""
 
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
 import typer
 
-app = typer.Typer()
+from cotune.cli.output import console, progress_console
+from cotune.core.errors import InputError
+
+if TYPE_CHECKING:
+    from cotune.cluster import Cluster, Node
+
+app = typer.Typer(rich_help_panel="Run a cluster")
+
+ClusterOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--cluster", help="The cluster's folder.", show_default="$COTUNE_CLUSTER, else ~/.cotune"
+    ),
+]
+
+
+@app.command()
+def up(
+    folder: ClusterOption = None,
+    detach: Annotated[
+        bool, typer.Option("--detach", "-d", help="Return once the cluster is ready.")
+    ] = False,
+    first: Annotated[
+        bool, typer.Option("--first", help="A new cluster of several hosts: start an empty ledger.")
+    ] = False,
+) -> None:
+    """Run this machine's nodes until Ctrl-C. With no cluster file, make a cluster on loopback."""
+    import asyncio
+
+    from cotune.cluster import launcher
+    from cotune.cluster.folder import find_or_create_cluster, found_ledger
+    from cotune.cluster.tasks import race, until_told_to_stop
+
+    cluster = find_or_create_cluster(folder)
+    nodes = launcher.local_nodes(cluster)
+    launcher.check_can_start(cluster, nodes)
+    if first:
+        found_ledger(cluster, nodes)
+    _say(f"Starting {', '.join(map(str, nodes))} from {cluster.folder}")
+
+    async def announce_and_stay() -> None:
+        await _announce(cluster, nodes)
+        _say("Ctrl-C or `cotune down` stops it.")
+        await asyncio.Future()
+
+    if detach:
+        asyncio.run(race(launcher.run_detached(cluster), _announce(cluster, nodes)))
+    else:
+        running = launcher.keep_running(cluster, nodes, _say)
+        asyncio.run(race(running, announce_and_stay(), until_told_to_stop()))
+
+
+@app.command()
+def down(folder: ClusterOption = None) -> None:
+    """Stop this machine's nodes. Their data stays."""
+    from cotune.cluster.folder import cluster_folder
+    from cotune.cluster.launcher import stop_all
+
+    _say("Stopped." if stop_all(cluster_folder(folder)) else "Nothing was running.")
+
+
+@app.command()
+def init(folder: ClusterOption = None) -> None:
+    """Check the cluster.toml in a new cluster's folder, and generate its secret."""
+    from cotune.cluster.folder import FILE_NAME, SECRET_NAME, check_file, cluster_folder, new_secret
+
+    folder = cluster_folder(folder)
+    check_file(folder / FILE_NAME)
+    new_secret(folder)
+    _say(
+        f"Copy {FILE_NAME} and {SECRET_NAME} from {folder} to every node's host. Run `cotune up` on"
+        " each, with --first on one controller's."
+    )
+
+
+@app.command()
+def node(
+    name: Annotated[str, typer.Argument(help="controller:N, store:N or monitor:POD.")],
+    folder: ClusterOption = None,
+) -> None:
+    """Run one node, logging to standard error; for a service manager."""
+    from cotune.cluster import find_cluster
+    from cotune.cluster.node import run_node
+
+    cluster = find_cluster(folder)
+    run_node(cluster, cluster.node(name))
+
+
+@app.command()
+def ticket(
+    job: str,
+    folder: ClusterOption = None,
+    out: Annotated[
+        Path | None, typer.Option(help="A file that only you can read.", show_default="print it")
+    ] = None,
+    s3_key: Annotated[
+        Path | None, typer.Option(help="With your own S3 service: a file with the job's key.")
+    ] = None,
+) -> None:
+    """Issue a job's credentials, for the file that $COTUNE_TICKET names."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, issue_ticket
+    from cotune.cluster.files import write_private
+    from cotune.cluster.model import read_s3_key
+
+    key = read_s3_key(s3_key) if s3_key else None
+    text = msgspec.json.encode(asyncio.run(issue_ticket(find_cluster(folder), job, key)))
+    if out is None:
+        return print(text.decode())
+    try:
+        write_private(out, text + b"\n")
+    except OSError as error:
+        raise InputError(f"cannot write {out}: {error.strerror}") from None
+
+
+@app.command()
+def override(
+    nodes: Annotated[list[str], typer.Argument(help="Nodes that are lost for good.")],
+    folder: ClusterOption = None,
+) -> None:
+    """Go on without nodes that safety waits for. What only they hold is lost."""
+    import asyncio
+
+    from cotune.cluster import admin, find_cluster
+
+    cluster = find_cluster(folder)
+    told = asyncio.run(admin.override(cluster, [cluster.node(name) for name in nodes]))
+    _say(f"{', '.join(map(str, told))} will go on without {', '.join(nodes)}.")
+
+
+@app.command()
+def backup(file: Path, folder: ClusterOption = None) -> None:
+    """Copy the ledger to a file, while the cluster runs."""
+    import asyncio
+
+    from cotune.cluster import find_cluster
+    from cotune.cluster.backup import back_up
+
+    _say(f"Wrote {asyncio.run(back_up(find_cluster(folder), file)):,} bytes to {file}")
+
+
+@app.command()
+def restore(
+    file: Path,
+    folder: ClusterOption = None,
+    discard_current: Annotated[
+        bool, typer.Option("--discard-current", help="Even if a replica still has a ledger.")
+    ] = False,
+) -> None:
+    """Put a backup on this machine's stopped replica. The ledger then restarts from it."""
+    import asyncio
+
+    from cotune.cluster import backup, find_cluster
+    from cotune.cluster.launcher import local_nodes
+
+    cluster = find_cluster(folder)
+    asyncio.run(backup.restore(cluster, local_nodes(cluster), file, discard_current))
+    _say("Restored. `cotune up` starts the ledger from this backup.")
+
+
+async def _announce(cluster: "Cluster", nodes: "list[Node]") -> None:
+    from cotune.cluster import admin, health
+
+    settled = await admin.await_settled(cluster, nodes)
+    for line in (await health(cluster)).lines():
+        console.print(line, soft_wrap=True)
+    _say("The cluster is ready." if settled else "Started; `cotune status` shows when it is ready.")
+
+
+def _say(text: str) -> None:
+    progress_console.print(text, soft_wrap=True)

@@ -1,0 +1,102 @@
+"""What an operator asks of a running cluster."""
+
+import asyncio
+import time
+from collections.abc import Collection
+
+from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, call
+from cotune.cluster.model import Cluster, Node, S3Key
+from cotune.cluster.status import health, supervised_reports
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.tickets import Ticket
+
+MAX_JOB_NAME = 100
+READY_TIMEOUT_S = 120.0
+
+_POLL_S = 0.2
+_ADMIT_TIMEOUT_S = 10.0
+
+
+async def wait_until_ready(cluster: Cluster, timeout: float = READY_TIMEOUT_S) -> None:
+    """Return once every controller and store node serves."""
+    deadline = time.monotonic() + timeout
+    while not all(map(_is_ready, (await supervised_reports(cluster)).values())):
+        if time.monotonic() > deadline:
+            lines = (await health(cluster)).lines()
+            raise CotuneError("\n".join([f"the cluster is not ready after {timeout:g} s:", *lines]))
+        await asyncio.sleep(_POLL_S)
+
+
+async def await_settled(cluster: Cluster, started: Collection[Node]) -> bool:
+    """Whether the cluster became ready. It is not waited for while other hosts are down."""
+    deadline = time.monotonic() + READY_TIMEOUT_S
+    while not all(map(_is_ready, (reports := await supervised_reports(cluster)).values())):
+        silent = {node for node, report in reports.items() if not isinstance(report, NodeReport)}
+        if (silent and silent.isdisjoint(started)) or time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(_POLL_S)
+    return True
+
+
+async def issue_ticket(
+    cluster: Cluster, job: str, s3_key: S3Key | None = None, timeout: float = 30.0
+) -> Ticket:
+    """Issuing a job's ticket again gives the same ticket.
+
+    With another S3 service in place of Garage, `s3_key` is the job's own key there.
+    """
+    if not 0 < len(job) <= MAX_JOB_NAME or not job.isprintable() or job != job.strip():
+        raise InputError(
+            f"a job's name is 1 to {MAX_JOB_NAME} printable characters, with no space at either"
+            f" end; {job!r:.120} is not"
+        )
+    if cluster.file.checkpoints.s3 is None:
+        if s3_key is not None:
+            raise InputError("this cluster runs its own store, which makes each job's S3 key")
+        await _admit(cluster, job, timeout)
+    elif s3_key is None:
+        prefix = cluster.store_access(job, S3Key("", "")).prefix
+        raise InputError(
+            f"a ticket must act on one job alone, so make {job!r} an S3 key that may use only the"
+            f" prefix {prefix} of the bucket, and give it with --s3-key"
+        )
+    return cluster.ticket(job, cluster.store_access(job, s3_key))
+
+
+async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
+    """Tell the other nodes to go on without these; return those that were told."""
+    reports = await supervised_reports(cluster)
+    for node in lost:
+        if node not in reports:
+            raise InputError(f"nothing ever waits for {node}")
+        if isinstance(reports[node], NodeReport):
+            raise InputError(f"{node} answers, so there is nothing to override")
+    told = []
+    for node, report in reports.items():
+        numbers = tuple(each.number for each in lost if each.kind == node.kind)
+        if numbers and isinstance(report, NodeReport):
+            await call(cluster, node, Excuse(numbers), REPORT_TIMEOUT_S)
+            told.append(node)
+    if not told:
+        raise CotuneError("no other node of that kind answers; start them first")
+    return told
+
+
+async def _admit(cluster: Cluster, job: str, timeout: float) -> None:
+    """Always through the first node that can, so that two callers do not make two buckets."""
+    deadline = time.monotonic() + timeout
+    while True:
+        answers = []
+        for node in cluster.nodes_of("store"):
+            try:
+                await call(cluster, node, Admit(job), _ADMIT_TIMEOUT_S)
+                return
+            except CotuneError as error:
+                answers.append(f"{node}: {error}")
+        if time.monotonic() > deadline:
+            raise CotuneError("\n".join([f"the store cannot admit {job!r}:", *answers]))
+        await asyncio.sleep(_POLL_S)
+
+
+def _is_ready(report: object) -> bool:
+    return isinstance(report, NodeReport) and report.state == "serving"

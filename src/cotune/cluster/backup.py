@@ -1,0 +1,105 @@
+"""The ledger as one file: an etcd snapshot, which ends with its own SHA-256."""
+
+import asyncio
+import hashlib
+import os
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import grpc
+from aetcd import rpc
+
+from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
+from cotune.cluster.copies import Copies, revision_of
+from cotune.cluster.files import PRIVATE_FILE, hold_lock, make_folder, publish
+from cotune.cluster.folder import first_controller
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import ensure_programs
+from cotune.core.errors import CotuneError, InputError
+from cotune.ledger.members import Members
+from cotune.ledger.seat import read_seat
+from cotune.protocol.rejoin import Phase
+
+_QUORUM_TIMEOUT_S = 10.0
+_SNAPSHOT_TIMEOUT_S = 600.0
+_DIGEST_BYTES = 32
+_BLOCK_BYTES = 1 << 20
+
+
+async def back_up(cluster: Cluster, path: Path) -> int:
+    """Write every write saved so far to `path`, while the cluster runs; return its size."""
+    members, draft = Members(cluster.ledger), path.with_name(path.name + ".new")
+    try:
+        # The member that answers this has applied all that was saved before.
+        await asyncio.wait_for(read_seat(members), _QUORUM_TIMEOUT_S)
+        maintenance = members.preferred.maintenance
+        draft.touch(PRIVATE_FILE)
+        with draft.open("wb") as file:
+            async for part in maintenance.Snapshot(rpc.SnapshotRequest(), _SNAPSHOT_TIMEOUT_S):
+                file.write(part.blob)
+        _verify(draft)
+        publish(draft, path)
+    except TimeoutError:
+        raise CotuneError("no majority of the ledger's replicas answers") from None
+    except grpc.RpcError as error:
+        raise CotuneError(f"the ledger stopped sending its snapshot: {error.details()}") from None
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from None
+    finally:
+        if draft.is_file():
+            draft.unlink()
+        await members.close()
+    return path.stat().st_size
+
+
+async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: bool) -> None:
+    """Put a backup on a stopped replica's disk, as a copy that outranks every other."""
+    node = first_controller(local)
+    _verify(path)
+    await ensure_programs()
+    await revision_of(path)
+    make_folder(cluster.home(node))
+    with hold_lock(cluster.lock(node), str(node)):
+        copies = Copies(cluster.disk(node))
+        reports = await gather_reports(cluster, cluster.nodes_of("controller"))
+        others = [each.ledger for each in reports if isinstance(each, NodeReport) and each.ledger]
+        if not discard:
+            await _require_no_ledger(cluster, local, reports)
+        epochs = [copies.promised, *(report.epoch for report in others), int(time.time())]
+        copies.adopt(path, max(epochs) + 1)
+
+
+async def _require_no_ledger(
+    cluster: Cluster, local: Sequence[Node], reports: Sequence[NodeReport | Unreachable]
+) -> None:
+    for node, report in zip(cluster.nodes_of("controller"), reports, strict=True):
+        if isinstance(report, NodeReport) and report.ledger:
+            has_ledger = bool(report.ledger.position) or report.ledger.phase is not Phase.STOPPED
+        elif node in local:
+            has_ledger = await Copies(cluster.disk(node)).position() is not None
+        else:
+            raise InputError(
+                f"{node} does not answer, and may still have a ledger; start it first, or give"
+                " --discard-current"
+            )
+        if has_ledger:
+            raise InputError(
+                f"{node} still has a ledger, and a restore would discard all that was saved since"
+                " the backup; give --discard-current if that is what you want"
+            )
+
+
+def _verify(path: Path) -> None:
+    digest = hashlib.sha256()
+    try:
+        with path.open("rb") as file:
+            left = os.fstat(file.fileno()).st_size - _DIGEST_BYTES
+            while left > 0 and (block := file.read(min(left, _BLOCK_BYTES))):
+                digest.update(block)
+                left -= len(block)
+            whole = file.read(_DIGEST_BYTES) == digest.digest()
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from None
+    if not whole:
+        raise InputError(f"{path} is damaged, or is not a backup from `cotune backup`")

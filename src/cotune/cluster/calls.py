@@ -1,0 +1,140 @@
+"""What supervisors ask of each other, and what the operator asks of them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from importlib.metadata import PackageNotFoundError, version
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from cotune.cluster.model import Cluster, Node
+from cotune.core.errors import CotuneError
+from cotune.protocol import rejoin
+from cotune.transport import Channel, Server, connect, serve
+
+# Supervisors work together only if this is equal. Adding a field with a default needs no change.
+CALLS_FORMAT = 1
+REPORT_TIMEOUT_S = 1.0
+
+_IDENTITY = "supervisor"
+
+
+class GetReport(Struct, tag=True):
+    pass
+
+
+class Excuse(Struct, tag=True):
+    """The operator's word that these nodes, of the callee's kind, are not to be waited for."""
+
+    numbers: tuple[int, ...]
+
+
+class Admit(Struct, tag=True):
+    """Make a job's bucket and key in the store."""
+
+    job: str
+
+
+class NodeReport(Struct, frozen=True, kw_only=True):
+    state: Literal["serving", "starting", "waiting", "failing"]
+    # For people: what it is doing, or what is wrong.
+    detail: str = ""
+    # Nodes of its kind that do not answer, and without which it cannot safely go on.
+    needs: tuple[int, ...] = ()
+    ledger: rejoin.Report | None = None
+    etcd_cluster: int = 0
+    # Garage's file of which node holds what; empty before the store's first start.
+    layout: bytes = b""
+    # A store node that has caught up with every other since it started.
+    healed: bool = False
+
+
+class Unreachable(Struct, frozen=True):
+    why: str
+
+
+class _Envelope(Struct):
+    format: int
+    release: str
+    body: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
+    error: str | None = None
+
+
+Request = GetReport | Excuse | Admit
+Handler = Callable[[Request], Awaitable[NodeReport]]
+
+
+async def answer_calls(cluster: Cluster, node: Node, handle: Handler) -> Server:
+    async def answer(channel: Channel) -> None:
+        message = await channel.receive()
+        try:
+            reply = _seal(await handle(msgspec.msgpack.decode(_open(message), type=Request)))
+        except CotuneError as error:
+            reply = _seal(None, str(error))
+        channel.send(reply)
+
+    keys = {_identity(node): cluster.key(_identity(node))}
+    return await serve(cluster.table(node).supervisor, keys.get, answer)
+
+
+async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -> NodeReport:
+    address, identity = cluster.table(node).supervisor, _identity(node)
+    try:
+        async with asyncio.timeout(timeout):
+            channel = await connect(address, identity, cluster.key(identity))
+            try:
+                channel.send(_seal(request))
+                return msgspec.msgpack.decode(_open(await channel.receive()), type=NodeReport)
+            finally:
+                channel.abort()
+    except CotuneError:
+        raise
+    except ConnectionRefusedError:
+        raise CotuneError(f"nothing listens at {address}") from None
+    except OSError as error:
+        raise CotuneError(f"no answer from {address} ({str(error) or 'timed out'})") from None
+
+
+async def gather_reports(
+    cluster: Cluster, nodes: Iterable[Node], timeout: float = REPORT_TIMEOUT_S
+) -> list[NodeReport | Unreachable]:
+    async def report_of(node: Node) -> NodeReport | Unreachable:
+        try:
+            return await call(cluster, node, GetReport(), timeout)
+        except CotuneError as error:
+            return Unreachable(str(error))
+
+    return await asyncio.gather(*map(report_of, nodes))
+
+
+def _identity(callee: Node) -> str:
+    """Names the callee, so that one node at another's address is never taken for it."""
+    return f"{_IDENTITY}:{callee}"
+
+
+def _release() -> str:
+    try:
+        return version("cotune")
+    except PackageNotFoundError:
+        return "(not installed)"
+
+
+_RELEASE = _release()
+
+
+def _seal(body: object, error: str | None = None) -> bytes:
+    raw = msgspec.Raw(msgspec.msgpack.encode(body))
+    return msgspec.msgpack.encode(_Envelope(CALLS_FORMAT, _RELEASE, raw, error))
+
+
+def _open(message: bytes) -> msgspec.Raw:
+    envelope = msgspec.msgpack.decode(message, type=_Envelope)
+    if envelope.format != CALLS_FORMAT:
+        raise CotuneError(
+            f"it runs cotune {envelope.release}, of supervisor format {envelope.format}, which"
+            f" cannot work with this cotune {_RELEASE}, of format {CALLS_FORMAT}"
+        )
+    if envelope.error is not None:
+        raise CotuneError(envelope.error)
+    return envelope.body

@@ -1,0 +1,110 @@
+"""Child processes that never outlive their parent, and whose logs stay bounded."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import sys
+from collections.abc import AsyncIterator, Mapping, Sequence
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from typing import Any
+
+from cotune.cluster import tether
+from cotune.cluster.programs import clean_environment
+from cotune.core.errors import CotuneError
+
+_GRACE_S = 2.0
+_LOG_BYTES = 8 << 20
+_LINE_BYTES = 1 << 20
+
+
+class ProgramFailed(CotuneError):
+    """A child process ended; the message has its last words."""
+
+
+class Child:
+    def __init__(self, name: str, process: asyncio.subprocess.Process, log: Path) -> None:
+        self.pid = process.pid
+        self._name, self._process, self._log = name, process, log
+        self._last_words = ""
+        self._logging = asyncio.create_task(self._copy_output())
+
+    async def ended(self) -> ProgramFailed:
+        await asyncio.wait([self._logging])
+        status = await self._process.wait()
+        return ProgramFailed(f"{self._name} ended with status {status}: {self._last_words}")
+
+    async def raise_when_ended(self) -> None:
+        raise await self.ended()
+
+    async def stop(self, grace: float) -> None:
+        try:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                self._process.terminate()
+                await asyncio.wait_for(self._process.wait(), grace)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
+            await self.ended()
+
+    async def _copy_output(self) -> None:
+        assert self._process.stdout
+        with contextlib.closing(_Log(self._log, maxBytes=_LOG_BYTES, backupCount=1)) as log:
+            async for line in self._process.stdout:
+                if text := line.decode(errors="replace").rstrip():
+                    self._last_words = text
+                    log.emit(logging.makeLogRecord({"msg": text}))
+
+
+class _Log(RotatingFileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:
+        """On a full disk, lose the line and carry on."""
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            super().close()
+
+
+@contextlib.asynccontextmanager
+async def running(
+    name: str,
+    command: Sequence[str],
+    log: Path,
+    environment: Mapping[str, str],
+    grace: float = _GRACE_S,
+    **options: Any,
+) -> AsyncIterator[Child]:
+    """Run a program, in the folder of its log, for as long as the block lasts."""
+    process = await _spawn(
+        command, env=environment, cwd=log.parent, stderr=asyncio.subprocess.STDOUT, **options
+    )
+    child = Child(name, process, log)
+    try:
+        yield child
+    finally:
+        await child.stop(grace)
+
+
+async def output_of(*command: str) -> bytes:
+    process = await _spawn(command, env=clean_environment(), stderr=asyncio.subprocess.PIPE)
+    try:
+        output, errors = await process.communicate()
+    except asyncio.CancelledError:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+        raise
+    if process.returncode:
+        raise ProgramFailed(f"{Path(command[0]).name} failed: {errors.decode().strip()[-400:]}")
+    return output
+
+
+async def _spawn(command: Sequence[str], **options: Any) -> asyncio.subprocess.Process:
+    return await asyncio.create_subprocess_exec(
+        *(sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), *command),
+        stdin=asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.PIPE,
+        limit=_LINE_BYTES,
+        **options,
+    )

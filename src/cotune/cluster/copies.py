@@ -1,0 +1,119 @@
+"""A ledger replica's disk: the epoch that it has promised, and its copy of the ledger.
+
+Each member that it runs gets a new folder. That folder becomes the copy when its seal is written,
+and only then are older ones deleted, so a crash at any moment leaves a whole copy.
+"""
+
+import json
+import shutil
+from pathlib import Path
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from cotune.cluster.children import ProgramFailed, output_of
+from cotune.cluster.files import make_folder, publish, write_private
+from cotune.cluster.programs import snapshot_tool
+from cotune.core.errors import CotuneError
+from cotune.protocol.rejoin import Position
+
+DISK_FORMAT = 1
+
+_log = structlog.get_logger()
+
+
+class Seal(Struct, frozen=True):
+    format: int
+    epoch: int
+    # The ledger of a new cluster, which has no database yet.
+    blank: bool = False
+
+
+class Copies:
+    def __init__(self, disk: Path) -> None:
+        self._disk = disk
+        make_folder(disk)
+
+    @property
+    def promised(self) -> int:
+        path = self._disk / "promised"
+        text = path.read_text("ascii", "replace") if path.exists() else ""
+        current = self._current()
+        return max(int(text) if text.isdigit() else 0, current[1].epoch if current else 0)
+
+    def promise(self, epoch: int) -> None:
+        write_private(self._disk / "promised", str(epoch).encode())
+
+    @property
+    def empty(self) -> bool:
+        return self._current() is None
+
+    @property
+    def database(self) -> Path | None:
+        current = self._current()
+        return _database(current[0]) if current and not current[1].blank else None
+
+    async def position(self) -> Position | None:
+        """Checks the whole copy. A damaged one counts as none."""
+        if (current := self._current()) is None:
+            return None
+        folder, seal = current
+        try:
+            return Position(seal.epoch, 0 if seal.blank else await revision_of(_database(folder)))
+        except ProgramFailed as error:
+            _log.warning("passing over a damaged copy of the ledger", why=str(error))
+            return None
+
+    def draft(self) -> Path:
+        """A name for a new member's folder."""
+        folders = self._folders()
+        for folder in folders:
+            if not (folder / "seal").exists():
+                shutil.rmtree(folder)
+        return self._disk / str(int(folders[-1].name) + 1 if folders else 0)
+
+    def seal(self, folder: Path, epoch: int, blank: bool = False) -> None:
+        """Make `folder` the copy. It must hold every saved write that the last one did."""
+        make_folder(folder)
+        write_private(folder / "seal", msgspec.json.encode(Seal(DISK_FORMAT, epoch, blank)))
+        for older in self._folders():
+            if older != folder:
+                (older / "seal").unlink(missing_ok=True)
+                shutil.rmtree(older)
+
+    def found(self) -> None:
+        """Give an empty disk a blank ledger, which any real copy outranks."""
+        if self.empty:
+            self.seal(self.draft(), epoch=0, blank=True)
+
+    def adopt(self, backup: Path, epoch: int) -> None:
+        folder = self.draft()
+        database = _database(folder)
+        make_folder(database.parent)
+        publish(Path(shutil.copy(backup, folder)), database)
+        self.seal(folder, epoch)
+
+    def _folders(self) -> list[Path]:
+        folders = (path for path in self._disk.iterdir() if path.name.isdigit())
+        return sorted(folders, key=lambda path: int(path.name))
+
+    def _current(self) -> tuple[Path, Seal] | None:
+        for folder in reversed(self._folders()):
+            try:
+                seal = msgspec.json.decode((folder / "seal").read_bytes(), type=Seal)
+            except (FileNotFoundError, msgspec.DecodeError):
+                continue
+            if seal.format != DISK_FORMAT:
+                raise CotuneError(f"{folder} has format {seal.format}; this reads {DISK_FORMAT}")
+            return folder, seal
+        return None
+
+
+async def revision_of(database: Path) -> int:
+    status = await output_of(snapshot_tool(), "snapshot", "status", str(database), "-w", "json")
+    return int(json.loads(status)["revision"])
+
+
+def _database(folder: Path) -> Path:
+    return folder / "member" / "snap" / "db"

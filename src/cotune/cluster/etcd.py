@@ -1,0 +1,102 @@
+"""How one replica's etcd member is run."""
+
+import contextlib
+import socket
+from collections.abc import Mapping
+from pathlib import Path
+
+from cotune.cluster.children import Child, output_of, running
+from cotune.cluster.files import write_private
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import clean_environment, program, snapshot_tool
+from cotune.ledger.members import MAX_REQUEST_BYTES
+
+_SETTINGS = {
+    "heartbeat-interval": 50,
+    "election-timeout": 500,
+    "pre-vote": "true",
+    # The check would forbid a rejoin while another of five replicas is down.
+    "strict-reconfig-check": "false",
+    # Sync the database before a revision shows. A member that reports a revision then holds it, and
+    # the database alone is a whole copy of the ledger.
+    "backend-batch-limit": 1,
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "30s",
+    "snapshot-count": 1000,
+    "max-snapshots": 1,
+    "max-wals": 1,
+    "max-txn-ops": 1 << 18,
+    "max-request-bytes": MAX_REQUEST_BYTES,
+    "quota-backend-bytes": 8 << 30,
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # The certificate proves membership; the address that a peer calls from proves nothing.
+    "experimental-peer-skip-client-san-verification": "true",
+    "enable-grpc-gateway": "false",
+    "logger": "zap",
+    "log-level": "warn",
+}
+_TLS_FILES = ("trusted-ca-file", "cert-file", "key-file")
+# Time for a member that leads etcd to hand over.
+_GRACE_S = 0.5
+
+
+def member_name(replica: int) -> str:
+    return f"controller-{replica}"
+
+
+def peer_url(cluster: Cluster, replica: int) -> str:
+    return f"https://{cluster.file.controllers[replica].peers}"
+
+
+class Etcd:
+    def __init__(self, cluster: Cluster, replica: int) -> None:
+        self._table = cluster.file.controllers[replica]
+        self._home = cluster.home(Node("controller", replica))
+        self._name, self._url = member_name(replica), peer_url(cluster, replica)
+        self._certificates = cluster.certificates(self._table.host)
+
+    async def restore(self, database: Path, folder: Path, epoch: int) -> None:
+        """Make `folder` the only member of a new cluster that holds what `database` does."""
+        flags = _flags(self._alone(folder, epoch) | {"skip-hash-check": "true"})
+        await output_of(snapshot_tool(), "snapshot", "restore", str(database), *flags)
+
+    def seed(self, folder: Path, epoch: int) -> contextlib.AbstractAsyncContextManager[Child]:
+        return self._run(self._alone(folder, epoch))
+
+    def join(
+        self, folder: Path, peer_urls: Mapping[str, str]
+    ) -> contextlib.AbstractAsyncContextManager[Child]:
+        """Start on an empty folder, as the member that was added with our URL."""
+        settings = self._identity(folder, peer_urls)
+        return self._run(settings | {"initial-cluster-state": "existing"})
+
+    def _alone(self, folder: Path, epoch: int) -> dict[str, object]:
+        # The token decides the cluster's ID, so members of different epochs refuse each other.
+        settings = self._identity(folder, {self._name: self._url})
+        return settings | {"initial-cluster-token": f"epoch-{epoch}"}
+
+    def _identity(self, folder: Path, peer_urls: Mapping[str, str]) -> dict[str, object]:
+        return {
+            "name": self._name,
+            "data-dir": folder,
+            "initial-advertise-peer-urls": self._url,
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        }
+
+    def _run(self, settings: dict[str, object]) -> contextlib.AbstractAsyncContextManager[Child]:
+        address = socket.gethostbyname(self._table.host)
+        settings |= {
+            "listen-peer-urls": f"https://{address}:{self._table.peers.port}",
+            "listen-client-urls": f"https://{address}:{self._table.etcd.port}",
+            "advertise-client-urls": f"https://{self._table.etcd}",
+        }
+        for flag, content in zip(_TLS_FILES, self._certificates, strict=True):
+            settings[flag] = settings[f"peer-{flag}"] = path = self._home / f"{flag}.pem"
+            write_private(path, content)
+        command = [program("etcd"), *_flags(_SETTINGS | settings)]
+        return running("etcd", command, self._home / "etcd.log", clean_environment(), _GRACE_S)
+
+
+def _flags(settings: Mapping[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in settings.items()]

@@ -1,0 +1,187 @@
+"""Making a cluster's folder, and finding it again."""
+
+import json
+import os
+import random
+import secrets
+import socket
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from cotune.cluster.copies import Copies
+from cotune.cluster.files import make_folder, write_private
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable, is_loopback
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.scenario.files import read_toml
+from cotune.tuning.policies import make_policy
+
+FOLDER_VARIABLE = "COTUNE_CLUSTER"
+FILE_NAME = "cluster.toml"
+SECRET_NAME = "secret"
+LOOPBACK = "127.0.0.1"
+DEFAULT_FLEET = FleetSpec(tuple(LinkSpec(pod, 100e9 / 8, monitored=False) for pod in range(2)))
+
+_SECRET_BYTES = 32
+# Below the ports that Linux gives to outgoing connections, which could take one of a stopped node.
+_FIRST_PORTS = range(10_000, 32_000, 100)
+
+
+def cluster_folder(given: Path | None) -> Path:
+    folder = given or Path(os.environ.get(FOLDER_VARIABLE) or "~/.cotune")
+    folder = folder.expanduser().absolute()
+    return folder.parent if folder.name == FILE_NAME else folder
+
+
+def find_cluster(folder: Path | None = None) -> Cluster:
+    """The cluster in `folder`, else in $COTUNE_CLUSTER, else in ~/.cotune."""
+    folder = cluster_folder(folder)
+    if not (folder / FILE_NAME).exists():
+        raise InputError(
+            f"there is no cluster in {folder}; start one with `cotune up`, or name its folder with"
+            f" --cluster or ${FOLDER_VARIABLE}"
+        )
+    return Cluster(folder, read_toml(folder / FILE_NAME, ClusterFile), _read_secret(folder))
+
+
+def find_or_create_cluster(given: Path | None) -> Cluster:
+    folder = cluster_folder(given)
+    if not (folder / FILE_NAME).exists():
+        return create_cluster(folder)
+    file = check_file(folder / FILE_NAME)
+    new = not (folder / SECRET_NAME).exists() and is_loopback(file.controllers[0].host)
+    if new:
+        new_secret(folder)
+    cluster = find_cluster(folder)
+    if new:
+        found_ledger(cluster, cluster.nodes)
+    return cluster
+
+
+def check_file(path: Path) -> ClusterFile:
+    """Read a cluster file, with the checks that are too slow for every command."""
+    file = read_toml(path, ClusterFile)
+    fleet = Cluster(path.parent, file, secret=b"").fleet
+    try:
+        make_policy(fleet.policy, fleet)
+    except InputError as error:
+        raise InputError(f"{path}: fleet.policy: {error}") from None
+    return file
+
+
+def new_secret(folder: Path) -> None:
+    if (folder / SECRET_NAME).exists():
+        raise InputError(f"{folder} already has a secret; a new one would lock every job out")
+    write_private(folder / SECRET_NAME, f"{secrets.token_hex(_SECRET_BYTES)}\n".encode())
+
+
+def create_cluster(
+    folder: Path,
+    fleet: FleetSpec = DEFAULT_FLEET,
+    *,
+    controllers: Sequence[str] = (LOOPBACK,) * 3,
+    stores: Sequence[str] = (LOOPBACK,) * STORE_NODES,
+    store_pod: int | None = None,
+    history: Path | None = None,
+    buffer: float = FleetTable().buffer,
+    protect_tenants: bool = False,
+) -> Cluster:
+    """A new cluster whose nodes, at these addresses, all run on this machine's disk."""
+    folder = folder.absolute()
+    make_folder(folder)
+    new_secret(folder)
+    hosts = [*controllers, *stores]
+    count = len(hosts) * ControllerTable.PORTS
+    first = _free_ports(count) if is_loopback(hosts[0]) else _FIRST_PORTS[0]
+    ports = iter(range(first, first + count, ControllerTable.PORTS))
+    sections = [
+        _section(
+            "# `cotune up` reads this file when it starts.",
+            {"history": history and history.absolute()},
+        ),
+        _section("[fleet]", _fleet_keys(fleet, buffer, protect_tenants)),
+        _section("[checkpoints]", {"pod": store_pod}),
+        *(_section("[[controllers]]", {"host": host, "port": next(ports)}) for host in controllers),
+        *(_section("[[stores]]", {"host": host, "port": next(ports)}) for host in stores),
+        *(_section("[[pods]]", _pod_keys(link)) for link in fleet.links),
+    ]
+    (folder / FILE_NAME).write_text("\n".join(sections))
+    cluster = find_cluster(folder)
+    found_ledger(cluster, cluster.nodes)
+    return cluster
+
+
+def found_ledger(cluster: Cluster, local: Sequence[Node]) -> None:
+    """Let the ledger start empty, once, if no replica has a copy.
+
+    It never does so by itself, as jobs would then quietly start again from their first step.
+    """
+    Copies(cluster.disk(first_controller(local))).found()
+
+
+def first_controller(local: Sequence[Node]) -> Node:
+    if local[0].kind != "controller":
+        raise InputError("no controller has an address of this machine; run this on one that has")
+    return local[0]
+
+
+def _read_secret(folder: Path) -> bytes:
+    path = folder / SECRET_NAME
+    try:
+        secret = bytes.fromhex(path.read_text("utf-8-sig"))
+    except FileNotFoundError:
+        raise InputError(
+            f"{path} is missing; copy it from another host, or for a new cluster run `cotune init`"
+        ) from None
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from None
+    except ValueError:
+        secret = b""
+    if len(secret) != _SECRET_BYTES:
+        raise InputError(f"{path} is damaged; copy it again from another host")
+    return secret
+
+
+def _fleet_keys(fleet: FleetSpec, buffer: float, protect_tenants: bool) -> dict[str, object]:
+    return {
+        "control_interval": f"{fleet.control_interval!r} s",
+        "policy": fleet.policy,
+        "seed": fleet.seed,
+        "buffer": f"{buffer!r} s",
+        "protect_tenants": protect_tenants,
+    }
+
+
+def _pod_keys(link: LinkSpec) -> dict[str, object]:
+    return {
+        "spine": _rate(link.capacity),
+        "min_share": link.min_share,
+        "fleet_cap": link.fleet_cap and _rate(link.fleet_cap),
+        # A harness that asks for a monitor runs its own.
+        "monitor.interface": "lo" if link.monitored else None,
+    }
+
+
+def _rate(bytes_per_second: float) -> str:
+    return f"{bytes_per_second * 8 / 1e9:.15g} Gb/s"
+
+
+def _section(header: str, keys: Mapping[str, object]) -> str:
+    lines = [
+        f"{key} = {json.dumps(value, default=str, ensure_ascii=False)}"
+        for key, value in keys.items()
+        if value is not None
+    ]
+    return "\n".join([header, *lines, ""])
+
+
+def _free_ports(count: int) -> int:
+    for first in random.SystemRandom().sample(_FIRST_PORTS, len(_FIRST_PORTS)):
+        try:
+            for port in range(first, first + count):
+                socket.create_server((LOOPBACK, port)).close()
+        except OSError:
+            continue
+        return first
+    raise CotuneError(f"found no {count} free ports in a row on {LOOPBACK}")

@@ -1,0 +1,137 @@
+"""How one Garage node is run, and its admin API."""
+
+import contextlib
+import json
+import socket
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from cotune.cluster.children import Child, running
+from cotune.cluster.files import make_folder, write_private
+from cotune.cluster.model import GARAGE_REGION, Cluster, Node
+from cotune.cluster.programs import clean_environment, program
+from cotune.core.errors import CotuneError
+
+_ADMIN_SOCKET = "admin.sock"
+_ADMIN_TIMEOUT_S = 10.0
+_CONFIGURATION = """\
+metadata_dir = {metadata}
+data_dir = {data}
+replication_factor = 3
+consistency_mode = "consistent"
+# By default Garage never syncs, and with sqlite not even when asked.
+db_engine = "lmdb"
+metadata_fsync = true
+data_fsync = true
+block_size = "8M"
+compression_level = "none"
+rpc_timeout_msec = 10000
+rpc_ping_timeout_msec = 2000
+rpc_bind_addr = "{peers}"
+rpc_public_addr = "{peers}"
+rpc_secret = "{rpc_secret}"
+
+[admin]
+# A socket's path has a short limit, hence the detour.
+api_bind_addr = "/proc/self/cwd/{admin_socket}"
+admin_token = "{admin_token}"
+metrics_require_token = true
+
+[s3_api]
+s3_region = "{region}"
+"""
+
+
+class GarageError(CotuneError):
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Garage:
+    """A running node."""
+
+    def __init__(self, child: Child, session: aiohttp.ClientSession) -> None:
+        self.child, self._session = child, session
+
+    async def get(self, operation: str, **query: str) -> Any:
+        return await self._request("GET", operation, query, None)
+
+    async def post(self, operation: str, body: object, **query: str) -> Any:
+        return await self._request("POST", operation, query, body)
+
+    async def _request(self, verb: str, operation: str, query: dict[str, str], body: object) -> Any:
+        url = f"http://garage/v2/{operation}"
+        try:
+            async with self._session.request(verb, url, params=query, json=body) as response:
+                answer = await response.json(content_type=None)
+        except (aiohttp.ClientError, OSError) as error:
+            raise GarageError(f"Garage did not answer {operation}: {error}") from None
+        if not response.ok:
+            raise GarageError(f"Garage refused {operation}: {answer['message']}", response.status)
+        return answer
+
+
+def node_id(cluster: Cluster, number: int) -> str:
+    return _node_key(cluster, number).public_key().public_bytes_raw().hex()
+
+
+def peers_address(cluster: Cluster, number: int) -> str:
+    """Garage takes only numeric addresses."""
+    host, port = cluster.file.stores[number].peers
+    return f"{socket.gethostbyname(host)}:{port}"
+
+
+def layout_file(cluster: Cluster, number: int) -> Path:
+    return cluster.disk(Node("store", number)) / "metadata" / "cluster_layout"
+
+
+@contextlib.asynccontextmanager
+async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIterator[Garage]:
+    home = cluster.home(Node("store", number))
+    _write_identity(cluster, number)
+    write_private(home / "garage.toml", _configuration(cluster, number, serve_s3).encode())
+    command = [program("garage"), "--config", "garage.toml", "server"]
+    environment = clean_environment() | {"RUST_LOG": "warn", "NO_COLOR": "1"}
+    async with (
+        running("Garage", command, home / "garage.log", environment) as child,
+        aiohttp.ClientSession(
+            connector=aiohttp.UnixConnector(f"/proc/{child.pid}/cwd/{_ADMIN_SOCKET}"),
+            headers={"Authorization": f"Bearer {cluster.key('garage-admin').hex()}"},
+            timeout=aiohttp.ClientTimeout(_ADMIN_TIMEOUT_S),
+        ) as session,
+    ):
+        yield Garage(child, session)
+
+
+def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
+    disk, table = cluster.disk(Node("store", number)), cluster.file.stores[number]
+    text = _CONFIGURATION.format(
+        metadata=json.dumps(str(disk / "metadata"), ensure_ascii=False),
+        data=json.dumps(str(disk / "data"), ensure_ascii=False),
+        peers=peers_address(cluster, number),
+        rpc_secret=cluster.key("garage-rpc").hex(),
+        admin_socket=_ADMIN_SOCKET,
+        admin_token=cluster.key("garage-admin").hex(),
+        region=GARAGE_REGION,
+    )
+    s3_address = f"{socket.gethostbyname(table.host)}:{table.port}"
+    return text + (f'api_bind_addr = "{s3_address}"\n' if serve_s3 else "")
+
+
+def _node_key(cluster: Cluster, number: int) -> Ed25519PrivateKey:
+    """Derived, so that a node with an empty disk is still the node that the layout names."""
+    return Ed25519PrivateKey.from_private_bytes(cluster.key(f"garage-node:{number}"))
+
+
+def _write_identity(cluster: Cluster, number: int) -> None:
+    metadata = layout_file(cluster, number).parent
+    make_folder(metadata)
+    key = _node_key(cluster, number)
+    public = key.public_key().public_bytes_raw()
+    write_private(metadata / "node_key", key.private_bytes_raw() + public)
+    write_private(metadata / "node_key.pub", public)

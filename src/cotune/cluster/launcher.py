@@ -1,0 +1,114 @@
+"""Starts, restarts and stops the nodes of one machine."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from cotune.cluster.children import running
+from cotune.cluster.files import hold_lock, lock_holder, make_folder
+from cotune.cluster.folder import FILE_NAME, find_cluster
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import ensure_programs
+from cotune.cluster.tasks import race
+from cotune.core.errors import CotuneError, InputError
+
+_LAUNCHER_LOCK = "up.pid"
+_RESTART_S = 1.0
+_GRACE_S = 5.0
+_POLL_S = 0.05
+
+
+def local_nodes(cluster: Cluster) -> list[Node]:
+    """The nodes whose address is one of this machine's."""
+    nodes = [node for node in cluster.nodes if _is_local(cluster.host(node))]
+    if not nodes:
+        raise InputError(f"no node in {cluster.folder} has an address of this machine")
+    return nodes
+
+
+def check_can_start(cluster: Cluster, nodes: Sequence[Node]) -> None:
+    if lock_holder(cluster.folder / _LAUNCHER_LOCK):
+        raise CotuneError(f"the cluster in {cluster.folder} is already up; `cotune down` stops it")
+    for node in nodes:
+        if lock_holder(cluster.lock(node)):
+            raise CotuneError(f"{node} is already running; `cotune down` stops it")
+        if node.kind != "monitor":
+            table = cluster.table(node)
+            for port in range(table.port, table.port + table.PORTS):
+                _check_port(node, table.host, port)
+
+
+async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[str], None]) -> None:
+    """Until cancelled. A node that ends is started again."""
+    with hold_lock(cluster.folder / _LAUNCHER_LOCK, "the cluster"):
+        await ensure_programs()
+        await race(*(_keep_one_running(cluster, node, say) for node in nodes))
+
+
+async def run_detached(cluster: Cluster) -> None:
+    """Start `cotune up` in a session of its own. Raises if it ends; if cancelled, it runs on."""
+    log = (cluster.folder / _LAUNCHER_LOCK).with_suffix(".log")
+    command = [sys.executable, "-m", "cotune", "up", "--cluster", str(cluster.folder)]
+    with log.open("w") as output:
+        launcher = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
+        )
+    while launcher.poll() is None:
+        await asyncio.sleep(_POLL_S)
+    raise CotuneError(f"the cluster did not start: {log.read_text().strip()}")
+
+
+def stop_all(folder: Path) -> bool:
+    """Stop whatever of the cluster runs on this machine; False if nothing did."""
+    # This needs no cluster file, which may be halfway through an edit.
+    if _stop([folder / _LAUNCHER_LOCK], 2 * _GRACE_S):
+        return True
+    if not (folder / FILE_NAME).exists():
+        return False
+    cluster = find_cluster(folder)
+    return _stop([cluster.lock(node) for node in cluster.nodes], _GRACE_S)
+
+
+async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], None]) -> None:
+    make_folder(cluster.home(node))
+    command, log = cluster.command(node), cluster.home(node) / "node.log"
+    while True:
+        # In a session of its own, so that Ctrl-C reaches only the launcher.
+        start = running(str(node), command, log, os.environ, _GRACE_S, start_new_session=True)
+        async with start as child:
+            say(f"{await child.ended()}\nStarting it again; its log is {log}")
+        await asyncio.sleep(_RESTART_S)
+
+
+def _stop(locks: Sequence[Path], grace: float) -> bool:
+    found = any(map(lock_holder, locks))
+    for how in (signal.SIGTERM, signal.SIGKILL):
+        for pid in filter(None, map(lock_holder, locks)):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, how)
+        deadline = time.monotonic() + grace
+        while any(map(lock_holder, locks)) and time.monotonic() < deadline:
+            time.sleep(_POLL_S)
+    return found
+
+
+def _is_local(host: str) -> bool:
+    with contextlib.suppress(OSError), socket.socket() as probe:
+        probe.bind((host, 0))
+        return True
+    return False
+
+
+def _check_port(node: Node, host: str, port: int) -> None:
+    try:
+        socket.create_server((host, port)).close()
+    except OSError as error:
+        why = os.strerror(error.errno or 0)
+        raise InputError(f"{node} cannot listen on {host}:{port}: {why}") from None

@@ -1,0 +1,206 @@
+"""Runs one replica's etcd member as `protocol.rejoin` decides."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from typing import Any
+
+import grpc
+import structlog
+from aetcd import rpc
+
+from cotune.cluster.calls import Excuse, NodeReport, Request, Unreachable, gather_reports
+from cotune.cluster.children import Child
+from cotune.cluster.copies import Copies
+from cotune.cluster.etcd import Etcd
+from cotune.cluster.joining import POLL_S, Joining
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.tasks import race
+from cotune.core.errors import CotuneError
+from cotune.ledger.members import Members
+from cotune.protocol import rejoin
+from cotune.protocol.rejoin import Phase
+
+_CHECK_S = 0.5
+# Longer than an election in etcd takes.
+_STRANDED_AFTER_S = 2.5
+# While all is well, the others are asked only this often.
+_CALM_S = 3.0
+_FIRST_RETRY_S = 0.1
+_LONGEST_RETRY_S = 5.0
+_OVERRIDE_LASTS_S = 30.0
+_READ = rpc.RangeRequest(key=b"probe", count_only=True)
+
+_log = structlog.get_logger()
+
+
+class LedgerSupervisor:
+    def __init__(self, cluster: Cluster, replica: int) -> None:
+        self._cluster, self._replica = cluster, replica
+        self._copies = Copies(cluster.disk(Node("controller", replica)))
+        self._etcd = Etcd(cluster, replica)
+        self._members = Members(cluster.ledger)
+        self._own = self._members.all[replica]
+        self._phase = Phase.STARTING
+        self._epoch = self._copies.promised
+        self._position: rejoin.Position | None = None
+        self._claim: int | None = None
+        self._etcd_cluster = 0
+        self._excused: tuple[int, ...] = ()
+        self._excused_until = 0.0
+        self._reports: Sequence[NodeReport | Unreachable] = ()
+        self._wait = rejoin.Wait("nothing-to-do")
+        self._failure = ""
+
+    async def run(self) -> None:
+        pause = _FIRST_RETRY_S
+        while True:
+            try:
+                self._position = await self._copies.position()
+                self._enter(Phase.STOPPED)
+                await self._run_member(await self._await_turn())
+            except (CotuneError, OSError) as error:
+                pause = min(2 * pause, _LONGEST_RETRY_S) if self._failure else _FIRST_RETRY_S
+                self._failure = str(error) or "timed out"
+                _log.warning("the ledger member stopped", why=self._failure)
+            self._enter(Phase.STARTING)
+            await asyncio.sleep(pause)
+
+    async def answer(self, request: Request) -> NodeReport:
+        if isinstance(request, Excuse):
+            _log.warning("the operator has excused replicas", replicas=request.numbers)
+            self._excused = request.numbers
+            self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
+        return self._describe()
+
+    async def _await_turn(self) -> rejoin.Seed | rejoin.Join:
+        while True:
+            match decision := await self._decide():
+                case rejoin.Promise(epoch, claim):
+                    self._promise(epoch)
+                    self._claim = epoch if claim else None
+                case rejoin.Seed() | rejoin.Join():
+                    return decision
+                case _:
+                    await asyncio.sleep(_CHECK_S if self._wait.why != "others" else POLL_S)
+
+    async def _decide(self) -> rejoin.Decision:
+        self._reports = await gather_reports(self._cluster, self._cluster.nodes_of("controller"))
+        reports = [each.ledger if isinstance(each, NodeReport) else None for each in self._reports]
+        reports[self._replica] = self._report()
+        excused = self._excused if time.monotonic() < self._excused_until else ()
+        # An excused replica may have run epochs that no other remembers; the clock is past them.
+        lowest_epoch = int(time.time()) if excused else 0
+        decision = rejoin.decide(self._replica, reports, self._claim, excused, lowest_epoch)
+        self._wait = decision if isinstance(decision, rejoin.Wait) else rejoin.Wait("nothing-to-do")
+        return decision
+
+    async def _run_member(self, decision: rejoin.Seed | rejoin.Join) -> None:
+        _log.info("starting the ledger member", how=repr(decision), copy=self._position)
+        self._claim = None
+        if isinstance(decision, rejoin.Join):
+            self._promise(decision.epoch)
+        self._enter(Phase.STARTING)
+        start = self._join(decision.through) if isinstance(decision, rejoin.Join) else self._seed()
+        await race(self._serve(start), self._await_stop())
+
+    async def _serve(self, start: contextlib.AbstractAsyncContextManager[Child]) -> None:
+        async with start as etcd:
+            await _while_alive(etcd, self._track_quorum())
+
+    @contextlib.asynccontextmanager
+    async def _seed(self) -> AsyncIterator[Child]:
+        folder = self._copies.draft()
+        if database := self._copies.database:
+            await self._etcd.restore(database, folder, self._epoch)
+        async with self._etcd.seed(folder, self._epoch) as etcd:
+            await _while_alive(etcd, self._await_quorum())
+            self._copies.seal(folder, self._epoch)
+            yield etcd
+
+    @contextlib.asynccontextmanager
+    async def _join(self, through: int) -> AsyncIterator[Child]:
+        report = self._reports[through]
+        assert isinstance(report, NodeReport)
+        guide = self._members.all[through]
+        joining = Joining(self._cluster, self._replica, guide, report.etcd_cluster)
+        folder = self._copies.draft()
+        async with self._etcd.join(folder, await joining.enrol()) as etcd:
+            await _while_alive(etcd, joining.catch_up(self._own))
+            self._copies.seal(folder, self._epoch)
+            await _while_alive(etcd, joining.promote())
+            yield etcd
+
+    async def _await_stop(self) -> None:
+        while True:
+            await asyncio.sleep(_CHECK_S)
+            if isinstance(await self._decide(), rejoin.Stop):
+                _log.info("stopping the ledger member, for a restart of the whole ledger")
+                return
+            calm_until = time.monotonic() + _CALM_S
+            while self._phase is Phase.SERVING and time.monotonic() < calm_until:
+                await asyncio.sleep(_CHECK_S)
+
+    async def _track_quorum(self) -> None:
+        while True:
+            try:
+                await asyncio.wait_for(self._await_quorum(), _STRANDED_AFTER_S)
+            except TimeoutError:
+                self._enter(Phase.STRANDED)
+            else:
+                self._failure, self._excused = "", ()
+                self._enter(Phase.SERVING)
+                await asyncio.sleep(_CHECK_S)
+
+    async def _await_quorum(self) -> None:
+        while True:
+            with contextlib.suppress(grpc.RpcError):
+                response = await self._own.kv.Range(_READ, timeout=_STRANDED_AFTER_S / 2)
+                self._etcd_cluster = response.header.cluster_id
+                return
+            await asyncio.sleep(POLL_S)
+
+    def _promise(self, epoch: int) -> None:
+        if epoch != self._epoch:
+            self._copies.promise(epoch)
+            self._epoch = epoch
+
+    def _enter(self, phase: Phase) -> None:
+        if phase is not self._phase and phase in (Phase.SERVING, Phase.STRANDED):
+            _log.info(f"the ledger member is {phase}", epoch=self._epoch)
+        self._phase = phase
+
+    def _report(self) -> rejoin.Report:
+        position = self._position if self._phase is Phase.STOPPED else None
+        return rejoin.Report(self._phase, self._epoch, position)
+
+    def _describe(self) -> NodeReport:
+        fields: dict[str, Any] = {"ledger": self._report(), "etcd_cluster": self._etcd_cluster}
+        if self._phase is Phase.SERVING:
+            return NodeReport(state="serving", **fields)
+        if self._phase is Phase.STARTING:
+            detail = self._failure and f"trying again: {self._failure}"
+            return NodeReport(state="starting", detail=detail or "catching up", **fields)
+        needs = self._wait.replicas if self._wait.why == "missing" else ()
+        return NodeReport(state="waiting", detail=self._explain_wait(), needs=needs, **fields)
+
+    def _explain_wait(self) -> str:
+        names = ", ".join(str(Node("controller", number)) for number in self._wait.replicas)
+        if self._phase is Phase.STRANDED:
+            return "its ledger member has no quorum"
+        if self._wait.why == "missing":
+            return (
+                f"no quorum is running, and {names} may hold the only good copy of a saved write,"
+                " since a replica cannot tell whether its own disk is old"
+            )
+        if self._wait.why == "empty":
+            return (
+                "no replica has a copy of the ledger; run `cotune restore BACKUP`, or for a new"
+                " cluster `cotune up --first`"
+            )
+        return f"restarting the ledger; next is {names}" if names else "looking for the others"
+
+
+async def _while_alive(etcd: Child, work: Coroutine[Any, Any, None]) -> None:
+    await race(work, etcd.raise_when_ended())

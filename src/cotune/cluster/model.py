@@ -1,0 +1,169 @@
+"""A cluster as its folder describes it: the cluster file, and one secret."""
+
+import hashlib
+import re
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from cotune.cluster.certificates import Certificates, issue_certificates
+from cotune.cluster.schema import ClusterFile, NodeTable
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.tickets import Address, StoreAccess, Ticket, derive_key
+from cotune.ledger import LedgerAccess
+from cotune.protocol.messages import JOB
+
+GARAGE_REGION = "cotune"
+
+Kind = Literal["controller", "store", "monitor"]
+
+
+class Node(NamedTuple):
+    """One process. A monitor's number is its pod's."""
+
+    kind: Kind
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.kind}:{self.number}"
+
+
+class S3Key(NamedTuple):
+    key_id: str
+    secret: str
+
+
+@dataclass(frozen=True)
+class Cluster:
+    folder: Path
+    file: ClusterFile
+    # Every other credential is derived from this.
+    secret: bytes = field(repr=False)
+
+    @property
+    def nodes(self) -> list[Node]:
+        monitored = [number for number, pod in enumerate(self.file.pods) if pod.monitor]
+        return [
+            *(Node("controller", number) for number in range(len(self.file.controllers))),
+            *(Node("store", number) for number in range(len(self.file.stores))),
+            *(Node("monitor", number) for number in monitored),
+        ]
+
+    def nodes_of(self, kind: Kind) -> list[Node]:
+        return [node for node in self.nodes if node.kind == kind]
+
+    def node(self, name: str) -> Node:
+        known = {str(node): node for node in self.nodes}
+        if (node := known.get(re.sub(r"[-\s:]+", ":", name.strip().lower()))) is None:
+            raise InputError(f"the cluster has no node {name!r}, only {', '.join(known)}")
+        return node
+
+    def table(self, node: Node) -> NodeTable:
+        """Of a controller or a store; a monitor listens on no port."""
+        return (self.file.stores if node.kind == "store" else self.file.controllers)[node.number]
+
+    def host(self, node: Node) -> str:
+        monitor = self.file.pods[node.number].monitor if node.kind == "monitor" else None
+        return (monitor or self.table(node)).host
+
+    def command(self, node: Node) -> list[str]:
+        """Runs the node. Its children stay in its process group, and die with it."""
+        return [sys.executable, "-m", "cotune.cluster.node", str(self.folder), str(node)]
+
+    @property
+    def data(self) -> Path:
+        return self.folder / Path(self.file.data).expanduser()
+
+    def home(self, node: Node) -> Path:
+        """For the node's logs, lock and generated files."""
+        return self.data / f"{node.kind}-{node.number}"
+
+    def lock(self, node: Node) -> Path:
+        """Locked while the node runs, and holds its process ID."""
+        return self.home(node) / "node.pid"
+
+    def disk(self, node: Node) -> Path:
+        """All of the node's state. While it is stopped, this may be emptied or made older."""
+        return self.home(node) / "disk"
+
+    @property
+    def history(self) -> Path | None:
+        return self.folder / self.file.history if self.file.history else None
+
+    @property
+    def controllers(self) -> tuple[Address, ...]:
+        return tuple(table.address for table in self.file.controllers)
+
+    @property
+    def fleet(self) -> FleetSpec:
+        links = tuple(
+            LinkSpec(number, pod.spine, pod.min_share, pod.fleet_cap, pod.monitor is not None)
+            for number, pod in enumerate(self.file.pods)
+        )
+        fleet = self.file.fleet
+        return FleetSpec(links, fleet.control_interval, fleet.policy, fleet.seed)
+
+    def key(self, identity: str) -> bytes:
+        """The key of "operator", "monitor:POD" or "job:NAME"."""
+        return derive_key(self.secret, identity)
+
+    def certificates(self, host: str | None = None) -> Certificates:
+        return issue_certificates(self.key("certificate-authority"), host)
+
+    @property
+    def ledger(self) -> LedgerAccess:
+        authority, certificate, private_key = self.certificates()
+        return LedgerAccess(
+            members=tuple(table.etcd for table in self.file.controllers),
+            authority=authority,
+            certificate=certificate,
+            private_key=private_key,
+        )
+
+    def store_access(self, job: str, s3_key: S3Key | None = None) -> StoreAccess:
+        """In Garage each job has its own bucket and key; in another service, its own prefix."""
+        name = f"job-{hashlib.sha256(job.encode()).hexdigest()[:32]}"
+        if (s3 := self.file.checkpoints.s3) is None:
+            endpoints = tuple(f"http://{table.address}" for table in self.file.stores)
+            bucket, region, prefix = name, GARAGE_REGION, ""
+            key_id = "GK" + self.key(f"store-key-id:{job}").hex()[:24]
+            s3_key = S3Key(key_id, self.key(f"store-key:{job}").hex())
+        else:
+            endpoints, bucket, region, prefix = s3.endpoints, s3.bucket, s3.region, f"{name}/"
+            s3_key = s3_key or read_s3_key(self.folder / "s3-key")
+        return StoreAccess(
+            endpoints=endpoints,
+            bucket=bucket,
+            region=region,
+            key_id=s3_key.key_id,
+            secret=s3_key.secret,
+            prefix=prefix,
+            pod=self.file.checkpoints.pod,
+        )
+
+    def ticket(self, job: str, store: StoreAccess) -> Ticket:
+        pods = enumerate(self.file.pods)
+        return Ticket(
+            job=job,
+            key=self.key(JOB + job),
+            controllers=self.controllers,
+            store=store,
+            host_pods={host: number for number, pod in pods for host in pod.hosts},
+            control_interval=self.file.fleet.control_interval,
+            spine_buffer=self.file.fleet.buffer,
+            tenants_protected=self.file.fleet.protect_tenants,
+            dscp=self.file.fleet.dscp,
+            ports=self.file.fleet.worker_ports,
+        )
+
+
+def read_s3_key(path: Path) -> S3Key:
+    try:
+        words = path.read_text("utf-8-sig", "replace").split()
+    except OSError as error:
+        raise InputError(f"cannot read the S3 key {path}: {error.strerror}") from None
+    if len(words) != len(S3Key._fields):
+        raise InputError(f"{path} must hold two lines: an access key ID, and its secret")
+    return S3Key(*words)

@@ -1,0 +1,87 @@
+"""One node's process: `python -m cotune.cluster.node FOLDER NODE`."""
+
+import asyncio
+import contextlib
+import sys
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any
+
+from cotune.cluster.calls import answer_calls
+from cotune.cluster.files import hold_lock, make_folder
+from cotune.cluster.folder import find_cluster
+from cotune.cluster.ledger_supervisor import LedgerSupervisor
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import ensure_programs
+from cotune.cluster.store_supervisor import StoreSupervisor
+from cotune.cluster.tasks import race, until_told_to_stop
+from cotune.controller.logs import configure_logs
+from cotune.core.errors import CotuneError
+from cotune.protocol.messages import MONITOR
+
+
+def run_node(cluster: Cluster, node: Node) -> None:
+    """Until SIGINT or SIGTERM."""
+    make_folder(cluster.home(node))
+    with hold_lock(cluster.lock(node), str(node)):
+        configure_logs(node=str(node))
+        asyncio.run(race(_run(cluster, node), until_told_to_stop()))
+
+
+async def _run(cluster: Cluster, node: Node) -> None:
+    if node.kind == "monitor":
+        return await _monitor(cluster, node.number)
+    await ensure_programs()
+    kind = LedgerSupervisor if node.kind == "controller" else StoreSupervisor
+    supervisor = kind(cluster, node.number)
+    with contextlib.closing(await answer_calls(cluster, node, supervisor.answer)):
+        beside = [_replica(cluster, node.number)] if node.kind == "controller" else []
+        await race(supervisor.run(), *beside)
+
+
+def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
+    from cotune.controller.replica import ReplicaPlan, run_replica
+
+    table = cluster.file.controllers[number]
+    plan = ReplicaPlan(
+        replica=number,
+        listen=table.address,
+        secret=cluster.secret,
+        fleet=cluster.fleet,
+        ledger=cluster.ledger,
+        http=table.web,
+        store_for=cluster.store_access,
+        history=cluster.history,
+    )
+    return run_replica(plan)
+
+
+async def _monitor(cluster: Cluster, pod: int) -> None:
+    from cotune.controller.counters import CounterSource, InterfaceCounters, PrometheusCounters
+    from cotune.controller.monitor import MonitorPlan, run_monitor
+
+    table = cluster.file.pods[pod].monitor
+    assert table is not None
+    counters: CounterSource = InterfaceCounters(table.interface or "")
+    if table.prometheus and table.up and table.down:
+        queries = (table.up, table.down, table.fleet_up, table.fleet_down)
+        counters = PrometheusCounters(table.prometheus, *queries)
+    plan = MonitorPlan(
+        pod=pod,
+        controllers=cluster.controllers,
+        key=cluster.key(f"{MONITOR}{pod}"),
+        control_interval=cluster.file.fleet.control_interval,
+    )
+    await run_monitor(plan, counters)
+
+
+def main(folder: str, name: str) -> None:
+    try:
+        cluster = find_cluster(Path(folder))
+        run_node(cluster, cluster.node(name))
+    except CotuneError as error:
+        sys.exit(f"cotune: {error}")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

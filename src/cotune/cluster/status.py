@@ -1,0 +1,77 @@
+"""How each node is, and which missing ones safety waits for."""
+
+from msgspec import Struct
+
+from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
+from cotune.cluster.model import Cluster, Node
+from cotune.ledger import Ledger, LedgerUnavailable
+
+_TIMEOUT_S = 2.0
+
+
+class NodeHealth(Struct, frozen=True):
+    node: str
+    address: str
+    # serving, starting, waiting, failing or unreachable.
+    state: str
+    detail: str
+
+
+class Health(Struct, frozen=True):
+    nodes: tuple[NodeHealth, ...]
+    # The replica that leads; None while the ledger has no majority.
+    leader: int | None
+    # Missing nodes without which others cannot safely go on.
+    waiting_for: tuple[str, ...]
+
+    def lines(self) -> list[str]:
+        leader = f"controller:{self.leader}"
+        lines = [
+            f"{each.node:<13} {each.address:<21} {each.state:<11} "
+            f"{each.detail or ('leads' if each.node == leader else '')}".rstrip()
+            for each in self.nodes
+        ]
+        if self.waiting_for:
+            names = " ".join(self.waiting_for)
+            lines.append(
+                f"Safety waits for {names}. Bring back what is missing, or if it is lost for good,"
+                f" run `cotune override {names}`."
+            )
+        return lines
+
+
+async def health(cluster: Cluster) -> Health:
+    reports = await supervised_reports(cluster)
+    needed = {
+        Node(node.kind, number)
+        for node, report in reports.items()
+        if isinstance(report, NodeReport)
+        for number in report.needs
+    }
+    nodes = tuple(_summarise(cluster, node, report) for node, report in reports.items())
+    serving = [each.state == "serving" for each in nodes[: len(cluster.controllers)]]
+    leader = await _leader(cluster) if 2 * sum(serving) > len(serving) else None
+    missing = (node for node in sorted(needed) if isinstance(reports[node], Unreachable))
+    return Health(nodes, leader, tuple(map(str, missing)))
+
+
+async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreachable]:
+    nodes = [node for node in cluster.nodes if node.kind != "monitor"]
+    return dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
+
+
+def _summarise(cluster: Cluster, node: Node, report: NodeReport | Unreachable) -> NodeHealth:
+    address = str(cluster.table(node).address)
+    if isinstance(report, Unreachable):
+        return NodeHealth(str(node), address, "unreachable", report.why)
+    return NodeHealth(str(node), address, report.state, report.detail)
+
+
+async def _leader(cluster: Cluster) -> int | None:
+    ledger = Ledger(cluster.ledger)
+    try:
+        return await ledger.leader(_TIMEOUT_S)
+    except LedgerUnavailable:
+        return None
+    finally:
+        await ledger.close()

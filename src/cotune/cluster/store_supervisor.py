@@ -1,0 +1,206 @@
+"""Runs one Garage node. It opens its S3 port only once it has caught up with the others."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Coroutine
+from typing import Any
+
+import structlog
+
+from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
+from cotune.cluster.files import make_folder, write_private
+from cotune.cluster.garage import (
+    Garage,
+    GarageError,
+    layout_file,
+    node_id,
+    peers_address,
+    run_garage,
+)
+from cotune.cluster.healing import heal
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.tasks import race
+from cotune.core.errors import CotuneError
+
+_POLL_S = 0.1
+_CALM_S = 1.0
+_RETRY_S = 1.0
+_QUORUM = 2
+# Every node holds every object, so this figure decides nothing.
+_CAPACITY = 10**12
+_NEARLY_FULL_BYTES = 64 << 20
+_NOT_FOUND, _CONFLICT = 404, 409
+
+_log = structlog.get_logger()
+
+
+class StoreSupervisor:
+    def __init__(self, cluster: Cluster, number: int) -> None:
+        self._cluster, self._number = cluster, number
+        self._nodes = cluster.nodes_of("store")
+        self._ids = [node_id(cluster, node.number) for node in self._nodes]
+        self._layout_file = layout_file(cluster, number)
+        self._disk = cluster.disk(Node("store", number))
+        make_folder(self._disk)
+        self._layout = b""
+        self._serving: Garage | None = None
+        # The nodes that this one is connected to, and those it has caught up with; itself too.
+        self._connected: set[int] = set()
+        self._caught_up = {number}
+        self._failure = ""
+        self._admitting = asyncio.Lock()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._borrow_layout()
+                async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
+                    await self._connected_while(garage, self._catch_up(garage))
+                async with run_garage(self._cluster, self._number, serve_s3=True) as garage:
+                    await self._connected_while(garage, self._serve(garage))
+            except (CotuneError, OSError) as error:
+                self._failure = str(error)
+                _log.warning("the store node stopped", why=self._failure)
+            self._caught_up = {self._number}
+            await asyncio.sleep(_RETRY_S)
+
+    async def answer(self, request: Request) -> NodeReport:
+        if isinstance(request, Excuse):
+            _log.warning("the operator has excused store nodes", nodes=request.numbers)
+            self._caught_up |= set(request.numbers)
+        elif isinstance(request, Admit):
+            async with self._admitting:
+                await self._admit(request.job)
+        return self._describe()
+
+    async def _borrow_layout(self) -> None:
+        """Garage would learn it too, but only at its next gossip, ten seconds on."""
+        if not self._layout_file.exists():
+            for report in await gather_reports(self._cluster, self._nodes):
+                if isinstance(report, NodeReport) and report.layout:
+                    make_folder(self._layout_file.parent)
+                    write_private(self._layout_file, report.layout)
+                    return
+
+    async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
+        try:
+            await race(work, self._keep_connected(garage), garage.child.raise_when_ended())
+        finally:
+            self._serving, self._connected = None, set()
+
+    async def _keep_connected(self, garage: Garage) -> None:
+        while True:
+            with contextlib.suppress(GarageError):
+                status = await garage.get("GetClusterStatus")
+                up = {node["id"] for node in status["nodes"] if node["isUp"]}
+                self._connected = {n for n, each in enumerate(self._ids) if each in up}
+                if status["layoutVersion"] and not self._layout:
+                    self._layout = self._layout_file.read_bytes()
+                if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
+                    await self._connect(garage, lost)
+            await asyncio.sleep(_CALM_S if self._serving else _POLL_S)
+
+    async def _connect(self, garage: Garage, numbers: list[int]) -> None:
+        """Without waiting long, since a call to a frozen node hangs."""
+        peers = [f"{self._ids[n]}@{peers_address(self._cluster, n)}" for n in numbers]
+        calls = [garage.post("ConnectClusterNodes", [peer]) for peer in peers]
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*calls, return_exceptions=True), _CALM_S)
+
+    async def _catch_up(self, garage: Garage) -> None:
+        while len(self._caught_up) < _QUORUM:
+            await asyncio.sleep(_POLL_S)
+            with contextlib.suppress(GarageError):
+                if not self._layout:
+                    await self._lay_out_if_new(garage)
+                elif len(self._connected) >= _QUORUM:
+                    await self._heal(garage)
+
+    async def _lay_out_if_new(self, garage: Garage) -> None:
+        if (
+            self._number != 0
+            or self._layout_file.exists()
+            or len(self._connected) < len(self._nodes)
+        ):
+            return
+        reports = await gather_reports(self._cluster, self._nodes)
+        if all(isinstance(report, NodeReport) and not report.layout for report in reports):
+            roles = [
+                {"id": each, "zone": f"store-{number}", "capacity": _CAPACITY, "tags": []}
+                for number, each in enumerate(self._ids)
+            ]
+            await garage.post("UpdateClusterLayout", {"roles": roles})
+            await garage.post("ApplyClusterLayout", {"version": 1})
+
+    async def _serve(self, garage: Garage) -> None:
+        """Heal again whenever a node is back, as either side may have missed writes meanwhile."""
+        while len(self._connected) < _QUORUM:
+            await asyncio.sleep(_POLL_S)
+        self._serving, self._failure = garage, ""
+        _log.info("the store node is serving")
+        in_step = set(self._caught_up)
+        while True:
+            in_step &= self._connected
+            with contextlib.suppress(GarageError):
+                if self._connected - in_step:
+                    in_step = await self._heal(garage)
+            await asyncio.sleep(_CALM_S / 2)
+
+    async def _heal(self, garage: Garage) -> set[int]:
+        nodes = set(self._connected)
+        await heal(garage, [self._ids[number] for number in nodes])
+        self._caught_up |= nodes & self._connected
+        return nodes & self._connected
+
+    async def _admit(self, job: str) -> None:
+        if (garage := self._serving) is None:
+            raise CotuneError(self._describe().detail)
+        access = self._cluster.store_access(job)
+        bucket = await self._find_bucket(garage, access.bucket)
+        if bucket is None:
+            await self._require_all_healed()
+            bucket = await self._find_bucket(garage, access.bucket) or await garage.post(
+                "CreateBucket", {"globalAlias": access.bucket}
+            )
+        try:
+            key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
+            await garage.post("ImportKey", key)
+        except GarageError as error:
+            if error.status != _CONFLICT:
+                raise
+        grant = {"bucketId": bucket["id"], "accessKeyId": access.key_id}
+        await garage.post("AllowBucketKey", grant | {"permissions": {"read": True, "write": True}})
+
+    async def _find_bucket(self, garage: Garage, name: str) -> Any:
+        try:
+            return await garage.get("GetBucketInfo", globalAlias=name)
+        except GarageError as error:
+            if error.status != _NOT_FOUND:
+                raise
+        return None
+
+    async def _require_all_healed(self) -> None:
+        """Or the bucket might exist after all, and a second would hide its checkpoints."""
+        reports = await gather_reports(self._cluster, self._nodes)
+        for node, report in zip(self._nodes, reports, strict=True):
+            if node.number in self._connected and not getattr(report, "healed", False):
+                raise CotuneError(f"{node} has not yet caught up with every other store node")
+
+    def _describe(self) -> NodeReport:
+        behind = [n for n in range(len(self._nodes)) if n not in self._caught_up]
+        needs = tuple(number for number in behind if number not in self._connected)
+        names = ", ".join(str(self._nodes[number]) for number in needs)
+        fields: dict[str, Any] = {"layout": self._layout, "healed": not behind, "needs": needs}
+        if (free := shutil.disk_usage(self._disk).free) < _NEARLY_FULL_BYTES:
+            detail = f"its disk is full: {free >> 20} MiB are free at {self._disk}"
+            return NodeReport(state="failing", detail=detail, **fields)
+        if self._serving:
+            detail = names and f"admits no new job, since {names} may know of one that it forgot"
+            return NodeReport(state="serving", detail=detail, **fields)
+        if self._failure:
+            return NodeReport(state="failing", detail=self._failure, **fields)
+        if len(self._connected) < _QUORUM or not self._layout:
+            detail = f"its disk may be old, so it serves nothing until it hears from {names}"
+            return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
+        return NodeReport(state="starting", detail="catching up", **fields)
