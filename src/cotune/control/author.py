@@ -90,7 +90,8 @@ class Author:
         if not self._links.lets_start(configuration.grant, job, spec, self._jobs):
             return None
         job.request = job.opening = job.decision = None
-        job.in_touch = job.unhealthy = job.vetted = job.wants_checkpoint = False
+        job.diverged = job.unhealthy = False
+        job.in_touch = job.vetted = job.wants_checkpoint = False
         job.missed_entry = 0
         job.progress.announced, job.progress.heard_at = step, now
         return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)

@@ -48,7 +48,8 @@ class Job:
         self.heard_of = 0
         self.witnessed_entry: Entry | None = None
         self.witnessed_spec: JobSpec | None = None
-        self.unhealthy = False
+        # Its last loss was not finite; that, or its last step was skipped.
+        self.diverged = self.unhealthy = False
 
         # Owed to the ledger.
         self.request: GenerationRequest | None = None
@@ -182,7 +183,12 @@ class Job:
         if position > self.trace.position:
             self.trace.add(measurement)
             loss = measurement.signals.loss
-            self.unhealthy = measurement.skipped or (loss is not None and not isfinite(loss))
+            diverged = loss is not None and not isfinite(loss)
+            if diverged and not self.diverged:
+                # The dearest lesson is saved at once, in case lead and leader are both lost.
+                self.must_save, self.trace_due_at = True, -inf
+            self.diverged = diverged
+            self.unhealthy = measurement.skipped or self.diverged
         if position <= self.observed:
             return False
         self.observed = position

@@ -4,7 +4,7 @@ The newest steps are kept one by one. The whole run is kept in spans, which wide
 """
 
 from copy import copy
-from math import isnan
+from math import isfinite
 
 from msgspec import Struct
 
@@ -50,7 +50,7 @@ class Span(Struct, array_like=True, gc=False):
 
     @property
     def diverged(self) -> bool:
-        return self.loss is not None and isnan(self.loss)
+        return self.loss is not None and not isfinite(self.loss)
 
 
 class Trace(Struct):

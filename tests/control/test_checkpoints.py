@@ -1,0 +1,131 @@
+"""When a snapshot is taken, published, acknowledged and collected."""
+
+import pytest
+
+from cotune.control import controller, records
+from cotune.control.work import Collect, Seed
+from cotune.core.entries import Manifest
+from cotune.core.errors import InputError
+from cotune.protocol.lead import Acknowledged, Begin
+from tests.control.world import BAD, FAST, SAFE, World
+
+NEVER = 1e9
+
+
+@pytest.fixture
+def world():
+    return World()
+
+
+def test_a_snapshot_is_acknowledged_after_healthy_steps_and_the_ledger(world):
+    job = world.start()
+    manifest = job.upload()
+    job.step(2)
+    world.settle()
+    assert "checkpoint" not in world.kinds()
+    job.step()
+    world.deliver_reports()
+    world.deliver_updates()
+    assert not job.heard_of(Acknowledged)
+    world.settle()
+    assert job.heard_of(Acknowledged) == [Acknowledged(manifest)]
+
+
+def test_a_snapshot_from_just_before_a_divergence_is_never_published(world):
+    job = world.start()
+    job.upload()
+    job.step(5, loss=float("nan"))
+    job.request("diverged")
+    world.settle()
+    job.step(5)
+    world.settle()
+    assert "checkpoint" not in world.kinds()
+
+
+def test_nothing_is_snapshot_or_published_during_a_trial(world):
+    job = world.start()
+    job.upload()
+    world.change(job, BAD, risky=True)
+    job.step(10)
+    world.settle()
+    assert "checkpoint" not in world.kinds()
+    world.change(job, BAD, risky=False)
+    job.step(2)
+    world.settle()
+    assert world.kinds()[-1] == "checkpoint"
+    world.change(job, FAST, risky=True)
+    assert not job.lead.snapshot_due(world.now, job.step_number, every=0)
+
+
+def test_a_trial_waits_for_a_fresh_checkpoint_and_asks_for_one(world):
+    job = world.start()
+    job.step(100)
+    world.settle()
+    assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    world.change(job, BAD, risky=True)
+    assert job.configuration.setting == SAFE
+    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    job.checkpoint()
+    assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    world.change(job, BAD, risky=True)
+    assert world.kinds() == ["generation", "checkpoint", "change"]
+
+
+def test_one_request_for_a_checkpoint_causes_one_snapshot(world):
+    job = world.start()
+    job.step(100)
+    world.settle()
+    world.change(job, BAD, risky=True)
+    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    world.now += controller.SAVE_EVERY_S
+    world.tick()
+    world.settle()
+    job.checkpoint()
+    assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
+
+
+def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):
+    job = world.start()
+    manifest = job.upload()
+    job.finish()
+    world.settle()
+    assert job.heard[-2] == Acknowledged(manifest)
+    assert job.stopped == "finished"
+    world.kill(job)
+    assert world.start().heard_of(Begin)[0].checkpoint == manifest
+
+
+def test_only_the_last_few_checkpoints_are_kept(world):
+    job = world.start()
+    saved = [job.checkpoint() for _ in range(5)]
+    assert world.collected[-1] == Collect("job", tuple(saved[-records.KEPT_CHECKPOINTS :]))
+
+
+def test_a_forked_job_begins_from_its_seed(world):
+    world.start("source")
+    seed = Manifest(0, 40, ())
+    world.command(Seed("fork", seed))
+    world.settle()
+    world.elect()
+    assert world.start("fork").ran == [(41, 1, SAFE)]
+    for name in ("source", "fork"):
+        with pytest.raises(InputError, match="already a job"):
+            world.command(Seed(name, seed))
+
+
+def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
+    monkeypatch.setattr(controller, "KEPT_ENDED_JOBS", 3)
+    stayer = world.start("stayer")
+    sizes = []
+    for index in range(120):
+        job = world.start(f"job/{index:03}")
+        job.checkpoint()
+        job.finish()
+        world.settle()
+        world.kill(job)
+        world.change(stayer, (FAST, SAFE)[index % 2])
+        sizes.append(len(world.ledger))
+    assert sizes[-1] == sizes[-40]
+    assert set(world.controller.jobs) == {"stayer", "job/117", "job/118", "job/119"}
+    assert set(world.policy.seen) == {"stayer"}
+    assert sum(not collect.keep for collect in world.collected) == 117
