@@ -13,7 +13,6 @@ from cotune.testbed.network import Host, Network, Side
 from cotune.testbed.processes import Process
 from cotune.testbed.skew import set_offset
 
-_LOG_TAIL_BYTES = 2000
 _POLL_S = 0.02
 
 
@@ -60,10 +59,8 @@ class Node:
             if process is not self._killed_on_purpose or code == 0:
                 return code
 
-    def log_tail(self) -> str:
-        with self.log.open("rb") as log:
-            log.seek(max(0, self.log.stat().st_size - _LOG_TAIL_BYTES))
-            return log.read().decode(errors="replace").strip()
+    def last_words(self) -> str:
+        return self.log.read_text(errors="replace").strip().rpartition("\n")[2]
 
     def allow_skew(self) -> None:
         """Call before it starts."""

@@ -1,0 +1,157 @@
+"""One job of a live run: its hosts, its worker processes, and when it is over."""
+
+import asyncio
+import itertools
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
+
+import msgspec
+
+from cotune.core.tickets import Address, Ticket
+from cotune.history.events import JobSubmitted
+from cotune.scenario.faults import Target
+from cotune.scenario.model import ModelJob, ReplayJob
+from cotune.testbed.fork_server import Order
+from cotune.testbed.meters import count_job
+from cotune.testbed.network import Host
+from cotune.testbed.nodes import Node
+from cotune.testbed.processes import Forks, Process, start_module
+from cotune.testbed.stage import Stage
+
+# Below the kernel's range for outgoing connections, so it is free when a lead restarts.
+_LEAD_PORT = 7000
+# How long the others get to exit, once one worker has said that the job is done.
+_EXIT_GRACE_S = 10.0
+
+Ranks = tuple[int, ...]
+
+
+class LiveJob:
+    """Its workers in a pod share a host, except that any which is to be cut off has its own."""
+
+    def __init__(
+        self, stage: Stage, job: ReplayJob | ModelJob, number: int, forks: Forks, per_process: int
+    ) -> None:
+        self.name = job.name
+        self._stage = stage
+        self._job = job
+        self._forks = forks
+        self._ticket: Ticket
+        self._ticket_file = stage.scratch / f"ticket-{number}.json"
+        self._running = False
+        self._hosts: dict[int, list[Host]] = defaultdict(list)
+        self._by_rank: dict[int, Node] = {}
+        faults = [fault for fault in stage.scenario.faults if fault.target.job == job.name]
+        alone = {fault.target.which for fault in faults}
+        cut_off = {fault.target.which for fault in faults if fault.do == "isolate"}
+        shared = {pod: self._add_host(pod) for pod in job.pod_sizes}
+        for ranks in _processes(job, alone, per_process if isinstance(job, ReplayJob) else 1):
+            pod = job.pod_of(ranks[0])
+            host = self._add_host(pod) if ranks[0] in cut_off else shared[pod]
+            name = f"job-{number}-rank-{ranks[0]}"
+            node = Node(name, host, stage.logs, partial(self._launch, ranks))
+            self._by_rank |= dict.fromkeys(ranks, node)
+        self._lead = Address(self._by_rank[0].host.address, _LEAD_PORT)
+
+    def admit(self, ticket: Ticket) -> None:
+        self._ticket = ticket
+        self._ticket_file.write_bytes(msgspec.json.encode(ticket))
+
+    def candidates(self, target: Target) -> list[Node]:
+        return [self._by_rank[int(target.which)]]
+
+    async def resolve(self, target: Target) -> list[Node]:
+        return self.candidates(target) if self._running else []
+
+    async def run(self) -> None:
+        job = self._job
+        await self._stage.until(job.start)
+        pods = tuple(job.pod_sizes)
+        self._stage.history.write(
+            JobSubmitted(time.time(), job.name, job.workers, pods, job.target_loss, job.weight)
+        )
+        counting = asyncio.create_task(count_job(self._stage, job.name, self._hosts))
+        nodes = dict.fromkeys(self._by_rank.values())
+        workers = {asyncio.create_task(node.run()): node for node in nodes}
+        self._running = True
+        try:
+            await self._await_end(workers)
+        finally:
+            self._running = False
+            for task in (counting, *workers):
+                task.cancel()
+
+    async def _await_end(self, workers: dict[asyncio.Task[int], Node]) -> None:
+        """A worker that fails with no fault to blame fails the job: a restart would hide a bug."""
+        ended, _ = await asyncio.wait(workers, return_when=asyncio.FIRST_COMPLETED)
+        self._running = False
+        if all(task.result() == 0 for task in ended):
+            ended, _ = await asyncio.wait(workers, timeout=_EXIT_GRACE_S)
+        for task in ended:
+            if code := task.result():
+                node = workers[task]
+                self._stage.note(
+                    f"A worker of {self.name} exited with code {code}: "
+                    f"{node.last_words()} (see {node.log})"
+                )
+                return
+
+    def _add_host(self, pod: int) -> Host:
+        self._hosts[pod].append(self._stage.network.add_host(pod))
+        return self._hosts[pod][-1]
+
+    async def _launch(self, ranks: Ranks, node: Node) -> Process:
+        if isinstance(self._job, ModelJob):
+            return self._launch_model(self._job, ranks[0], node)
+        order = Order(
+            ticket=self._ticket,
+            ranks=ranks,
+            lead=self._lead,
+            address=node.host.address,
+            namespace=node.host.namespace.path,
+            history=str(self._stage.out),
+            log=str(node.log),
+            clock_offset=str(node.clock_offset) if node.clock_offset else None,
+            restarted=node.starts > 0,
+        )
+        return await self._forks.start(order)
+
+    def _launch_model(self, job: ModelJob, rank: int, node: Node) -> Process:
+        environment = {
+            "RANK": str(rank),
+            "WORLD_SIZE": str(job.workers),
+            "MASTER_ADDR": self._lead.host,
+            "COTUNE_PORT": str(self._lead.port),
+            "COTUNE_HOST": node.host.address,
+            "COTUNE_POD": str(job.pod_of(rank)),
+            "COTUNE_TICKET": str(self._ticket_file),
+            "COTUNE_HISTORY": str(self._stage.out),
+        }
+        arguments = workload_command(job, self._stage.scenario.seed)
+        return start_module(node.host, arguments, node.log, environment, node.clock_offset)
+
+
+def workload_command(job: ModelJob, seed: int) -> list[str]:
+    options = {
+        "seed": seed,
+        "max_accumulation": job.max_accumulation,
+        "min_bits": job.min_bits,
+        "family": job.family,
+        "weight": job.weight,
+        "checkpoint_every": job.checkpoint_every,
+    }
+    encoded = msgspec.json.encode(options | job.options).decode()
+    return ["cotune.workloads", job.model, f"--target-loss={job.target_loss}", "--options", encoded]
+
+
+def _processes(job: ReplayJob | ModelJob, alone: set[int | str], size: int) -> Iterator[Ranks]:
+    """Neighbours in a pod share a process, but not with a worker that a fault will strike."""
+
+    def kind(rank: int) -> tuple[int, int | None]:
+        return job.pod_of(rank), rank if rank in alone else None
+
+    for _, neighbours in itertools.groupby(range(job.workers), kind):
+        ranks = tuple(neighbours)
+        yield from (ranks[first : first + size] for first in range(0, len(ranks), size))
