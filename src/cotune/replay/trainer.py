@@ -72,9 +72,8 @@ class ReplayTrainer:
         self._round = step, configuration.setting, right_sum
         ends = started + self._compute_time(configuration.setting.accumulation)
         if overlap_s := self._job.overlap * self._job.compute:
-            for tensors in range(1, len(SHAPES)):
-                await _sleep_until(ends - overlap_s * (1 - tensors / len(SHAPES)))
-                ready(tensors)
+            await _sleep_until(ends - overlap_s)
+            ready(len(SHAPES))
         await _sleep_until(ends)
         return Contribution(np.ones(1, np.float32), True, time.monotonic() - started)
 

@@ -30,7 +30,6 @@ class Backgrounds:
             Tenant(stage.network, background.transport, background.pods, background.flows)
             for background in stage.scenario.backgrounds
         ]
-        self._fleet_bytes = Counter[tuple[int, Direction]]()
         self._dropped = False
 
     async def run(self) -> None:
@@ -68,14 +67,11 @@ class Backgrounds:
             tenants = [tenant for tenant in self._tenants if pod in tenant.pods]
             for direction, count in tap.read().items():
                 self._dropped |= count.dropped_packets > 0
-                # The two counts are read a moment apart, so their difference can dip.
-                link = pod, direction
-                fleet = max(self._fleet_bytes[link], count.total_bytes - count.tenant_bytes)
-                self._fleet_bytes[link] = fleet
                 offered = sum(_offered(tenant, pod, direction) for tenant in tenants)
                 load = sum(tenant.load for tenant in tenants)
-                at = time.time()
-                yield LinkCounted(at, pod, direction, fleet, offered, count.tenant_bytes, load)
+                yield LinkCounted(
+                    time.time(), pod, direction, count.fleet_bytes, offered, count.tenant_bytes, load
+                )
 
 
 def _offered(tenant: Tenant, pod: int, direction: Direction) -> float:

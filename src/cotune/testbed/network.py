@@ -58,6 +58,7 @@ class LinkCount(NamedTuple):
 
     total_bytes: int
     tenant_bytes: int
+    fleet_bytes: int
     dropped_packets: int
 
 
@@ -68,6 +69,7 @@ class LinkTap:
         self._pod = pod
         self._router = QueueCounters(router)
         self._spine = QueueCounters(spine)
+        self._fleet_bytes = Counter[Direction]()
 
     def read(self) -> dict[Direction, LinkCount]:
         router, spine = self._router.read(), self._spine.read()
@@ -80,7 +82,12 @@ class LinkTap:
                 for device, count in beyond.items()
                 if device.startswith(f"{TENANT_DEVICE}{self._pod}-")
             )
-            counts[direction] = LinkCount(link.sent_bytes, tenant_bytes, link.dropped_packets)
+            # The two sides are read a moment apart, so their difference can dip.
+            fleet_bytes = max(self._fleet_bytes[direction], link.sent_bytes - tenant_bytes)
+            self._fleet_bytes[direction] = fleet_bytes
+            counts[direction] = LinkCount(
+                link.sent_bytes, tenant_bytes, fleet_bytes, link.dropped_packets
+            )
         return counts
 
 

@@ -1,0 +1,39 @@
+"""What must be checked or fetched before a live run enters its sandbox, which has no network."""
+
+import asyncio
+import importlib.util
+import subprocess
+import sys
+
+from cotune.cluster.programs import ensure_programs
+from cotune.cluster.schema import CONTROLLER_COUNTS
+from cotune.core.errors import InputError
+from cotune.scenario.model import ModelJob, Scenario
+from cotune.testbed import sandbox
+from cotune.testbed.jobs import workload_command
+
+
+def prepare(scenario: Scenario) -> None:
+    """Refuse what cannot run live, fetch etcd and Garage, and go on inside a sandbox."""
+    if scenario.controllers not in CONTROLLER_COUNTS:
+        raise InputError(f"controllers: a live run needs 3 or 5, not {scenario.controllers}")
+    _check_workloads(scenario)
+    asyncio.run(ensure_programs())
+    sandbox.enter()
+
+
+def _check_workloads(scenario: Scenario) -> None:
+    """In another process, so that this one never imports torch."""
+    jobs = {
+        tuple(workload_command(job, scenario.seed)): job.name
+        for job in scenario.jobs
+        if isinstance(job, ModelJob)
+    }
+    for command, name in jobs.items():
+        if importlib.util.find_spec("torch") is None:
+            raise InputError(f"job {name} trains a real model, which needs cotune's extra `torch`")
+        tried = subprocess.run(
+            [sys.executable, "-m", *command, "--check"], capture_output=True, text=True
+        )
+        if tried.returncode != 0:
+            raise InputError(f"job {name}: {tried.stderr.strip().splitlines()[-1]}")

@@ -1,0 +1,126 @@
+"""The controllers, stores and monitors of a live run, and its own reading of the ledger."""
+
+import asyncio
+import time
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from cotune.cluster import model
+from cotune.cluster.admin import issue_ticket, wait_until_ready
+from cotune.cluster.folder import create_cluster
+from cotune.control.records import ENTRIES, decode_entry
+from cotune.core.errors import CotuneError
+from cotune.core.jobs import FleetSpec
+from cotune.core.tickets import Ticket
+from cotune.history.events import EntrySaved
+from cotune.ledger import Ledger, LedgerUnavailable
+from cotune.scenario.faults import STORE_NODES, Target
+from cotune.testbed.nodes import Node
+from cotune.testbed.processes import Process, start_module
+from cotune.testbed.stage import Stage
+
+_START_TIMEOUT_S = 180.0
+_RESTART_AFTER_S = 1.0
+_LEADER_TIMEOUT_S = 1.0
+_POLL_S = 0.1
+
+
+class Services:
+    """Each is a process on a host of its own. Only a store in a pod is behind the spine."""
+
+    def __init__(self, stage: Stage, fleet: FleetSpec) -> None:
+        network, store_pod = stage.network, stage.scenario.network.store_pod
+        hosts = {
+            "controller": [network.add_host() for _ in range(stage.scenario.controllers)],
+            "store": [network.add_host(store_pod) for _ in range(STORE_NODES)],
+            "monitor": [network.add_host() for link in fleet.links if link.monitored],
+        }
+        self._stage = stage
+        self._cluster = create_cluster(
+            stage.scratch / "cluster",
+            fleet,
+            controllers=[host.address for host in hosts["controller"]],
+            stores=[host.address for host in hosts["store"]],
+            store_pod=store_pod,
+            history=stage.out,
+        )
+        self._nodes: dict[model.Node, Node] = {}
+        for each in self._cluster.nodes:
+            name, host = f"{each.kind}-{each.number}", hosts[each.kind][each.number]
+            self._nodes[each] = Node(name, host, stage.logs, partial(self._launch, each))
+            if each.kind != "monitor":
+                self._nodes[each].disk = self._cluster.disk(each)
+        self._ledger: Ledger
+        self._ready = False
+        self._last_leader = 0
+        self._seen: set[int] = set()
+
+    async def run(self) -> None:
+        self._ledger = Ledger(self._cluster.ledger)
+        try:
+            await asyncio.gather(self._watch(), *map(self._keep_running, self._nodes.values()))
+        finally:
+            await self._ledger.close()
+
+    async def until_ready(self) -> None:
+        await wait_until_ready(self._cluster, _START_TIMEOUT_S)
+        while await self._ledger.leader(_START_TIMEOUT_S) is None:
+            await asyncio.sleep(_POLL_S)
+        self._ready = True
+
+    async def ticket(self, job: str) -> Ticket:
+        links = self._stage.scenario.network
+        ticket = await issue_ticket(self._cluster, job)
+        return replace(ticket, spine_buffer=links.buffer, tenants_protected=links.protect_tenants)
+
+    async def finish_reading(self) -> None:
+        """Catch what the watch has not brought yet, if the ledger has a majority."""
+        with suppress(LedgerUnavailable):
+            for key, value in (await self._ledger.read(ENTRIES)).items():
+                self._record(key, value)
+
+    def candidates(self, target: Target) -> list[Node]:
+        return [
+            node
+            for (kind, number), node in self._nodes.items()
+            if kind == target.kind and target.which in (number, "leader", "all")
+        ]
+
+    async def resolve(self, target: Target) -> list[Node]:
+        """While the ledger cannot say who leads, the leader is the one that last did."""
+        if target.which != "leader":
+            return self.candidates(target)
+        with suppress(LedgerUnavailable):
+            self._last_leader = await self._ledger.leader(_LEADER_TIMEOUT_S) or 0
+        return [self._nodes[model.Node("controller", self._last_leader)]]
+
+    async def _keep_running(self, node: Node) -> None:
+        while True:
+            code = await node.run()
+            words = f"{node.name} exited with code {code}: {node.last_words()} (see {node.log})"
+            if not self._ready:
+                raise CotuneError(words)
+            self._stage.note(f"With no fault to blame, {words}. It was started again.")
+            await asyncio.sleep(_RESTART_AFTER_S)
+
+    async def _launch(self, which: model.Node, node: Node) -> Process:
+        if which.kind == "monitor":
+            network = self._stage.network
+            link = network.routers[which.number].path, network.spine.path
+            module = ["cotune.testbed.monitor", str(self._cluster.folder), str(which.number), *link]
+        else:
+            _python, _dash_m, *module = self._cluster.command(which)
+        return start_module(node.host, module, node.log, clock_offset=node.clock_offset)
+
+    async def _watch(self) -> None:
+        async for key, value in self._ledger.watch(ENTRIES):
+            self._record(key, value)
+
+    def _record(self, key: str, value: bytes) -> None:
+        """An entry that comes again with other contents is recorded again, for the check."""
+        if (sighting := hash((key, value))) not in self._seen:
+            self._seen.add(sighting)
+            if entry := decode_entry(key, value):
+                self._stage.history.write(EntrySaved(time.time(), entry))
