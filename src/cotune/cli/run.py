@@ -1,5 +1,99 @@
-"""Commands."""
+"""cotune run: play a scenario live, with real processes, sockets, disks and emulated links."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from cotune.cli.check import print_verdict
+from cotune.cli.output import JsonFlag, console, print_json, progress_console
+from cotune.cli.simulate import ScenarioPath, Seed
+from cotune.cli.summary import print_results
+from cotune.core.errors import InputError
+
+if TYPE_CHECKING:
+    from cotune.scenario.model import Scenario
+
 app = typer.Typer()
+
+_INTERRUPTED = 130
+
+
+@app.command()
+def run(
+    path: ScenarioPath,
+    policy: Annotated[
+        str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")
+    ] = "joint",
+    scale: Annotated[
+        float | None,
+        typer.Option(help="Divides every byte count and rate. By default it fits this machine."),
+    ] = None,
+    workers_per_process: Annotated[
+        int | None, typer.Option(min=1, help="Replay workers that share a process.")
+    ] = None,
+    seed: Seed = None,
+    out: Annotated[
+        Path | None, typer.Option(help="A folder for the history and logs; by default in runs/.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Run a scenario live. Exits 1 if a promise is broken or a worker fails by itself."""
+    from cotune.scenario.loading import load
+
+    scenario = load(path, seed)
+    out = out or default_folder(path)
+    clean = play(scenario, policy, out, scale, workers_per_process)
+    kept = conclude(out, as_json)
+    raise typer.Exit(0 if clean and kept else 1)
+
+
+def default_folder(scenario: Path) -> Path:
+    return Path("runs", f"{scenario.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
+
+
+def play(
+    scenario: "Scenario",
+    policy: str,
+    out: Path,
+    scale: float | None = None,
+    workers_per_process: int | None = None,
+) -> bool:
+    """Run it in a sandbox, showing progress. False if a worker failed with no fault to blame."""
+    from cotune.cli.progress import following
+    from cotune.testbed.preflight import prepare
+    from cotune.testbed.run import run_scenario
+    from cotune.tuning.policies import make_policy
+
+    make_policy(policy, scenario.fleet(policy))
+    if scale is not None and not 1 <= scale < float("inf"):
+        raise InputError(f"--scale must be at least 1, not {scale:g}")
+    if any(out.glob("*.jsonl")):
+        raise InputError(f"{out} already holds a history; give --out another folder")
+    prepare(scenario)
+    progress_console.print("Starting the controllers, the store and the links.")
+    try:
+        with following(out, progress_console):
+            return run_scenario(scenario, policy, out, scale, workers_per_process)
+    except KeyboardInterrupt:
+        progress_console.print(f"Stopped. The history so far is in {out}.")
+        raise typer.Exit(_INTERRUPTED) from None
+
+
+def conclude(out: Path, as_json: bool) -> bool:
+    """Print the results and the check's verdict. False if a promise was broken."""
+    from cotune.history.check import check
+    from cotune.history.files import read_history
+    from cotune.history.results import results
+
+    events = read_history(out)
+    outcome = results(events)
+    if as_json:
+        print_json(outcome)
+    else:
+        console.print()
+        print_results(outcome)
+        console.print(f"\ncotune check {out}", style="bold", soft_wrap=True)
+        print_verdict(check(events))
+    return not outcome.violations

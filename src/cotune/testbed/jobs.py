@@ -35,6 +35,7 @@ class LiveJob:
         self, stage: Stage, job: ReplayJob | ModelJob, number: int, forks: Forks, per_process: int
     ) -> None:
         self.name = job.name
+        self.failed = False
         self._stage = stage
         self._job = job
         self._forks = forks
@@ -91,7 +92,7 @@ class LiveJob:
             ended, _ = await asyncio.wait(workers, timeout=_EXIT_GRACE_S)
         for task in ended:
             if code := task.result():
-                node = workers[task]
+                node, self.failed = workers[task], True
                 self._stage.note(
                     f"A worker of {self.name} exited with code {code}: "
                     f"{node.last_words()} (see {node.log})"

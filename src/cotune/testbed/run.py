@@ -32,9 +32,10 @@ def run_scenario(
     out: Path,
     scale: float | None = None,
     workers_per_process: int | None = None,
-) -> None:
+) -> bool:
     """Write the run's history to `out`. Call `sandbox.enter()` first.
 
+    Returns False if a worker failed with no fault to blame.
     Raises KeyboardInterrupt, with the history closed and all stopped, if a signal ended the run.
     """
     machine = sizing.Machine.here()
@@ -51,10 +52,12 @@ def run_scenario(
     ):
         stage = Stage(scaled, network, out, Path(scratch), history)
         stage.logs.mkdir(exist_ok=True)
+        run = _Run(stage, policy, per_process)
         try:
-            asyncio.run(_Run(stage, policy, per_process).perform(notes))
+            asyncio.run(run.perform(notes))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
+    return run.clean
 
 
 def _simplifications(scenario: Scenario, per_process: int) -> Iterable[str]:
@@ -79,6 +82,10 @@ class _Run:
             for number, job in enumerate(stage.scenario.jobs)
         }
         self._injector = Injector(stage, self._victims)
+
+    @property
+    def clean(self) -> bool:
+        return not any(job.failed for job in self._jobs.values())
 
     async def perform(self, notes: list[str]) -> None:
         this = asyncio.current_task()
