@@ -15,7 +15,11 @@ from cotune.testbed.network import Side
 from cotune.testbed.nodes import Node
 from cotune.testbed.stage import Stage
 
-_SIDES: dict[Direction, tuple[Side, ...]] = {"both": ("to", "from"), "in": ("to",), "out": ("from",)}
+_SIDES: dict[Direction, tuple[Side, ...]] = {
+    "both": ("to", "from"),
+    "in": ("to",),
+    "out": ("from",),
+}
 
 
 class Victims(Protocol):

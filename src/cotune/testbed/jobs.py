@@ -45,7 +45,7 @@ class LiveJob:
         self._hosts: dict[int, list[Host]] = defaultdict(list)
         self._by_rank: dict[int, Node] = {}
         faults = [fault for fault in stage.scenario.faults if fault.target.job == job.name]
-        alone = {fault.target.which for fault in faults}
+        alone = {int(fault.target.which) for fault in faults}
         cut_off = {fault.target.which for fault in faults if fault.do == "isolate"}
         shared = {pod: self._add_host(pod) for pod in job.pod_sizes}
         for ranks in _processes(job, alone, per_process if isinstance(job, ReplayJob) else 1):
@@ -136,18 +136,23 @@ class LiveJob:
 
 def workload_command(job: ModelJob, seed: int) -> list[str]:
     options = {
+        "target_loss": job.target_loss,
         "seed": seed,
         "max_accumulation": job.max_accumulation,
-        "min_bits": job.min_bits,
+        "min_bits": job.min_bits or None,
         "family": job.family,
         "weight": job.weight,
         "checkpoint_every": job.checkpoint_every,
     }
-    encoded = msgspec.json.encode(options | job.options).decode()
-    return ["cotune.workloads", job.model, f"--target-loss={job.target_loss}", "--options", encoded]
+    command = ["cotune.workloads", job.model]
+    for key, value in (options | job.options).items():
+        if value is not None:
+            values = value if isinstance(value, list) else [value]
+            command += [f"--{key.replace('_', '-')}", *map(str, values)]
+    return command
 
 
-def _processes(job: ReplayJob | ModelJob, alone: set[int | str], size: int) -> Iterator[Ranks]:
+def _processes(job: ReplayJob | ModelJob, alone: set[int], size: int) -> Iterator[Ranks]:
     """Neighbours in a pod share a process, but not with a worker that a fault will strike."""
 
     def kind(rank: int) -> tuple[int, int | None]:

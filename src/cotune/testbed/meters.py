@@ -3,7 +3,6 @@
 import asyncio
 import os
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import psutil
@@ -70,7 +69,13 @@ class Backgrounds:
                 offered = sum(_offered(tenant, pod, direction) for tenant in tenants)
                 load = sum(tenant.load for tenant in tenants)
                 yield LinkCounted(
-                    time.time(), pod, direction, count.fleet_bytes, offered, count.tenant_bytes, load
+                    time.time(),
+                    pod,
+                    direction,
+                    count.fleet_bytes,
+                    offered,
+                    count.tenant_bytes,
+                    load,
                 )
 
 
@@ -105,7 +110,9 @@ async def watch_processors(stage: Stage) -> None:
     try:
         while True:
             await asyncio.sleep(1)
-            busy = [use for core, use in enumerate(psutil.cpu_percent(percpu=True)) if core in cores]
+            busy = [
+                use for core, use in enumerate(psutil.cpu_percent(percpu=True)) if core in cores
+            ]
             samples += 1
             saturated += sum(busy) > _SATURATED_PERCENT * len(busy)
     finally:

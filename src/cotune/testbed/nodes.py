@@ -110,7 +110,7 @@ class Node:
             if self.disk is None or not self.disk.exists():
                 copy.mkdir()
                 return
-            command = ["cp", "--archive", "--sparse=always", self.disk, copy]
+            command = ["cp", "--archive", "--sparse=always", str(self.disk), str(copy)]
             await asyncio.to_thread(subprocess.run, command, check=True)
 
     async def _kill(self) -> None:

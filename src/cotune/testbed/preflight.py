@@ -23,7 +23,7 @@ def prepare(scenario: Scenario) -> None:
 
 
 def _check_workloads(scenario: Scenario) -> None:
-    """In another process, so that this one never imports torch."""
+    """Trains each for one batch, alone, in another process so that this one needs no torch."""
     jobs = {
         tuple(workload_command(job, scenario.seed)): job.name
         for job in scenario.jobs
@@ -33,7 +33,7 @@ def _check_workloads(scenario: Scenario) -> None:
         if importlib.util.find_spec("torch") is None:
             raise InputError(f"job {name} trains a real model, which needs cotune's extra `torch`")
         tried = subprocess.run(
-            [sys.executable, "-m", *command, "--check"], capture_output=True, text=True
+            [sys.executable, "-m", *command, "--max-batches", "1"], capture_output=True, text=True
         )
         if tried.returncode != 0:
             raise InputError(f"job {name}: {tried.stderr.strip().splitlines()[-1]}")
