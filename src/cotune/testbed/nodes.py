@@ -13,7 +13,6 @@ from cotune.testbed.network import Host, Network, Side
 from cotune.testbed.processes import Process
 from cotune.testbed.skew import set_offset
 
-_POLL_S = 0.02
 
 
 class Node:
@@ -55,7 +54,7 @@ class Node:
             try:
                 code = await asyncio.shield(process.exit_code)
             finally:
-                process.signal(signal.SIGKILL)
+                await process.kill()
             if process is not self._killed_on_purpose or code == 0:
                 return code
 
@@ -117,9 +116,7 @@ class Node:
         if self._process is None or self._process.exit_code.done():
             return
         self._killed_on_purpose = self._process
-        # Its children hold ports and files until they too are gone.
-        while self._process.signal(signal.SIGKILL):
-            await asyncio.sleep(_POLL_S)
+        await self._process.kill()
 
     def _signal(self, number: int) -> None:
         if self._process is not None and not self._process.exit_code.done():

@@ -18,6 +18,7 @@ from cotune.testbed.network import Host
 
 # The processes are many and small, so none gains from threads of its own.
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+_POLL_S = 0.05
 
 
 class Process(NamedTuple):
@@ -31,6 +32,11 @@ class Process(NamedTuple):
         except ProcessLookupError:
             return False
         return True
+
+    async def kill(self) -> None:
+        """Returns when its children are gone too, as until then they hold ports and files."""
+        while self.signal(signal.SIGKILL):
+            await asyncio.sleep(_POLL_S)
 
 
 def start_module(
@@ -94,8 +100,7 @@ class Forks:
         finally:
             with suppress(ProcessLookupError):
                 server.kill()
-            for process in self._running.values():
-                process.signal(signal.SIGKILL)
+            await server.wait()
 
     async def _send(self, pipe: asyncio.StreamWriter) -> None:
         while True:
