@@ -110,7 +110,7 @@ def test_a_forked_job_begins_from_its_seed(world):
     assert world.start("fork").ran == [(41, 1, SAFE)]
     for name in ("source", "fork"):
         with pytest.raises(InputError, match="already a job"):
-            world.command(Seed(name, seed))
+            world.command(Seed(name, Manifest(0, 50, ())))
 
 
 def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):

@@ -1,5 +1,212 @@
-"""Commands."""
+"""Commands that inspect and steer the jobs of a running cluster."""
+
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-app = typer.Typer()
+from cotune.cli.cluster import ClusterOption
+from cotune.cli.output import JsonFlag, console, print_json
+from cotune.core.errors import InputError
+
+if TYPE_CHECKING:
+    from cotune.control.work import Command
+
+app = typer.Typer(rich_help_panel="Inspect and steer jobs")
+
+JobName = Annotated[str, typer.Argument(metavar="JOB")]
+_MAX_STEP = 10**15
+
+
+@app.command()
+def status(folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Show nodes, links and jobs. Exits 1 if no controller leads."""
+    import asyncio
+
+    from cotune.cli import operate_views
+    from cotune.cluster import find_cluster, jobs
+
+    overview = asyncio.run(jobs.overview(find_cluster(folder)))
+    print_json(overview) if json else operate_views.show_overview(overview)
+    if overview.fleet is None:
+        raise typer.Exit(1)
+
+
+@app.command()
+def explain(
+    job: JobName,
+    steps: Annotated[
+        str, typer.Option(metavar="A:B", help="Only these steps; either end may be left out.")
+    ] = ":",
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Show a job's steps, what was chosen for it and why, what that beat, and what is ruled out."""
+    import asyncio
+
+    from cotune.cli import operate_views
+    from cotune.cluster import find_cluster, jobs
+    from cotune.control.status import Explanation
+    from cotune.controller.requests import Explain
+
+    request = Explain(job, *parse_steps(steps))
+    explanation = asyncio.run(jobs.operator(find_cluster(folder)).ask(request, Explanation))
+    print_json(explanation) if json else operate_views.show_explanation(explanation)
+
+
+@app.command()
+def pin(
+    job: JobName,
+    bits: Annotated[float | None, typer.Option(min=0, show_default="as now")] = None,
+    accumulation: Annotated[
+        int | None, typer.Option(min=1, max=_MAX_STEP, show_default="as now")
+    ] = None,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Hold a job at one precision and accumulation. Its send rate is still tuned."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, jobs
+
+    setting = asyncio.run(jobs.pin(find_cluster(folder), job, bits, accumulation))
+    pinned = {"bits": setting.bits, "accumulation": setting.accumulation}
+    _tell({"job": job, "pinned": pinned}, f"Pinned {job} at {setting}.", json)
+
+
+@app.command()
+def unpin(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Hand a pinned job back to the tuner."""
+    from cotune.control.work import Pin
+
+    _save(folder, Pin(job, None))
+    _tell({"job": job, "pinned": None}, f"{job} is not pinned.", json)
+
+
+@app.command()
+def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Stop a job for good. Its checkpoints are kept."""
+    from cotune.control.work import Cancel
+
+    _save(folder, Cancel(job))
+    _tell({"job": job, "cancelled": True}, f"Cancelled {job}.", json)
+
+
+@app.command()
+def freeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Stop all tuning, and end any trial. Pins, restarts and checkpoints go on."""
+    from cotune.control.work import Freeze
+
+    _save(folder, Freeze(True))
+    _tell({"frozen": True}, "Tuning is frozen until `cotune unfreeze`.", json)
+
+
+@app.command()
+def unfreeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Resume tuning."""
+    from cotune.control.work import Freeze
+
+    _save(folder, Freeze(False))
+    _tell({"frozen": False}, "Tuning goes on.", json)
+
+
+@app.command()
+def fork(
+    job: JobName,
+    from_step: Annotated[
+        int | None,
+        typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="The new job's name.", show_default="JOB-from-STEP")
+    ] = None,
+    out: Annotated[
+        Path | None, typer.Option(help="For its ticket.", show_default="NAME.ticket.json")
+    ] = None,
+    s3_key: Annotated[
+        Path | None, typer.Option(help="With your own S3 service: a file with the new job's key.")
+    ] = None,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Make a new job that begins from one of a job's kept checkpoints."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, jobs
+    from cotune.cluster.model import read_s3_key
+
+    key = read_s3_key(s3_key) if s3_key else None
+    made = asyncio.run(jobs.fork(find_cluster(folder), job, from_step, name, out, key))
+    text = (
+        f"{made.job} begins after step {made.from_step} of {job}."
+        f" Launch it with COTUNE_TICKET={made.ticket}"
+    )
+    _tell(made, text, json)
+
+
+@app.command()
+def export(
+    job: JobName,
+    destination: Annotated[Path, typer.Argument(metavar="DIR", help="A new folder.")],
+    step: Annotated[
+        int | None,
+        typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
+    ] = None,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Download a kept checkpoint, from which a script can resume with no cluster."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, jobs
+
+    manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination))
+    result = {"job": job, "step": manifest.step, "folder": str(destination)}
+    _tell(result, f"Wrote step {manifest.step} of {job} to {destination}", json)
+
+
+@app.command()
+def adopt(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """After restoring the ledger from a backup: accept the later entry that a job's lead holds."""
+    from cotune.control.work import Adopt
+
+    _save(folder, Adopt(job))
+    _tell({"job": job, "adopted": True}, f"The ledger has caught up with {job}.", json)
+
+
+@app.command()
+def viewer(folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Print the addresses and read-only password of the live report and the metrics."""
+    from cotune.cluster import find_cluster
+    from cotune.controller.web import VIEWER, viewer_password
+
+    cluster = find_cluster(folder)
+    urls = [f"http://{table.web}/" for table in cluster.file.controllers]
+    password = viewer_password(cluster.secret)
+    text = "\n".join([*urls, f"user: {VIEWER}", f"password: {password}"])
+    _tell({"urls": urls, "user": VIEWER, "password": password}, text, json)
+
+
+def parse_steps(text: str) -> tuple[int, int]:
+    """The inclusive range A:B. One number means that step alone."""
+    found = re.fullmatch(r"\s*([0-9]{0,15})\s*(?:(:)\s*([0-9]{0,15})\s*)?", text)
+    if not found or not (found[1] or found[2]):
+        raise InputError(f"--steps takes a range such as 100:200, 100: or :200, not {text!r}")
+    first = int(found[1] or 0)
+    last = int(found[3] or _MAX_STEP) if found[2] else first
+    if first > last:
+        raise InputError(f"--steps {text} ends before it begins")
+    return first, last
+
+
+def _save(folder: Path | None, command: "Command") -> None:
+    import asyncio
+
+    from cotune.cluster import find_cluster, jobs
+
+    asyncio.run(jobs.operator(find_cluster(folder)).command(command))
+
+
+def _tell(result: object, text: str, json: bool) -> None:
+    print_json(result) if json else console.print(text, soft_wrap=True)

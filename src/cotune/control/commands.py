@@ -13,6 +13,9 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
         case Seed(checkpoint=checkpoint):
+            # A repeat is harmless, and follows a failover that hid the first one's success.
+            if job.latest.checkpoints == (checkpoint,):
+                return
             _require_unused(job)
             job.seed = checkpoint
         case Adopt():

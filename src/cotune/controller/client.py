@@ -6,6 +6,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from cotune.control.work import Command
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address
@@ -27,6 +28,10 @@ class Operator(NamedTuple):
     replicas: Sequence[Address]
     key: bytes
     patience: float = PATIENCE_S
+
+    async def command(self, command: Command) -> None:
+        """Return once it is saved."""
+        await self.ask(command, type(None))
 
     async def ask(self, request: Request, kind: type[Value]) -> Value:
         """Ask whichever replica leads, waiting out a failover. `kind` is the answer's type."""

@@ -1,0 +1,163 @@
+"""`status` and `explain`, for a person."""
+
+from collections.abc import Iterable, Sequence
+
+from rich.table import Table
+from rich.text import Text
+
+from cotune.cli.output import console
+from cotune.cluster.jobs import Overview
+from cotune.control.status import Choice, Explanation, JobStatus, LinkStatus, Steps
+from cotune.tuning.policy import Assessment
+
+_SHOWN_STEPS = 40
+_SHOWN_ENTRIES = 15
+_SHOWN_RIVALS = 6
+_SHOWN_ENDED = 10
+# A file or a pipe has no width to fit.
+_UNBOUNDED_WIDTH = 400
+
+_ADVICE = {
+    "out-of-reach": "its lead is not connected; if it has died, launch it again or cancel it",
+    "waiting-for-cap": "it starts once other jobs have made room under a link's fleet_cap",
+    "ledger-behind": "its lead has seen entries that the ledger has lost; see `cotune adopt`",
+}
+
+
+def show_overview(overview: Overview) -> None:
+    for line in overview.cluster.lines():
+        _say(line)
+    fleet = overview.fleet
+    if fleet is None:
+        return _say("\nNo controller leads. Running jobs keep their last saved configuration.")
+    _say(f"\nPolicy {fleet.policy}" + ("; tuning is FROZEN" if fleet.frozen else ""))
+    _table(("pod", "capacity", "load", "ours", "cap", "monitor"), map(_link_row, fleet.links))
+    ended = [job for job in fleet.jobs if job.state in ("finished", "cancelled")]
+    hidden = {job.name for job in ended[_SHOWN_ENDED:]}
+    jobs = [job for job in fleet.jobs if job.name not in hidden]
+    if not jobs:
+        return _say("\nNo jobs.")
+    columns = ("job", "state", "step", "loss", "setting", "ceiling", "saved", "notes")
+    _table(columns, map(_job_row, jobs))
+    if hidden:
+        _say(f"{len(hidden)} more jobs have ended; --json lists them.")
+    for state, advice in _ADVICE.items():
+        if any(job.state == state for job in jobs):
+            _say(f"{state}: {advice}.")
+
+
+def show_explanation(explanation: Explanation) -> None:
+    job, steps, entries = explanation.job, explanation.steps, explanation.entries
+    target = "" if job.target_loss is None else f", target loss {job.target_loss:g}"
+    _say(f"{job.name}: {job.state} at step {job.step}, generation {job.generation}{target}")
+    if notes := _notes(job):
+        _say(notes)
+    _say(f"Kept checkpoints: {', '.join(map(str, job.checkpoints)) or 'none'}")
+    if steps:
+        columns = ("steps", "gen", "loss", "setting", "learn. rate", "codec error", "skips", "step")
+        _table(columns, map(_steps_row, steps[-_SHOWN_STEPS:]))
+    else:
+        _say("\nNo steps are known in this range.")
+    if len(steps) > _SHOWN_STEPS:
+        _say(f"Steps from {steps[0].first} on are known; choose with --steps A:B, or use --json.")
+    if entries:
+        columns = ("entry", "kind", "step", "setting", "ceiling", "why")
+        _table(columns, map(_entry_row, entries[-_SHOWN_ENTRIES:]))
+    _show_assessments(explanation.assessments, job)
+
+
+def _show_assessments(assessments: Sequence[Assessment], job: JobStatus) -> None:
+    open_ones = [each for each in assessments if not each.ruled_out][:_SHOWN_RIVALS]
+    if open_ones:
+        heading = "preferred now" if job.mode == "full" else "would be chosen"
+        rows = ((str(each.setting), _number(each.relative_time, "{:.2f}x")) for each in open_ones)
+        _table((heading, "time to target"), rows)
+    if banned := [(str(e.setting), e.ruled_out.text) for e in assessments if e.ruled_out]:
+        _table(("ruled out", "why"), banned)
+
+
+def _link_row(link: LinkStatus) -> tuple[str, ...]:
+    cap = "-" if link.fleet_cap is None else f"{_rate(link.granted)} of {_rate(link.fleet_cap)}"
+    loads = (_number(load, "{:.0%}") for load in (link.load, link.fleet_load))
+    return (str(link.pod), _rate(link.capacity), *loads, cap, link.monitor)
+
+
+def _job_row(job: JobStatus) -> tuple[str, ...]:
+    shown = job.current or job.pending
+    return (
+        job.name,
+        job.state,
+        str(job.step),
+        "nan" if job.diverged else _number(job.loss),
+        str(shown.setting) if shown else "-",
+        _rate(shown.grant.ceiling) if shown else "-",
+        str(job.checkpoints[-1]) if job.checkpoints else "-",
+        _notes(job),
+    )
+
+
+def _notes(job: JobStatus) -> str:
+    pending = job.pending if job.current else None
+    notes = (
+        job.mode != "full" and job.mode,
+        job.pinned and f"pinned at {job.pinned}",
+        job.current and job.current.risky and "in a trial",
+        pending and f"{pending.setting} from step {pending.effective_step}",
+        job.wants_checkpoint and "a trial awaits a checkpoint",
+        job.state == "out-of-reach" and f"silent for {job.silent_s:.0f} s",
+    )
+    return "; ".join(note for note in notes if isinstance(note, str))
+
+
+def _steps_row(steps: Steps) -> tuple[str, ...]:
+    return (
+        str(steps.first) if steps.first == steps.last else f"{steps.first}-{steps.last}",
+        str(steps.generation),
+        "nan" if steps.diverged else _number(steps.loss),
+        str(steps.setting),
+        _number(steps.learning_rate, "{:.3g}"),
+        _number(steps.codec_error, "{:.2g}"),
+        str(steps.skipped),
+        f"{steps.step_s:.3g} s",
+    )
+
+
+def _entry_row(entry: Choice) -> tuple[str, ...]:
+    configuration = entry.configuration
+    if entry.kind in ("checkpoint", "finish"):
+        return (str(entry.number), entry.kind, _number(entry.checkpoint_step, "{}"))
+    return (
+        str(entry.number),
+        entry.kind,
+        str(configuration.effective_step),
+        str(configuration.setting) + (" (trial)" if configuration.risky else ""),
+        _rate(configuration.grant.ceiling),
+        "it came too late for its step" if entry.kind == "deferral" else configuration.reason.text,
+    )
+
+
+def _number(value: float | None, form: str = "{:.4g}") -> str:
+    return "-" if value is None else form.format(value)
+
+
+def _rate(bytes_per_second: float) -> str:
+    bits = 8 * bytes_per_second
+    units = (("Tb/s", 1e12), ("Gb/s", 1e9), ("Mb/s", 1e6))
+    unit, size = next((each for each in units if bits >= each[1]), ("kb/s", 1e3))
+    return f"{bits / size:.3g} {unit}"
+
+
+def _table(columns: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    table = Table(box=None, pad_edge=False)
+    for column in columns:
+        table.add_column(column, overflow="fold")
+    for row in rows:
+        table.add_row(*map(Text, row))
+    if not console.is_terminal:
+        console.width = _UNBOUNDED_WIDTH
+    console.print()
+    console.print(table)
+
+
+def _say(text: str) -> None:
+    console.print(text, soft_wrap=True, emoji=False)

@@ -1,0 +1,121 @@
+"""What an operator does to jobs, where that takes more than one request to the controller."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Struct
+
+from cotune.checkpoints.store import Store
+from cotune.cluster.admin import issue_ticket
+from cotune.cluster.files import write_private
+from cotune.cluster.model import Cluster, S3Key
+from cotune.cluster.status import Health, health
+from cotune.control.status import Explanation, FleetStatus
+from cotune.control.work import Pin, Seed
+from cotune.controller.client import NoLeader, Operator
+from cotune.controller.requests import Explain, FindCheckpoint, Status
+from cotune.core.configuration import Setting
+from cotune.core.entries import Manifest
+from cotune.core.errors import InputError
+from cotune.core.tickets import read_ticket
+from cotune.protocol.messages import OPERATOR
+
+# Long enough for a failover. With no leader, the nodes' health is what the operator needs to see.
+_STATUS_PATIENCE_S = 3.0
+# Before every generation of the new job, so that its own checkpoints count as later.
+_FORKED_GENERATION = 0
+
+
+class Overview(Struct, frozen=True):
+    cluster: Health
+    # None while no controller leads.
+    fleet: FleetStatus | None
+
+
+class Fork(Struct, frozen=True):
+    job: str
+    source: str
+    from_step: int
+    ticket: str
+
+
+def operator(cluster: Cluster) -> Operator:
+    return Operator(cluster.controllers, cluster.key(OPERATOR))
+
+
+async def overview(cluster: Cluster) -> Overview:
+    async def fleet() -> FleetStatus | None:
+        try:
+            hasty = operator(cluster)._replace(patience=_STATUS_PATIENCE_S)
+            return await hasty.ask(Status(), FleetStatus)
+        except NoLeader:
+            return None
+
+    return Overview(*await asyncio.gather(health(cluster), fleet()))
+
+
+async def pin(cluster: Cluster, job: str, bits: float | None, accumulation: int | None) -> Setting:
+    """What is not given stays as it is."""
+    if bits is None or accumulation is None:
+        status = (await operator(cluster).ask(Explain(job, 0, 0), Explanation)).job
+        newest = status.pending or status.current
+        if newest is None:
+            raise InputError(f"job {job!r} has not started")
+        held = status.pinned or newest.setting
+        bits = held.bits if bits is None else bits
+        accumulation = accumulation or held.accumulation
+    setting = Setting(bits, accumulation)
+    await operator(cluster).command(Pin(job, setting))
+    return setting
+
+
+async def fork(
+    cluster: Cluster,
+    source: str,
+    step: int | None,
+    name: str | None,
+    ticket_path: Path | None,
+    s3_key: S3Key | None,
+) -> Fork:
+    """The new job gets its own copy, so it depends neither on the source's key nor on its life."""
+    asker = operator(cluster)
+    manifest = await asker.ask(FindCheckpoint(source, step), Manifest)
+    name = f"{source}-from-{manifest.step}" if name is None else name
+    if any(job.name == name for job in (await asker.ask(Status(), FleetStatus)).jobs):
+        raise InputError(f"there is already a job named {name!r}; choose another with --name")
+    ticket_path = ticket_path or Path(f"{quote(name, safe='')}.ticket.json")
+    ticket = await issue_ticket(cluster, name, s3_key)
+    if ticket_path.exists() and read_ticket(ticket_path).job != name:
+        raise InputError(f"{ticket_path} is the ticket of another job")
+    try:
+        write_private(ticket_path, msgspec.json.encode(ticket) + b"\n")
+    except OSError as error:
+        raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
+    origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
+    await asker.command(Seed(name, await target.copy_from(origin, manifest, _FORKED_GENERATION)))
+    return Fork(name, source, manifest.step, str(ticket_path))
+
+
+async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> Manifest:
+    """The folder appears whole, or not at all."""
+    try:
+        if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
+            raise InputError(f"{destination} exists, and is not an empty folder")
+        manifest = await operator(cluster).ask(FindCheckpoint(job, step), Manifest)
+        store = Store(cluster.store_access(job))
+        destination = destination.resolve()
+        destination.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=destination.parent, prefix=".export-") as scratch:
+            whole = Path(scratch, "checkpoint")
+            whole.mkdir()
+            for index, shard in enumerate(manifest.shards):
+                (whole / f"{index}.shard").write_bytes(await store.get(shard))
+            whole.rename(destination)
+    except ConnectionError:
+        raise
+    except OSError as error:
+        raise InputError(f"cannot write {destination}: {error.strerror}") from None
+    return manifest
