@@ -61,8 +61,8 @@ def show_explanation(explanation: Explanation) -> None:
     if len(steps) > _SHOWN_STEPS:
         _say(f"Steps from {steps[0].first} on are known; choose with --steps A:B, or use --json.")
     if entries:
-        columns = ("entry", "kind", "step", "setting", "ceiling", "why")
-        _table(columns, map(_entry_row, entries[-_SHOWN_ENTRIES:]))
+        headings = ("entry", "kind", "step", "setting", "ceiling", "why")
+        _table(headings, map(_entry_row, entries[-_SHOWN_ENTRIES:]))
     _show_assessments(explanation.assessments, job)
 
 
