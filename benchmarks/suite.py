@@ -38,8 +38,8 @@ SHARED_SOURCES = (
 OWN_SOURCES = {
     "best-fixed": (),
     "untuned": (),
-    "bandit": ("tuning/bandit.py", "tuning/rival.py"),
-    "independent": ("tuning/independent.py", "tuning/rival.py"),
+    "bandit": ("tuning/bandit.py", "tuning/per_job.py"),
+    "independent": ("tuning/independent.py", "tuning/per_job.py"),
 }
 TUNER_SOURCES = ("tuning/*.py", "control/*.py", "protocol/lead.py")
 # A ratio counts only if joint leaves other tenants at most this much less than the rival does.
@@ -178,9 +178,14 @@ def judge(suite: dict[int, Runs], policies: list[str]) -> Iterator[dict[str, obj
         value = geometric_mean(figures.values()) if target.averaged else figures[worst]
         met = [name for name in ("goal", "floor") if sign * value >= sign * getattr(target, name)]
         yield {
-            **{"what": target.what, "value": value, "floor": target.floor, "goal": target.goal},
-            **{"met": met[0] if met else "MISSED", "scenarios": len(figures)},
-            **{"worst": figures[worst], "worst_scenario": worst},
+            "what": target.what,
+            "value": value,
+            "floor": target.floor,
+            "goal": target.goal,
+            "met": met[0] if met else "MISSED",
+            "scenarios": len(figures),
+            "worst": figures[worst],
+            "worst_scenario": worst,
         }
 
 

@@ -1,12 +1,20 @@
-"""Commands that run a scenario in virtual time."""
+"""Commands that run a scenario in virtual time, compare policies on one, or make one up."""
 
+import subprocess
+import sys
+import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
-from cotune.cli.output import JsonFlag, print_json
-from cotune.cli.summary import print_results
+from cotune.cli.output import JsonFlag, console, print_json, progress_console
+from cotune.cli.summary import print_comparison, print_results
+from cotune.core.errors import CotuneError, InputError
+
+if TYPE_CHECKING:
+    from cotune.history.results import Results
 
 app = typer.Typer()
 
@@ -24,16 +32,80 @@ def simulate(
     out: Annotated[Path | None, typer.Option(help="A folder for the run's history.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Run a scenario in virtual time."""
-    from cotune.history.files import HistoryWriter
-    from cotune.history.results import results
+    """Run a scenario in virtual time. Exits 1 if a promise is broken."""
     from cotune.scenario.loading import load
-    from cotune.simulator import simulation
+    from cotune.simulator.comparison import run_policy
 
-    events = simulation.simulate(load(path, seed), policy)
-    if out is not None:
-        HistoryWriter(out, "simulator").write_all(events)
-    outcome = results(events)
-    (print_json if as_json else print_results)(outcome)
-    if outcome.violations:
-        raise typer.Exit(1)
+    results = run_policy(load(path, seed), policy, out)
+    if as_json:
+        print_json(results)
+    else:
+        print_results(results)
+    raise typer.Exit(1 if results.violations else 0)
+
+
+@app.command()
+def compare(
+    path: ScenarioPath,
+    policy: Annotated[
+        list[str] | None, typer.Option(help="A rival to run; repeat it for more. By default, all.")
+    ] = None,
+    live: Annotated[bool, typer.Option("--live", help="Run each live, one after another.")] = False,
+    scale: Annotated[float | None, typer.Option(help="As for `run`; needs --live.")] = None,
+    seed: Seed = None,
+    out: Annotated[
+        Path | None, typer.Option(help="A folder for the plot and each policy's history.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Run a scenario under joint and its rivals; print a table and draw a plot."""
+    from cotune.report.comparison import plot_comparison
+    from cotune.scenario.loading import load
+    from cotune.simulator import comparison
+
+    if scale is not None and not live:
+        raise InputError("--scale only goes with --live; a simulation is the same at any scale")
+    scenario = load(path, seed)
+    rivals = policy or [each for each in comparison.POLICIES if not (live and each == "oracle")]
+    policies = list(dict.fromkeys(["joint", *rivals]))
+    comparison.check_names(scenario, policies)
+    folder = out or Path("runs", f"{path.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
+    if live:
+        options = [f"--seed={scenario.seed}", *([f"--scale={scale}"] if scale else [])]
+        results = {each: _run_live(path, each, folder, options) for each in policies}
+    else:
+        results = comparison.compare(scenario, policies, out)
+    if as_json:
+        print_json({"policies": results})
+    else:
+        print_comparison(results)
+    if out or live or not as_json:
+        plot = plot_comparison(results, folder / "comparison.png")
+        (progress_console if as_json else console).print(f"Plot: {plot}", soft_wrap=True)
+    raise typer.Exit(1 if any(each.violations for each in results.values()) else 0)
+
+
+def _run_live(path: Path, policy: str, folder: Path, options: list[str]) -> "Results":
+    """In a process of its own, since a live run moves its process into a sandbox for good."""
+    from cotune.history.results import Results
+
+    progress_console.print(f"Running {policy} live.", style="bold")
+    command = ["run", f"--policy={policy}", f"--out={folder / policy}", "--json", *options]
+    run = subprocess.run(
+        [sys.executable, "-m", "cotune", *command, "--", path], stdout=subprocess.PIPE
+    )
+    if not run.stdout:
+        raise CotuneError(f"the live run of {policy} failed with status {run.returncode}")
+    return msgspec.json.decode(run.stdout, type=Results)
+
+
+@app.command()
+def generate(
+    recordings: Annotated[list[Path], typer.Argument(help="Recordings of real training.")],
+    out: Annotated[Path, typer.Option(help="A folder for the scenario and its recordings.")],
+    seed: Annotated[int, typer.Option(min=0, help="Decides the whole scenario.")] = 0,
+) -> None:
+    """Make up an uneven scenario, and print its path."""
+    from cotune.scenario import generator
+
+    console.print(str(generator.generate(seed, recordings, out)), soft_wrap=True)

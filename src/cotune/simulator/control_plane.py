@@ -42,6 +42,9 @@ class ControlPlane:
         self._replicas = Nodes(world.scenario.controllers)
         # Replicas with an old or empty disk, which have no vote until they have caught up.
         self._behind: set[int] = set()
+        self._skews = [0.0] * self._replicas.count
+        # A replica reads the wall clock once, and goes on from there by a steady one.
+        self._leader_skew = 0.0
         self._election: Timer | None = None
         self._controller: Controller | None = None
         self._write: tuple[Transaction, Timer] | None = None
@@ -49,6 +52,10 @@ class ControlPlane:
         # The replica that leads, or last led.
         self.leader = 0
         self._elect()
+
+    @property
+    def _now(self) -> float:
+        return self._clock.now + self._leader_skew
 
     def connect(self, job: str, client: Client) -> None:
         self._clients[job] = client
@@ -61,15 +68,15 @@ class ControlPlane:
 
     def report(self, job: str, report: Report) -> None:
         if self._controller and job in self._clients:
-            self._perform(self._controller.report(self._clock.now, job, report))
+            self._perform(self._controller.report(self._now, job, report))
 
     def link_sample(self, sample: LinkSample) -> None:
         if self._controller:
-            self._controller.link_sample(self._clock.now, sample)
+            self._controller.link_sample(self._now, sample)
 
     def tick(self) -> None:
         if self._controller:
-            self._perform(self._controller.tick(self._clock.now))
+            self._perform(self._controller.tick(self._now))
 
     def fail(self, replica: int, loses_disk: bool) -> None:
         self._replicas.fail(replica)
@@ -82,6 +89,9 @@ class ControlPlane:
         self._replicas.heal(replica)
         self._clock.after(REJOIN_S, self._catch_up)
         self._call_election()
+
+    def skew(self, replica: int, seconds: float) -> None:
+        self._skews[replica] += seconds
 
     def _voters(self) -> list[int]:
         up = filter(self._replicas.is_up, range(self._replicas.count))
@@ -113,10 +123,11 @@ class ControlPlane:
         self._election = None
         if not self._has_quorum():
             return
-        now, self.leader = self._clock.now, self._voters()[0]
-        self._world.record(LeaderElected(now, self.leader))
+        self.leader = self._voters()[0]
+        self._leader_skew = self._skews[self.leader]
+        self._world.record(LeaderElected(self._clock.now, self.leader))
         stored = {key: value for key, value in self.ledger.items() if key.startswith(records.STATE)}
-        self._controller = Controller(self._fleet, self._new_policy(), stored, now)
+        self._controller = Controller(self._fleet, self._new_policy(), stored, self._now)
         self._clock.after(REJOIN_S, self._catch_up)
         for client in list(self._clients.values()):
             client.connected()
@@ -138,7 +149,7 @@ class ControlPlane:
         assert self._controller
         self._write = None
         outcome = self._apply(transaction)
-        self._perform(self._controller.written(self._clock.now, transaction.id, outcome))
+        self._perform(self._controller.written(self._now, transaction.id, outcome))
 
     def _apply(self, transaction: Transaction) -> Outcome:
         ledger = self.ledger

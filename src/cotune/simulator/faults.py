@@ -21,8 +21,8 @@ class Faults:
     def _begin(self, fault: ScheduledFault) -> None:
         clock = self._world.clock
         self._world.record(Fault(clock.now, fault.label, str(fault.target)))
-        # Controllers and leads time everything on steady clocks, which skew does not move.
-        cures = [] if fault.do == "skew" else [self._hit(fault, n) for n in self._nodes(fault)]
+        hit = self._skew if fault.do == "skew" else self._take_out
+        cures = [hit(fault, node) for node in self._nodes(fault)]
         if fault.duration is not None:
             clock.after(fault.duration, self._end, fault, cures)
 
@@ -38,8 +38,15 @@ class Faults:
             return range(self._world.scenario.controllers)
         return [self._control.leader if which == "leader" else which]
 
-    def _hit(self, fault: ScheduledFault, node: int) -> Callable[[], None]:
-        """Take a node out, and return what brings it back. TCP is no use with one way cut."""
+    def _skew(self, fault: ScheduledFault, node: int) -> Callable[[], None]:
+        """Only controllers pass a time of day to the code that is simulated."""
+        if fault.target.kind != "controller":
+            return lambda: None
+        self._control.skew(node, fault.by)
+        return partial(self._control.skew, node, -fault.by)
+
+    def _take_out(self, fault: ScheduledFault, node: int) -> Callable[[], None]:
+        """Returns what brings the node back. TCP is of no use with even one way cut."""
         if fault.target.job is not None:
             job = self._jobs[fault.target.job]
             job.fail(node, dies=fault.do not in ("pause", "isolate"))

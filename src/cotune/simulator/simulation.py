@@ -48,8 +48,8 @@ class Simulation:
             ev.RunStarted(0.0, ev.FORMAT, "simulated", scenario.name, fleet, names, scenario.scale)
         )
         self.world = world = World(scenario, record)
-        told = {"future": ScenarioFuture(scenario, replays)} if policy == "oracle" else {}
-        self.control = ControlPlane(world, fleet, partial(make_policy, policy, fleet, **told))
+        future = ScenarioFuture(scenario, replays)
+        self.control = ControlPlane(world, fleet, partial(make_policy, policy, fleet, future))
         self.jobs = {
             name: JobActor(world, self.control, replay, self._job_over)
             for name, replay in replays.items()

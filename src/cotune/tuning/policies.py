@@ -3,8 +3,10 @@
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
+from cotune.tuning.bandit import BanditPolicy
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.future import Future
+from cotune.tuning.independent import IndependentPolicy
 from cotune.tuning.oracle import OraclePolicy
 from cotune.tuning.policy import Policy
 from cotune.tuning.search import Levers, SearchPolicy
@@ -27,6 +29,10 @@ def make_policy(name: str, fleet: FleetSpec, future: Future | None = None) -> Po
     """Only the oracle is given `future`, and only the simulator has one."""
     if name in SEARCHES:
         return SearchPolicy(fleet, SEARCHES[name])
+    if name == "bandit":
+        return BanditPolicy(fleet)
+    if name == "independent":
+        return IndependentPolicy(fleet)
     if name == "untuned":
         return FixedPolicy(fleet, Setting(FULL_BITS, 1))
     if name.startswith("fixed:"):
@@ -35,7 +41,7 @@ def make_policy(name: str, fleet: FleetSpec, future: Future | None = None) -> Po
         if future is None:
             raise InputError("the oracle must be told the future, so it runs only in the simulator")
         return OraclePolicy(fleet, future)
-    known = ", ".join([*SEARCHES, "untuned", "fixed:BITS:ACCUMULATION", "oracle"])
+    known = ", ".join([*SEARCHES, "bandit", "independent", "untuned", "fixed:BITS:ACCUMULATION", "oracle"])
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 

@@ -54,7 +54,7 @@ def _senders(run: Timeline, link: LinkTimeline) -> Series:
     ]
     begins, ends = np.sort(np.array(spans).reshape(-1, 2), axis=0).T
     waited = _time_since(begins, link.edges) - _time_since(ends, link.edges)
-    return np.divide(np.diff(waited), link.seconds, dtype=np.float64)
+    return np.asarray(np.diff(waited) / link.seconds)
 
 
 def _time_since(moments: Series, times: Series) -> Series:

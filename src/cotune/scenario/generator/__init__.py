@@ -11,11 +11,13 @@ from cotune.scenario.recording_csv import read_recording, write_recording
 
 Table: TypeAlias = dict[str, Any]
 
+CONGESTED = (0.70, 0.95)
+
 
 class Kind(NamedTuple):
     name: str
     # Other tenants' load stays within these shares of the spine, ...
-    loads: tuple[float, float] = (0.70, 0.95)
+    loads: tuple[float, float] = CONGESTED
     # ... and holds each value for this many seconds. None: it never changes.
     holds: tuple[float, float] | None = (30, 240)
     misleading: bool = False
@@ -23,7 +25,7 @@ class Kind(NamedTuple):
 
     @property
     def congested(self) -> bool:
-        return self.loads == Kind._field_defaults["loads"]
+        return self.loads == CONGESTED
 
 
 # Seeds take these in turn, so any ten seeds in a row cover them all.

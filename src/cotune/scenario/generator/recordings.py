@@ -43,8 +43,8 @@ def made_up(draws: random.Random) -> Runs:
             exact = np.cumsum(pace) - pace[0] + 1
             steps = np.unique(np.ceil(exact))
             columns = (np.interp(steps, exact, y) for y in (losses, critical, np.full(ROWS, error)))
-            rows = (tuple(column.tolist()) for column in (steps, *columns))
-            runs.append(Run(Setting(float(bits), accumulation), *rows))
+            rows = [tuple(column.tolist()) for column in (steps, *columns)]
+            runs.append(Run(Setting(float(bits), accumulation), rows[0], rows[1], rows[2], rows[3]))
     return runs
 
 
