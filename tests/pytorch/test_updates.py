@@ -7,13 +7,22 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.nn.functional import cross_entropy
 from torch.utils.checkpoint import checkpoint
 
 from cotune.codecs.ladder import RUNGS
 from cotune.torch import Job
+from cotune.torch.gradients import Gradients
 from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import Line, classifier, line_job, line_updates, points, train, weights
+from tests.pytorch.toys import (
+    Line,
+    classifier,
+    line_job,
+    line_updates,
+    plain_pytorch,
+    points,
+    train,
+    weights,
+)
 
 
 @pytest.fixture(params=["cotune", "ddp"])
@@ -151,24 +160,13 @@ def train_from_own_seed(kind):
     return weights(model)
 
 
-def plain_pytorch(kind):
-    model, optimizer = build(kind, 0)
-    inputs, labels = points().dataset.tensors
-    for batch, answers in 2 * list(zip(inputs.split(16), labels.split(16), strict=True)):
-        optimizer.zero_grad()
-        cross_entropy(model(batch), answers).backward()
-        nn.utils.clip_grad_norm_(model.parameters(), 0.5)
-        optimizer.step()
-    return weights(model)
-
-
 @pytest.mark.parametrize(
     ("engine", "kind"), [("cotune", "mlp"), ("cotune", "tied"), ("ddp", "mlp")]
 )
 def test_32_bits_match_one_process_from_rank_0s_weights(tmp_path, engine, kind):
     first, second = Launcher(tmp_path, engine).run(train_from_own_seed, kind)
     assert (first == second).all()
-    np.testing.assert_allclose(first, plain_pytorch(kind), atol=1e-5)
+    np.testing.assert_allclose(first, plain_pytorch(*build(kind, 0), epochs=2), atol=1e-5)
 
 
 def train_batch_norm():
@@ -220,3 +218,19 @@ def stop_from_rank_1():
 
 def test_one_rank_stops_all(pair):
     assert pair.run(stop_from_rank_1) == [4, 4]
+
+
+def test_tensors_are_announced_while_the_last_backward_pass_runs():
+    model = classifier()
+    gradients = Gradients(model, torch.optim.SGD(model.parameters()))
+    heard = []
+    with gradients.collected_during_backward():
+        gradients.begin()
+        gradients.backward(model(torch.ones(8)).sum(), None)
+        loss = model(torch.ones(8)).sum()
+        gradients.backward(loss, lambda count: heard.append((count, gradients.local.copy())))
+    count, early = heard[0]
+    final = sum(math.prod(shape) for shape in gradients.shapes[:count])
+    assert (early[:final] == gradients.local[:final]).all()
+    assert (early[final:] != gradients.local[final:]).any()
+    assert heard[-1][0] == len(gradients.shapes)

@@ -59,3 +59,14 @@ def train(job, model, after_step=lambda result: None):
 
 def weights(model):
     return torch.cat([p.detach().flatten().float() for p in model.parameters()]).numpy()
+
+
+def plain_pytorch(model, optimizer, epochs):
+    """One process with no library: batches of 16, clipped to 0.5."""
+    inputs, labels = points().dataset.tensors
+    for batch, answers in epochs * list(zip(inputs.split(16), labels.split(16), strict=True)):
+        optimizer.zero_grad()
+        cross_entropy(model(batch), answers).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+        optimizer.step()
+    return weights(model)

@@ -1,0 +1,169 @@
+"""Real training on a real cluster: restarts, switches, long pauses and exports."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+from cotune.core.tickets import read_ticket
+from cotune.history.check import check
+from cotune.history.events import RoundAborted, StepMeasured
+from cotune.history.files import read_history
+from cotune.torch import Job
+from tests.pytorch import restarting
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import Line, classifier, plain_pytorch, weights
+
+
+@pytest.fixture(scope="module")
+def cotune(tmp_path_factory):
+    environment = {**os.environ, "COTUNE_CLUSTER": str(tmp_path_factory.mktemp("cluster"))}
+
+    def run(*arguments):
+        command = [sys.executable, "-m", "cotune", *map(str, arguments)]
+        subprocess.run(command, env=environment, check=True)
+
+    try:
+        run("up", "--detach")
+        yield run
+    finally:
+        run("down")
+
+
+def launcher(cotune, folder, job):
+    cotune("ticket", job, "--out", folder / "issued")
+    return Launcher(folder, "cotune", ticket=read_ticket(folder / "issued"))
+
+
+def resume_export(folder):
+    model = classifier(seed=5)
+    job = Job(model, torch.optim.AdamW(model.parameters()), [], epochs=1, resume=folder)
+    return list(job.steps()), weights(model)
+
+
+def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, tmp_path):
+    variables = launcher(cotune, tmp_path, "restarted").environment
+    environment = {name: str(value) for name, value in variables.items() if "COTUNE" in name}
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--max-restarts=1"]
+    torchrun += ["--nproc-per-node=2", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
+    torchrun += ["--local-addr=127.0.0.1", "-m", restarting.__name__, str(tmp_path)]
+    subprocess.run(torchrun, env={**os.environ, **environment}, check=True)
+
+    model = classifier()
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+    first, second = (np.load(tmp_path / f"{rank}.npz") for rank in (0, 1))
+    assert first["first_step"] > 1
+    assert (first["weights"] == second["weights"]).all()
+    expected = plain_pytorch(model, optimizer, restarting.EPOCHS)
+    np.testing.assert_allclose(first["weights"], expected, atol=1e-4)
+    assert check(read_history(tmp_path / "history")).violations == []
+
+    cotune("export", "restarted", tmp_path / "export")
+    steps_left, exported = resume_export(tmp_path / "export")
+    assert steps_left == []
+    assert (exported == first["weights"]).all()
+
+
+SAMPLES = 200
+
+
+def note_samples(folder):
+    model = Line(4096)
+    loader = DataLoader(range(SAMPLES), 4, shuffle=True, collate_fn=list)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1e-6)
+    job = Job(model, optimizer, loader, max_accumulation=4, checkpoint_every=0.3)
+    outcomes = Counter()
+    for step in job.steps():
+        taken = []
+        for batch in step:
+            taken += batch
+            step.backward(model(batch), count=len(batch))
+        result = step.commit()
+        outcomes[result.outcome] += 1
+        if result.applied:
+            with (folder / f"{job.rank}.notes").open("a") as notes:
+                print(json.dumps([result.step, result.epoch, taken]), file=notes)
+        if (folder / "stop").exists():
+            job.stop()
+        time.sleep(0.02)
+    return outcomes
+
+
+def measurements(folder):
+    if not any(folder.glob("history/*.jsonl")):
+        return []
+    return [e.measurement for e in read_history(folder / "history") if isinstance(e, StepMeasured)]
+
+
+def await_steps(folder, where, count=15):
+    deadline = time.monotonic() + 90
+    while len(found := [m for m in measurements(folder) if where(m)]) < count:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    return found
+
+
+def test_no_sample_is_lost_or_repeated_across_switches_and_a_lost_worker(cotune, tmp_path):
+    pair = launcher(cotune, tmp_path, "switched")
+    workers = [pair.start(rank, note_samples, tmp_path) for rank in (0, 1)]
+    try:
+        await_steps(tmp_path, lambda m: True)
+        sent = {}
+        for setting in [(32, 1), (2, 4), (32, 4)]:
+            cotune("pin", "switched", "--bits", setting[0], "--accumulation", setting[1])
+            steps = await_steps(
+                tmp_path, lambda m, s=setting: (m.setting.bits, m.setting.accumulation) == s
+            )
+            sent[setting] = np.median([step.transfers[0].sent_bytes for step in steps])
+        workers[1].kill()
+        workers[1] = pair.start(1, note_samples, tmp_path)
+        await_steps(tmp_path, lambda m: m.generation == 2)
+        (tmp_path / "stop").touch()
+        survivor, _ = (worker.result() for worker in workers)
+    finally:
+        for worker in workers:
+            worker.kill()
+
+    assert survivor["aborted"] <= 1
+    assert sent[32, 4] == pytest.approx(sent[32, 1], rel=0.05)
+    assert sent[2, 4] < sent[32, 4] / 4
+    epochs = {}
+    for rank in (0, 1):
+        notes = [json.loads(line) for line in (tmp_path / f"{rank}.notes").read_text().splitlines()]
+        kept = []
+        for step, epoch, taken in notes:
+            # A restart replaces all that came after its checkpoint.
+            kept = [note for note in kept if note[0] < step] + [(step, epoch, taken)]
+        for _, epoch, taken in kept:
+            epochs.setdefault(epoch, []).extend(taken)
+    whole = [sorted(taken) for epoch, taken in epochs.items() if epoch < max(epochs)]
+    assert len(whole) > 3
+    assert all(taken == list(range(SAMPLES)) for taken in whole)
+    assert check(read_history(tmp_path / "history")).violations == []
+
+
+def evaluate_on_rank_0(seconds):
+    model = Line()
+    job = Job(model, torch.optim.SGD(model.parameters()), [1] * 3, epochs=1, checkpoint_every=0.1)
+    outcomes = []
+    for step in job.steps():
+        for value in step:
+            step.backward(model(value), count=1)
+        outcomes.append(step.commit().outcome)
+        deadline = time.monotonic() + seconds
+        while job.rank == 0 and len(outcomes) == 1 and time.monotonic() < deadline:
+            pass  # Busy, so that it also competes for the interpreter.
+    return outcomes
+
+
+def test_a_long_evaluation_on_rank_0_aborts_nothing(cotune, tmp_path):
+    pair = launcher(cotune, tmp_path, "evaluating")
+    assert pair.run(evaluate_on_rank_0, 7) == [["applied"] * 3] * 2
+    assert not any(isinstance(event, RoundAborted) for event in read_history(tmp_path / "history"))
