@@ -25,6 +25,7 @@ from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import StandIn
 from cotune.core.tickets import Ticket
 from cotune.exchange import Exchange
+from cotune.protocol import pacing
 from cotune.testbed import sandbox
 from cotune.testbed.network import Network
 from cotune.testbed.shaping import LinkShape
@@ -40,6 +41,7 @@ class Job(NamedTuple):
     size: int
     compute_s: float
     grant: Grant
+    slot: pacing.Slot | None = None
 
 
 class Gateway:
@@ -76,6 +78,7 @@ async def run_job(job, hosts, options, ends_at):
     for exchange in exchanges:
         exchange.join(1, Plan([0, 1], job.size), {0: exchanges[0].address})
         exchange.obey(job.grant)
+        exchange.pacer.slot = job.slot
     chance, transfers = random.Random(options.seed * 1000 + job.index), []
     await asyncio.sleep(0.3 + chance.random() * job.compute_s)
     for step in itertools.count(1):
@@ -107,6 +110,16 @@ def make_jobs(options, capacity):
             Grant(inf, floor, next(priorities)),
         )
         for index in range(options.jobs)
+    ]
+
+
+def with_slots(jobs, period):
+    """Each job's slot is as long as its share of the demand."""
+    demand = np.array([job.size / job.compute_s for job in jobs])
+    lengths = period * demand / demand.sum()
+    slots = zip(lengths.cumsum(), lengths, strict=True)
+    return [
+        job._replace(slot=pacing.Slot(period, *slot)) for job, slot in zip(jobs, slots, strict=True)
     ]
 
 
@@ -144,11 +157,11 @@ def summarise(jobs, transfers, rows, capacity):
         "sending_share": float(sending.mean()),
         "free_capacity_used": (fleet[-1] - fleet[0]) / available,
         "wire_bytes_over_model": (fleet[-1] - fleet[0]) / goodput / WIRE_OVERHEAD,
-        "tenants_kept": min(1.0, np.diff(delivered).sum() / max(owed.sum(), 1)),
+        "tenants_kept": min(1.0, (np.diff(delivered).sum() + 1) / (owed.sum() + 1)),
         "tenants_kept_worst_1s": min(
             1.0,
-            *np.convolve(np.diff(delivered), second, "valid")
-            / np.maximum(np.convolve(owed, second, "valid"), 1),
+            *(np.convolve(np.diff(delivered), second, "valid") + 1)
+            / (np.convolve(owed, second, "valid") + 1),
         ),
         "mean_transfer_s_by_job": means,
     }
@@ -159,6 +172,9 @@ def measure(options):
     network = Network(2, LinkShape(capacity, options.buffer, options.protect))
     tenant = Tenant(network, options.tenant, [0, 1], flows=16)
     jobs = make_jobs(options, capacity)
+    pacing.INSISTENCE = options.insistence
+    if options.slots:
+        jobs = with_slots(jobs, options.slots)
     hosts = [(network.add_host(0), network.add_host(1)) for _ in jobs]
     ends_at = time.monotonic() + WARM_UP_S + options.seconds
     fork = multiprocessing.get_context("fork")
@@ -191,6 +207,8 @@ def parse():
     add("--compute", type=float, default=0.8, help="typical seconds between transfers")
     add("--spread", type=float, default=4.0, help="largest over smallest, of both")
     add("--priority", type=float, nargs="+", default=[1.0], help="given to the jobs in turn")
+    add("--insistence", type=float, default=pacing.INSISTENCE, help="0 takes no turns")
+    add("--slots", type=float, help="take turns by slots, with this period in seconds")
     add("--seconds", type=float, default=15)
     add("--seed", type=int, default=1)
     add("--json", action="store_true")
@@ -204,7 +222,9 @@ def main():
     if options.json:
         print(json.dumps(result))
     else:
-        print(", ".join(f"{key} {value:.3f}" for key, value in result.items() if np.isscalar(value)))
+        print(
+            ", ".join(f"{key} {value:.3f}" for key, value in result.items() if np.isscalar(value))
+        )
 
 
 if __name__ == "__main__":

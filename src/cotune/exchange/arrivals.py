@@ -50,9 +50,7 @@ class Arrivals:
 
     def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
         if size > self._largest_frame:
-            raise BadFrame(
-                f"a frame has {size} bytes; the limit is {self._largest_frame}"
-            )
+            raise BadFrame(f"a frame has {size} bytes; the limit is {self._largest_frame}")
         known_chunk = label.kind is Kind.FILLER or label.chunk in self._chunks
         if not known_chunk or max(label.origin, label.target) >= len(self._seat.plan.pod_of):
             raise BadFrame(f"{label} is not in this job's plan")

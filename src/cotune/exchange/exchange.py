@@ -17,7 +17,7 @@ from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer, Usage
 
 # Where other tenants are served first, our queue costs them nothing, and it drains more slowly.
-_PROTECTED_BUFFERS = 2.0
+_PROTECTED_BUFFERS = 3.0
 
 
 class Exchange:

@@ -1,6 +1,7 @@
 """How fast a gateway may send: never above its ceiling, and under it only into free capacity."""
 
 from math import exp, inf, log, sqrt
+from typing import NamedTuple
 
 # A sender that wakes this late loses none of its rate.
 BUCKET_DEPTH_S = 0.02
@@ -21,15 +22,60 @@ class TokenBucket:
         return self._paid_until
 
 
+# A transfer's weight is this power of the share that is left of it, relative to half.
+INSISTENCE = 2.0
+LEAST_SHARE_LEFT = 0.05
+
+
+def insistence(share_left: float) -> float:
+    """Multiplies a job's priority. Transfers near their end push ahead, so jobs take turns."""
+    return float((2 * max(share_left, LEAST_SHARE_LEFT)) ** -INSISTENCE)
+
+
+SLOT_WEIGHT = 64.0
+
+
+class Slot(NamedTuple):
+    """The other way to take turns: a job has the link for a set part of each period."""
+
+    period: float
+    start: float
+    length: float
+
+    def weight(self, unix_time: float) -> float:
+        inside = (unix_time - self.start) % self.period < self.length
+        return SLOT_WEIGHT**0.5 if inside else SLOT_WEIGHT**-0.5
+
+
+# A direction that trails the other by this share of the transfer gets the most extra weight.
+_LARGEST_LAG = 0.05
+_LAG_E_FOLDS = 4.0
+
+
+class Progress:
+    """How far a gateway is through one round's bytes, of which it gets as many as it sends."""
+
+    def __init__(self, expected: int) -> None:
+        self._expected = max(1, expected)
+        self.delivered = self.received = 0
+
+    def weight(self, quantum: int) -> float:
+        """A round trip includes the queues of both directions, so the direction that happens to
+        lead would keep the other from filling its link. Whichever trails is therefore favoured.
+        """
+        lag = (self.received - self.delivered) / (_LARGEST_LAG * self._expected + 2 * quantum)
+        share_left = 1 - min(self.delivered, self.received) / self._expected
+        return insistence(share_left) * exp(_LAG_E_FOLDS * max(-1.0, min(lag, 1.0)))
+
+
 # The queue that a sender aims for, as a share of the buffer, falls with the logarithm of its rate
 # over its weight. All senders on a link see one queue, so their rates settle in proportion to
 # their weights, and the queue stays inside the buffer from 10 kB/s to 10 GB/s.
 _SLOW_RATE = 1e4
-_SLOW_TARGET = 0.7
-_TARGET_PER_E_FOLD = 0.04
-_LEAST_TARGET, _MOST_TARGET = 0.1, 0.8
-# E-folds of window in a round trip, for a queue that misses its target by one buffer.
-_GAIN = 2.0
+_SLOW_TARGET = 0.9
+_TARGET_PER_E_FOLD = 0.05
+_LEAST_TARGET, _MOST_TARGET = 0.1, 1.0
+# The most that a window grows or shrinks in a round trip, in e-folds: about twofold.
 _MOST_CHANGE = 0.7
 _LONGEST_PAUSE_S = 0.5
 # A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
@@ -54,6 +100,7 @@ class YieldingWindow:
         self._buffer_s = buffer_s
         self._pair = 2 * segment
         self._bytes = float(self._pair)
+        self._starting = True
         self._least_rtt = least_rtt
         # The round trip with no queue, as the latest loss implies it, and when that was.
         self._loss = inf, -inf
@@ -64,11 +111,14 @@ class YieldingWindow:
         """Bytes in one write. Pairs of segments are acknowledged without delay."""
         return self._pair * max(1, int(sqrt(_QUANTUM_SCALE * self._bytes) / self._pair))
 
+    def restart(self) -> None:
+        """Begin a transfer small, and double until a queue forms: the link may have filled."""
+        self._bytes = min(self._bytes, self._pair)
+        self._starting = True
+
     def opens_at(self, in_flight: int) -> float:
         """When the next write may go; infinity if it must wait for an acknowledgement."""
-        if in_flight >= self._bytes:
-            return inf
-        return self._due() - _TIMER_SLACK_S
+        return inf if in_flight >= self._bytes else self._due() - _TIMER_SLACK_S
 
     def wrote(self, size: int, now: float) -> None:
         self._written_at = max(now - 2 * _TIMER_SLACK_S, min(self._due(), now + _TIMER_SLACK_S))
@@ -78,8 +128,10 @@ class YieldingWindow:
         """`held_back` says that the window kept bytes waiting; if not, it has no cause to grow."""
         self.rtt = rtt
         self._least_rtt = min(self._least_rtt, rtt)
-        miss = self._target() - self._queue_s(now) / self._buffer_s
-        change = max(-_MOST_CHANGE, min(_GAIN * miss, _MOST_CHANGE if held_back else 0.0))
+        target, queue = self._target(), self._queue_s(now) / self._buffer_s
+        self._starting &= queue < target / 2
+        wanted = _MOST_CHANGE if self._starting else target - queue
+        change = max(-_MOST_CHANGE, min(wanted, _MOST_CHANGE if held_back else 0.0))
         self._bytes *= exp(change * min(1.0, size / self._bytes))
         least_rate = max(self.floor, self._pair / _LONGEST_PAUSE_S)
         self._bytes = max(self._bytes, least_rate * rtt)
@@ -89,6 +141,8 @@ class YieldingWindow:
         self._loss = max(0.0, self.rtt - self._buffer_s), now
 
     def _due(self) -> float:
+        if self._written < self._bytes:
+            return self._written_at
         return self._written_at + self._written * self.rtt / self._bytes
 
     def _queue_s(self, now: float) -> float:

@@ -137,7 +137,7 @@ class Connection:
             return
         self.heard = True
         if self._throttle:
-            tcp.acknowledge_now(self._socket)
+            self._throttle.received(size)
         placed = 0 if room is None else min(size, len(room))
         if placed:
             self.reader.filled(placed)

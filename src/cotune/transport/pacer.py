@@ -5,7 +5,7 @@ import time
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
-from cotune.protocol.pacing import TokenBucket
+from cotune.protocol.pacing import Progress, Slot, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
 # One write, and also a connection's bytes in flight, may be this share of an interval's grant.
@@ -24,7 +24,7 @@ class Usage:
     """What one attempt has sent, and for how long it had bytes on their way."""
 
     def __init__(self, expected_bytes: int = 0) -> None:
-        self.bytes_left = expected_bytes
+        self.progress = Progress(expected_bytes)
         self.sent_bytes = 0
         self.busy = Span()
         self.capped = Span()
@@ -54,6 +54,7 @@ class Pacer:
         self.bucket = TokenBucket(inf)
         self.floor, self.priority = 0.0, share
         self.usage = Usage()
+        self.slot: Slot | None = None
 
     def obey(self, grant: Grant) -> None:
         self.bucket.rate = grant.ceiling * self.share

@@ -46,6 +46,7 @@ class Throttle:
         self._paid: tuple[int, float] | None = None
         # Taken from the bucket since the last audit, less what the kernel had yet to send then.
         self._charged = 0
+        self._usage = pacer.usage
         self._waiting_since: float | None = None
 
     def allowance(self, waiting: int) -> int:
@@ -71,13 +72,17 @@ class Throttle:
         self._window.wrote(size, now)
         self._charged += wire_bytes(size, self._counts.segment)
         if of_frames:
-            usage.bytes_left -= size
             usage.sent_bytes += wire_bytes(size, self._counts.segment)
             usage.busy.cover(self._waiting_since or now, now + self._window.rtt)
         self._waiting_since = None
 
     def idle(self) -> None:
         self._paid = self._waiting_since = None
+
+    def received(self, size: int) -> None:
+        # A delayed acknowledgement would look like a queue to the peer.
+        tcp.acknowledge_now(self._socket)
+        self._pacer.usage.progress.received += size
 
     def read_acknowledgements(self) -> bool:
         """Returns whether there were any."""
@@ -97,6 +102,9 @@ class Throttle:
             self._timer.cancel()
 
     def _opens_at(self, waiting: int, now: float) -> float:
+        if self._usage is not self._pacer.usage:
+            self._usage = self._pacer.usage
+            self._window.restart()
         if self._writes and now - self._heard_at >= _STAMP_PATIENCE_S:
             self._poll(now)
         in_flight = self.written - self._acknowledged if self._writes else 0
@@ -141,14 +149,18 @@ class Throttle:
     def _advance(self, offset: int, stamped_at: float | None) -> None:
         size, self._acknowledged = offset - self._acknowledged, offset
         self._heard_at = now = time.monotonic()
-        last = None
+        progress, last = self._pacer.usage.progress, None
+        progress.delivered += size
         while self._writes and self._writes[0].end <= offset:
             last = self._writes.popleft()
         # The peer may delay the acknowledgement of a lone packet, so that says little.
         if last is None or size <= min(self._segment, self._pacer.quantum // 2):
             return
         rtt = tcp.info(self._socket).rtt if stamped_at is None else stamped_at - last.at
-        self._window.floor, self._window.weight = self._pacer.floor, self._pacer.priority
+        self._window.floor = self._pacer.floor
+        self._window.weight = self._pacer.priority * progress.weight(self._window.quantum)
+        if self._pacer.slot:
+            self._window.weight *= self._pacer.slot.weight(time.time())
         self._window.acknowledged(size, max(rtt, _LEAST_RTT), now, self._held_back_at >= last.at)
 
     def _wait(self, seconds: float) -> int:
