@@ -215,7 +215,7 @@ class JobActor:
         if why := self._health.diverged(measurement):
             self._recover(why)
         elif self._setbacks.hopeless:
-            self.give_up(f"it has stalled at {current.setting}, and its policy does not move it on")
+            self.give_up(f"its loss has long stood still, now at {current.setting}")
         else:
             if snapshot_due:
                 self._upload(self._uploaded)

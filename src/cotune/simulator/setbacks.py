@@ -31,10 +31,12 @@ class Setbacks:
         if self._replay.cursor.best_loss < self._best_loss:
             self._best_loss = self._replay.cursor.best_loss
             self._wasted_s, self._wasted_steps = 0.0, 0
-        elif failure := self._replay.failure:
+            return
+        failure = self._replay.failure
+        if failure or self._replay.cursor.idle_steps:
             self._wasted_s += step.step_s
             self._wasted_steps += 1
-            if (step.setting, failure) not in self._recorded:
-                self._recorded.add((step.setting, failure))
-                now = self._world.clock.now
-                self._world.record(SettingFailed(now, step.job, step.setting, failure))
+        if failure and (step.setting, failure) not in self._recorded:
+            self._recorded.add((step.setting, failure))
+            now = self._world.clock.now
+            self._world.record(SettingFailed(now, step.job, step.setting, failure))

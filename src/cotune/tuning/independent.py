@@ -72,6 +72,9 @@ class _Knobs:
         bits = _next(setting.bits, rungs, -_pressure(crossing, *CROSSING_SHARES))
         batches = (each.accumulation for each in self._allowed)
         accumulation = _next(setting.accumulation, batches, _pressure(waiting, *WAITING_SHARES))
+        compute_after = (1 - waiting) * accumulation / setting.accumulation
+        if waiting / (waiting + compute_after) > max(WAITING_SHARES[0], waiting):
+            accumulation = setting.accumulation  # On a coarse grid it would only jump back.
         self.setting = nearest(self._allowed, Setting(bits, int(accumulation)))
 
     def _still_allowed(self) -> list[Setting]:

@@ -106,7 +106,7 @@ class PerJobPolicy:
 def shunned_after_divergence(
     offered: Sequence[Setting], diverged: Sequence[Setting]
 ) -> set[Setting]:
-    """Settings with no more bits and no smaller a batch than one that diverged; never all of them."""
+    """Settings with no more bits and no smaller a batch than one that diverged; never all."""
     riskier = {
         each
         for each in offered

@@ -60,7 +60,7 @@ def _senders(run: Timeline, link: LinkTimeline) -> Series:
 def _time_since(moments: Series, times: Series) -> Series:
     """At each time, the summed age of the sorted `moments` that have passed."""
     passed = np.searchsorted(moments, times)
-    return passed * (times - times[0]) - _running_total(moments - times[0])[passed]
+    return np.asarray(passed * (times - times[0]) - _running_total(moments - times[0])[passed])
 
 
 def _running_total(series: Series) -> Series:

@@ -1,0 +1,47 @@
+"""How long the simulator takes over 30 minutes of 40 jobs with 256 workers each, on one core."""
+
+import argparse
+import json
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from cotune.scenario.loading import load
+from cotune.simulator.comparison import run_policy
+
+LARKSPUR = Path(__file__).parents[1] / "scenarios" / "larkspur.toml"
+VIRTUAL_S = 1800.0
+# Slow enough that nearly all jobs are still training at the end.
+COMPUTE_FACTOR = 4
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--policies", nargs="+", default=["joint", "fixed:2:4"])
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+    larkspur = load(LARKSPUR)
+    jobs = tuple(
+        replace(job, workers=256, start=0.0, compute=max(job.compute, 0.25) * COMPUTE_FACTOR)
+        for job in larkspur.jobs
+    )
+    scenario = replace(larkspur, jobs=jobs, deadline=VIRTUAL_S)
+    figures = {}
+    for policy in options.policies:
+        seconds = []
+        for _ in range(options.repeats):
+            began = time.process_time()
+            results = run_policy(scenario, policy)
+            seconds.append(round(time.process_time() - began, 2))
+        figures[policy] = {
+            "cpu_s": sorted(seconds),
+            "steps": sum(job.steps for job in results.jobs),
+            "jobs_training_throughout": sum(not job.reached for job in results.jobs),
+        }
+    print(json.dumps(figures, indent=None if options.json else 2))
+
+
+if __name__ == "__main__":
+    main()
