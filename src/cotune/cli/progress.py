@@ -85,7 +85,9 @@ class Story:
         match event:
             case events.RunStarted():
                 self._started, self._scale = event.at, event.scale
-                return f"The cluster is up, under {event.fleet.policy}, at a scale of {event.scale:g}."
+                return (
+                    f"The cluster is up, under {event.fleet.policy}, at a scale of {event.scale:g}."
+                )
             case events.JobSubmitted():
                 self._jobs[event.job] = _Job(event.target_loss)
                 return f"{event.job} starts, with {event.workers} workers."

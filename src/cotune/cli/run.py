@@ -1,5 +1,6 @@
 """cotune run: play a scenario live, with real processes, sockets, disks and emulated links."""
 
+import sys
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -13,6 +14,7 @@ from cotune.cli.summary import print_results
 from cotune.core.errors import InputError
 
 if TYPE_CHECKING:
+    from cotune.history.results import Results
     from cotune.scenario.model import Scenario
 
 app = typer.Typer()
@@ -45,8 +47,8 @@ def run(
     scenario = load(path, seed)
     out = out or default_folder(path)
     clean = play(scenario, policy, out, scale, workers_per_process)
-    kept = conclude(out, as_json)
-    raise typer.Exit(0 if clean and kept else 1)
+    outcome = conclude(out, as_json)
+    raise typer.Exit(0 if clean and not outcome.violations else 1)
 
 
 def default_folder(scenario: Path) -> Path:
@@ -80,11 +82,11 @@ def play(
             return run_scenario(scenario, policy, out, scale, workers_per_process)
     except KeyboardInterrupt:
         progress_console.print(f"Stopped. The history so far is in {out}.")
-        raise typer.Exit(_INTERRUPTED) from None
+        sys.exit(_INTERRUPTED)
 
 
-def conclude(out: Path, as_json: bool) -> bool:
-    """Print the results and the check's verdict. False if a promise was broken."""
+def conclude(out: Path, as_json: bool) -> "Results":
+    """Print the results and the check's verdict."""
     from cotune.history.check import check
     from cotune.history.files import read_history
     from cotune.history.results import results
@@ -98,4 +100,4 @@ def conclude(out: Path, as_json: bool) -> bool:
         print_results(outcome)
         console.print(f"\ncotune check {out}", style="bold", soft_wrap=True)
         print_verdict(check(events))
-    return not outcome.violations
+    return outcome

@@ -14,7 +14,6 @@ from cotune.testbed.processes import Process
 from cotune.testbed.skew import set_offset
 
 
-
 class Node:
     def __init__(
         self, name: str, host: Host, folder: Path, launch: Callable[["Node"], Awaitable[Process]]
