@@ -17,7 +17,7 @@ OPTIONS = dict(
     model="wide-lm", a=2, steps=480, seed=0, bits=0.0625, fb=2, shared=0, norm=0.0, source="owed",
     decay=1.0, gain=1.0, iters=1, warm=1, vb=2, alloc=0.0, lead=0.0, real=0, late=0.0, hist=0,
     mom=0.0, lr=1.0, beta=0.0, core=0.0, oracle=0, kmax=128, forget=0.98, every=8, mix="2", ilead=0.0,
-    graded=0,
+    graded=0, exact="", gamma=0.0, keep=0.9, floor=1e-3, small=0,
 )  # fmt: skip
 for argument in sys.argv[1:]:
     key, value = argument.split("=")
@@ -61,15 +61,18 @@ class Matrix:
         self.right = [torch.randn(shape[1], rank) for _ in range(2)]
         self.rows, self.columns = torch.zeros(2, shape[0], 1), torch.zeros(2, 1, shape[1])
         self.history = []
+        self.decoded = torch.full(shape, 1e-9)
 
     def scales(self, pod, owed, fresh):
         if not o.norm:
             return 1.0
         squares = (owed if o.source == "owed" else fresh).square()
-        keep = 0.0 if o.source == "owed" else 0.98 if o.core else 0.9
+        keep = 0.0 if o.source == "owed" else 0.98 if o.core else o.keep
         self.rows[pod] = keep * self.rows[pod] + squares.mean(1, keepdim=True)
         self.columns[pod] = keep * self.columns[pod] + squares.mean(0, keepdim=True)
-        rows, columns = (s / (s.mean() + 1e-30) + 1e-3 for s in (self.rows[pod], self.columns[pod]))
+        rows, columns = (
+            s / (s.mean() + 1e-30) + o.floor for s in (self.rows[pod], self.columns[pod])
+        )
         return rows ** (o.norm / 2) * columns ** (o.norm / 2)
 
     def own(self, pod, matrix):
@@ -96,12 +99,14 @@ class Matrix:
             )
         sent, factors = [], []
         for pod in range(2):
-            scale, core = self.scales(pod, owed[pod], fresh[pod]), 0.0
+            seen = self.decoded if o.source == "sent" else fresh[pod]
+            scale, core = self.scales(pod, owed[pod], seen), 0.0
             if o.hist and self.history:
                 core = lefts @ rotated(lefts.T @ owed[pod] @ rights, 1) @ rights.T
             left, right = self.own(pod, (owed[pod] - core) / scale)
             factors.append((left, right))
             sent.append(left @ right.T * scale * o.gain + core)
+        self.decoded = sum(sent)
         self.history = (factors + self.history)[: o.hist]
         return sent
 
@@ -169,7 +174,7 @@ class LabSpine:
         self.residual = torch.zeros(2, sum(self.sizes))
         self.last, self.predicted = torch.zeros(sum(self.sizes)), torch.zeros(2, sum(self.sizes))
         self.matrices, spent = [], 0
-        wide = [s for s in self.shapes if min(s) >= 16]
+        wide = [s for s in self.shapes if min(s) >= 16 and prod(s) > o.small]
         weight = sum(prod(s) ** (1 - o.alloc) for s in wide) / sum(map(prod, wide))
         for shape in self.shapes:
             if shape in wide:
@@ -195,11 +200,15 @@ class LabSpine:
             self.residual -= o.mom * self.predicted
         total = torch.from_numpy(out)
         pieces = (t.split(self.sizes, -1) for t in (self.residual, fresh, total, self.predicted))
-        for shape, matrix, owed, new, result, predicted in zip(
-            self.shapes, self.matrices, *pieces, strict=True
+        for index, shape, matrix, owed, new, result, predicted in zip(
+            range(len(self.shapes)), self.shapes, self.matrices, *pieces, strict=True
         ):
             if matrix is None:
                 sent = [rotated(values, o.vb) for values in owed]
+            elif f"{shape[0]}x{shape[1]}" in o.exact.split(",") or str(
+                len(self.shapes) - index
+            ) in o.exact.split(","):
+                sent = owed.clone()
             else:
                 sent = matrix.code(owed.view(2, *shape), new.view(2, *shape))
             result.zero_()
@@ -216,7 +225,7 @@ class LabSpine:
         if o.lead:
             now = total.clone()
             total += o.lead * (now - self.last)
-            self.last = now
+            self.last = o.gamma * self.last + (1 - o.gamma) * now
 
 
 def main():

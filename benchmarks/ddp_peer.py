@@ -86,9 +86,9 @@ def train(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload")
-    parser.add_argument("codec", help="fp32, fp16 or powersgd:RANK")
-    parser.add_argument("accumulation", type=int)
-    parser.add_argument("rate", type=float, help="multiplies the workload's learning rate")
+    parser.add_argument("--codec", default="fp32", help="fp32, fp16 or powersgd:RANK")
+    parser.add_argument("--accumulation", type=int, default=1)
+    parser.add_argument("--rate", type=float, default=1.0, help="multiplies the learning rate")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--max-batches", type=int, default=6000)
     parser.add_argument("--alone", action="store_true", help="one rank, and no rendezvous")
