@@ -214,8 +214,9 @@ class JobLead:
             await asyncio.sleep(self._placement.ticket.control_interval)
             self._perform(self._lead.tick(self._clock()))
             if self._clock() - self._closed_at > patience:
-                self.fail(Stop(f"no controller recorded the job's end within {patience:g} s"))
-            elif away := self._gathering.away_longer_than(patience):
+                _log.error("no controller acknowledged the last checkpoint in %g s", patience)
+                self._gathering.post(self._roster.end_job(Finished()))
+            elif not self._roster.closed and (away := self._gathering.away_longer_than(patience)):
                 self.fail(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:

@@ -60,22 +60,17 @@ class Member:
         self._generation: Generation | None = None
         self._training: asyncio.Task[None] | None = None
         self._uploaded: dict[int, Uploaded] = {}
-        # The trainer holds the job's final weights, whatever becomes of the lead.
-        self._trained = False
 
     async def run(self, lead: Address) -> None:
         """Settles the tasks' outcome when the job ends."""
         ending: Finished | Stop | None = None
         while ending is None:
-            if self._channel:
-                self._channel.abort()
             self._channel = await self._reach(lead)
-            if self._channel is None:
-                patience = self._placement.patience
-                ending = Stop(f"the job's lead at {lead} has not answered for {patience:g} s")
-            else:
-                ending = await self._follow(self._channel)
-        self._end(ending)
+            ending = await self._follow(self._channel) if self._channel else self._give_up(lead)
+        if isinstance(ending, Stop):
+            raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
+        self._send(ending)
+        self._tasks.settle()
 
     def close(self, failure: Stop | None) -> None:
         """Call once the tasks have stopped."""
@@ -131,7 +126,7 @@ class Member:
         if self._generation:
             return  # It was sent again after a reconnection.
         assert self._rounds and self._present and self._present.call == start.call
-        self._last_generation, self._trained = start.configuration.generation, False
+        self._last_generation = start.configuration.generation
         plan = Plan(start.pods, gradient_bytes(self._trainer))
         self._generation = Generation(
             self._placement,
@@ -148,22 +143,18 @@ class Member:
 
     def _close_generation(self) -> None:
         if self._generation:
-            self._trained = self._generation.finished
             self._generation.close()
         if self._rounds:
             self._rounds.close()
         self._rounds = self._generation = self._training = None
         self._uploaded = {}
 
-    def _end(self, ending: Finished | Stop) -> None:
-        trained = self._generation.finished if self._generation else self._trained
-        if isinstance(ending, Stop) and not trained:
-            self._tasks.settle(CotuneError(f"job {self._placement.ticket.job}: {ending.why}"))
-            return
-        if isinstance(ending, Stop):
-            _log.warning("training has finished, but the job did not end cleanly: %s", ending.why)
-        self._send(Finished())
-        self._tasks.settle()
+    def _give_up(self, lead: Address) -> Finished | Stop:
+        why = f"the job's lead at {lead} has not answered for {self._placement.patience:g} s"
+        if self._generation and self._generation.finished:
+            _log.warning("training has finished, but %s", why)
+            return Finished()
+        return Stop(why)
 
     def _report(self, uploaded: Uploaded) -> None:
         self._uploaded[uploaded.index] = uploaded
