@@ -20,9 +20,11 @@ from tests.explorer.network import CONTROLLER, STORE
 class Restless(FixedPolicy):
     """Changes something whenever it may."""
 
-    def __init__(self, fleet, random, risk=0.15):
+    risk = 0.15
+
+    def __init__(self, fleet, random):
         super().__init__(fleet, None)
-        self._random, self._risk = random, risk
+        self._random = random
 
     def admit(self, now, spec, memory):
         self._specs[spec.name] = spec
@@ -32,12 +34,14 @@ class Restless(FixedPolicy):
 
     def plan(self, now, jobs):
         changeable = [name for name, view in jobs.items() if view.changeable]
-        return [self._choose(name, self._random.random() < self._risk) for name in changeable]
+        return [self._choose(name, self._random.random() < self.risk) for name in changeable]
+
+    def grant(self):
+        return Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
 
     def _choose(self, job, risky):
-        grant = Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
         setting = self._random.choice(self._specs[job].offered)
-        return Decision(job, setting, grant, Reason("restless", "for a change"), risky)
+        return Decision(job, setting, self.grant(), Reason("restless", "for a change"), risky)
 
 
 class Cluster:
@@ -47,6 +51,7 @@ class Cluster:
         self.stored = {}
         self.entries = []
         self.objects = {}
+        self.uploaded = set()
         self.store_is_full = False
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
@@ -99,7 +104,9 @@ class Replica:
         self._cluster, self.term = cluster, term
         self.process = Process(cluster.loop, CONTROLLER)
         self._skew = cluster.random.uniform(-1e4, 1e4)
-        state = {key: value for key, value in cluster.stored.items() if key.startswith(records.STATE)}
+        state = {
+            key: value for key, value in cluster.stored.items() if key.startswith(records.STATE)
+        }
         policy = Restless(cluster.fleet, cluster.random)
         self.controller = Controller(cluster.fleet, policy, state, self._now())
         self.process.after(0, self._tick)
@@ -175,7 +182,9 @@ class Uplink:
 
     def send(self, report):
         if (leader := self._leader) and not self._loses(leader):
-            self._cluster.network.scatter(self._process.node, leader.process, leader.hear, self._job, report)
+            self._cluster.network.scatter(
+                self._process.node, leader.process, leader.hear, self._job, report
+            )
 
     def deliver(self, leader, update):
         if leader is self._leader and not self._loses(leader):
@@ -202,6 +211,7 @@ class Store:
             raise StoreError("the store's disk is full")
         shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
         self._cluster.objects[shard.key] = (generation, step), data
+        self._cluster.uploaded.add((generation, step))
         await self._reach()
         return shard
 

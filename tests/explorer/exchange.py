@@ -34,7 +34,9 @@ class Link:
 
     def _dial(self):
         for end in self._ends:
-            self._network.carry(self._other(end).process.node, end.process, self._open, end, self._epoch)
+            self._network.carry(
+                self._other(end).process.node, end.process, self._open, end, self._epoch
+            )
 
     def _open(self, end, epoch):
         if epoch != self._epoch or end in self._up or end.closed:
@@ -53,7 +55,9 @@ class Link:
     def send(self, end, method, *args):
         if end in self._up:
             other = self._other(end)
-            self._network.scatter(end.process.node, other.process, self._arrive, other, self._epoch, method, args)
+            self._network.scatter(
+                end.process.node, other.process, self._arrive, other, self._epoch, method, args
+            )
 
     def _arrive(self, end, epoch, method, args):
         self._open(end, epoch)
@@ -193,7 +197,9 @@ class Attempt:
     async def finished(self):
         await self._done
         finite = bool(np.isfinite(self._exchange.buffers.result).all())
-        return SimpleNamespace(codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite)
+        return SimpleNamespace(
+            codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
+        )
 
     def _add(self, origin, values):
         exchange = self._exchange

@@ -6,8 +6,8 @@ state of the whole system is a tuple of numbers and millions can be visited.
 
 from collections import deque
 from collections.abc import ValuesView
-from functools import partial
 from enum import Enum
+from functools import partial
 
 import msgspec
 

@@ -119,8 +119,13 @@ class RoundModel:
             yield f"{rank} objects", self._call(state, rank, "object")
             if parent is not None:
                 ends = {(rank, parent), (parent, rank)}
-                kept = frozenset(each for each in state.in_flight if self._values[each][:2] not in ends)
-                yield f"{rank}'s link resets", state._replace(in_flight=kept, down=state.down | ends)
+                kept = frozenset(
+                    each for each in state.in_flight if self._values[each][:2] not in ends
+                )
+                yield (
+                    f"{rank}'s link resets",
+                    state._replace(in_flight=kept, down=state.down | ends),
+                )
 
     def _deliver(self, state, number):
         sender, receiver, message = self._values[number]

@@ -1,6 +1,7 @@
 """Draws a job and its faults from a seed, runs it, and judges what happened."""
 
 import logging
+import random
 from collections import Counter
 from typing import NamedTuple
 
@@ -71,8 +72,9 @@ class Faults:
         side = {node for node in nodes if self._random.random() < 0.5}
         one_way = self._random.random() < 0.5
         self._cut(
-            lambda source, target: (source in side) != (target in side)
-            and (source in side or not one_way)
+            lambda source, target: (
+                (source in side) != (target in side) and (source in side or not one_way)
+            )
         )
 
     def reset(self):
@@ -117,9 +119,8 @@ class Outcome(NamedTuple):
     seen: Counter
 
 
-def explore(seed, faults=FAULTS, workers=None):
-    world = World(seed, [0], steps=0)
-    draw = world.random
+def explore(seed, faults=FAULTS, workers=None, deadline=600.0):
+    draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
     pods = draw.randint(1, min(workers, 4))
     steps, step_s = draw.randint(15, 40), draw.choice([0.03, 0.2, 0.6])
@@ -137,7 +138,7 @@ def explore(seed, faults=FAULTS, workers=None):
 
     logging.disable()
     try:
-        ended = world.run()
+        ended = world.run(deadline)
     finally:
         logging.disable(logging.NOTSET)
     breaches = judge(world, full_store="full_store" in injector.fired)
@@ -175,7 +176,10 @@ def _is_fair(world, worker, first_return):
 def _judge_ledger(world, full_store):
     entries = world.cluster.entries
     risky = {entry.configuration.version for entry in entries if entry.configuration.risky}
-    versions = {(each.stamp.generation, each.stamp.step): each.stamp.version for each in world.of(RoundApplied)}
+    versions = {
+        (each.stamp.generation, each.stamp.step): each.stamp.version
+        for each in world.of(RoundApplied)
+    }
     breaches = []
     for checkpoint in (entry.checkpoint for entry in entries if entry.kind == "checkpoint"):
         position = checkpoint.generation, checkpoint.step

@@ -7,6 +7,8 @@ as whole here; the round model shows that they are.
 from functools import cache
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cotune.control import records
 from cotune.control.controller import Controller
 from cotune.control.work import Send
@@ -20,7 +22,6 @@ from cotune.protocol.lead import Begin, Lead
 from cotune.protocol.messages import Report, Update
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision
-from msgspec.structs import replace
 from tests.explorer.exhaustive import Catalogue
 from tests.worker.toy import JOB, toy_spec
 
@@ -71,7 +72,9 @@ class JobSide:
         measurement = Measurement(
             JOB, ran.generation, step, ran.version, ran.setting, 1.0, 0.0, 0.0, (), Signals(1.0)
         )
-        applied = RoundApplied(0.0, JOB, 0, Stamp(ran.generation, step, 0, ran.version), ran.setting, 0)
+        applied = RoundApplied(
+            0.0, JOB, 0, Stamp(ran.generation, step, 0, ran.version), ran.setting, 0
+        )
         return [applied, *self.lead.committed(0.0, measurement)]
 
 
@@ -126,7 +129,9 @@ class SwitchModel:
         self._values = catalogue.values
         self._new_job = cache(lambda token: catalogue.machine(JobSide, lead, token))
         self._elect = cache(
-            lambda ledger: catalogue.machine(ControlSide, controller, versions, self._values[ledger].stored)
+            lambda ledger: catalogue.machine(
+                ControlSide, controller, versions, self._values[ledger].stored
+            )
         )
         self._judge = cache(self._breach)
         # The kinds of entry that some state has, to show what the search reached.
@@ -155,7 +160,10 @@ class SwitchModel:
             yield "the write is answered", self._call(answered, "control", "saved", state.written)
         if left := state.failovers_left:
             elected = state._replace(
-                control=self._elect(state.ledger), writing=None, written=None, failovers_left=left - 1
+                control=self._elect(state.ledger),
+                writing=None,
+                written=None,
+                failovers_left=left - 1,
             )
             yield "failover", self._call(elected, "job", "connect")
         if left := state.crashes_left:

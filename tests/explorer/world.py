@@ -38,6 +38,14 @@ class Model(Toy):
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
+    async def apply(self, commit):
+        await asyncio.sleep(self._world.network.delay())
+        return await super().apply(commit)
+
+    async def snapshot(self, shard):
+        await asyncio.sleep(self._world.network.delay())
+        return await super().snapshot(shard)
+
     def is_finite(self, step):
         return (self.rank, step) not in self._world.bad_batches
 
@@ -122,8 +130,8 @@ class World:
         if worker.error and self.restarts_failed:
             self.restart(worker, self.random.random())
 
-    def run(self, deadline=1000.0, over=None):
-        """Until `over()`, or until no process is left. Returns False if the deadline came first."""
+    def run(self, deadline=600.0):
+        """Until no process is left. Returns False if the deadline came first."""
         ended = []
 
         def look():
@@ -131,7 +139,7 @@ class World:
             idle = not any(worker.process.alive for worker in self.workers)
             failed = any(worker.error for worker in self.workers) and not self.restarts_failed
             settled = failed or any(worker.returned for worker in self.workers)
-            if (over and over()) or (idle and settled):
+            if idle and settled:
                 ended.append(True)
             self.at(INTERVAL_S / 2, look)
 

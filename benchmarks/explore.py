@@ -1,0 +1,83 @@
+"""Runs the protocol explorer's long campaign, or its exhaustive checks. Exits 1 on any breach.
+
+python benchmarks/explore.py --schedules 10000
+python benchmarks/explore.py --first 782 --schedules 1     # one schedule again
+python benchmarks/explore.py --exhaustive
+"""
+
+import argparse
+import json
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from tests.explorer.exhaustive import Counterexample, visit
+from tests.explorer.round_model import RoundModel
+from tests.explorer.schedule import Outcome, explore
+from tests.explorer.switch_model import SwitchModel
+
+MODELS = [
+    (RoundModel, {"parents": [None, 0], "steps": 3, "faults": 3}),
+    (RoundModel, {"parents": [None, 0, 1], "steps": 2, "faults": 2}),
+    (RoundModel, {"parents": [None, 0, 0], "steps": 2, "faults": 2}),
+    (RoundModel, {"parents": [None, 0, 0, 2], "steps": 2, "faults": 1}),
+    (SwitchModel, {"steps": 5, "versions": 3, "failovers": 0, "crashes": 0}),
+    (SwitchModel, {"steps": 4, "versions": 2, "failovers": 1, "crashes": 0}),
+    (SwitchModel, {"steps": 2, "versions": 2, "failovers": 1, "crashes": 1}),
+]
+
+
+def run_schedule(seed):
+    try:
+        return explore(seed)
+    except Exception:
+        return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
+
+
+def run_model(index):
+    model, size = MODELS[index]
+    try:
+        return {"model": model.__name__, **size, "states": visit(model(**size))}
+    except Counterexample as found:
+        return {"model": model.__name__, **size, "breach": str(found)}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--schedules", type=int, default=10_000)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--exhaustive", action="store_true")
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+
+    began = time.monotonic()
+    with ProcessPoolExecutor(options.processes) as pool:
+        if options.exhaustive:
+            models = list(pool.map(run_model, range(len(MODELS))))
+            result = {"models": models, "breaches": [each for each in models if "breach" in each]}
+        else:
+            seeds = range(options.first, options.first + options.schedules)
+            seen, breaches = Counter(), []
+            for outcome in pool.map(run_schedule, seeds, chunksize=25):
+                seen += outcome.seen
+                breaches += [f"seed {outcome.seed}: {each}" for each in outcome.breaches[:1]]
+            result = {
+                "schedules": len(seeds),
+                "seen": dict(sorted(seen.items())),
+                "breaches": breaches,
+            }
+    result["seconds"] = round(time.monotonic() - began, 1)
+    print(json.dumps(result, indent=None if options.json else 2))
+    return bool(result["breaches"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,70 @@
+"""A quick subset of `benchmarks/explore.py`."""
+
+from collections import Counter
+
+import pytest
+
+from tests.explorer import broken
+from tests.explorer.exhaustive import Counterexample, visit
+from tests.explorer.round_model import RoundModel
+from tests.explorer.schedule import FAULTS, explore
+from tests.explorer.switch_model import SwitchModel
+
+
+def test_no_schedule_breaks_a_promise_or_hangs():
+    outcomes = [explore(seed) for seed in range(150)]
+    assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
+    seen = sum((outcome.seen for outcome in outcomes), Counter())
+    assert all(seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries"))
+
+
+def test_a_seed_gives_the_same_run_again():
+    assert explore(7) == explore(7)
+
+
+@pytest.mark.parametrize(("build", "kind", "faults"), broken.BUILDS)
+def test_a_broken_build_is_caught(build, kind, faults):
+    def breaches(seed):
+        return explore(seed, faults, workers=3, deadline=90).breaches
+
+    with build():
+        seed = next(
+            seed for seed in range(200) if any(each.startswith(kind) for each in breaches(seed))
+        )
+    assert breaches(seed) == []
+
+
+def test_the_stamp_alone_keeps_a_late_switch_from_being_merged():
+    with broken.late_switch():
+        breaches = explore(0, faults=("fail_over",), workers=3, deadline=20).breaches
+    assert breaches
+    assert all(breach.startswith("liveness") for breach in breaches)
+
+
+@pytest.mark.parametrize(("tree", "faults"), [([None, 0], 2), ([None, 0, 1], 1)])
+def test_rounds_are_whole_in_every_order(tree, faults):
+    assert visit(RoundModel(tree, steps=2, faults=faults)) > 10_000
+
+
+@pytest.mark.parametrize(
+    ("kind", "fault"), [(broken.NoResend, "hangs"), (broken.LateSwitch, "under version")]
+)
+def test_the_round_model_finds_a_broken_round(kind, fault):
+    with pytest.raises(Counterexample, match=fault):
+        visit(RoundModel([None, 0], steps=2, faults=1, kind=kind))
+
+
+@pytest.mark.parametrize(("steps", "failovers"), [(4, 0), (2, 1)])
+def test_switches_are_saved_first_and_never_guessed_in_every_order(steps, failovers):
+    model = SwitchModel(steps, versions=2, failovers=failovers, crashes=0)
+    visit(model)
+    assert model.kinds == {"generation", "change", "deferral"}
+
+
+@pytest.mark.parametrize(
+    ("build", "fault"),
+    [({"lead": broken.Hasty}, "never-guessed"), ({"controller": broken.Talkative}, "saved-first")],
+)
+def test_the_switch_model_finds_a_broken_side(build, fault):
+    with pytest.raises(Counterexample, match=fault):
+        visit(SwitchModel(steps=4, versions=2, failovers=0, crashes=0, **build))

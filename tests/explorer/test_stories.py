@@ -1,0 +1,177 @@
+"""One fault at a time, and exactly what it may cost."""
+
+from itertools import pairwise
+
+import pytest
+
+from cotune.core.configuration import Grant
+from cotune.history.events import (
+    CheckpointAcknowledged,
+    GenerationEntered,
+    GrantHeard,
+    RoundAborted,
+    RoundApplied,
+)
+from tests.explorer.cluster import Restless
+from tests.explorer.network import CONTROLLER
+from tests.explorer.schedule import judge
+from tests.explorer.world import World
+
+
+def calm(steps=30, seed=0, **options):
+    world = World(seed, [0, 0, 1, 1], steps, **options)
+    world.network.latency, world.network.straggle = 0.002, 0
+    return world
+
+
+def finish(world, **allowed):
+    assert world.run(deadline=2000)
+    assert judge(world, **allowed) == []
+    assert all(worker.returned for worker in world.ranks.values())
+
+
+def entered(world):
+    """The step that each generation resumed after."""
+    return [event.after_step for event in world.of(GenerationEntered) if event.rank == 0]
+
+
+def cut_off(world, node, start, seconds):
+    def blocks(*ends):
+        return node in ends
+
+    world.at(start, world.network.cut, blocks)
+    world.at(start + seconds, world.network.heal, blocks)
+
+
+@pytest.fixture(autouse=True)
+def no_trials(monkeypatch):
+    monkeypatch.setattr(Restless, "risk", 0)
+
+
+def test_all_ranks_return_after_the_last_checkpoint_is_acknowledged():
+    world = calm()
+    cut_off(world, CONTROLLER, 5, 20)
+    finish(world)
+    last = world.of(CheckpointAcknowledged)[-1]
+    assert last.step == 30
+    assert all(last.at <= worker.ended_at < last.at + 0.1 for worker in world.workers)
+
+
+def test_a_ten_minute_evaluation_on_rank_0_aborts_nothing():
+    world = calm()
+    world.long_steps[0, 5] = 1200
+    finish(world)
+    assert world.loop.time() > 600
+    assert not world.of(RoundAborted)
+    assert entered(world) == [0]
+
+
+def test_with_the_controller_away_no_step_stalls_and_nothing_changes():
+    world = calm(steps=100)
+    cut_off(world, CONTROLLER, 3, 12)
+    finish(world)
+    rounds = [event for event in world.of(RoundApplied) if event.rank == 0]
+    assert max(later.at - earlier.at for earlier, later in pairwise(rounds)) < 2 * world.step_s
+    assert len({event.stamp.version for event in rounds if 4 < event.at < 15}) == 1
+    assert rounds[-1].stamp.version > next(event for event in rounds if event.at > 15).stamp.version
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_worker_that_is_cut_off_is_named_and_costs_no_restart_and_no_sample(rank):
+    world = calm()
+    cut_off(world, rank, 2.1, 30)
+    finish(world)
+    assert any(f"rank {rank}" in abort.why for abort in world.of(RoundAborted))
+    assert entered(world) == [0]
+    assert all(worker.model.accumulated == list(range(1, 31)) for worker in world.workers)
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_kill_at_any_moment_of_a_save_restores_the_newest_acknowledged_checkpoint(rank):
+    restored = set()
+    for moment in range(24):
+        world = calm(steps=24, checkpoint_every=1.5)
+        world.at(3.0 + moment / 16, world.kill, rank, 1.0)
+        finish(world)
+        saved = [each.checkpoint for each in world.cluster.entries if each.kind == "checkpoint"]
+        assert entered(world) == [0, max(each.step for each in saved if each.generation == 1)]
+        restored.add(entered(world)[1])
+    assert len(restored) == 2
+
+
+def test_a_lost_checkpoint_is_an_error_and_never_an_earlier_step():
+    world = calm(steps=100, checkpoint_every=1.0)
+
+    def lose_the_newest():
+        assert len({held[0] for held in world.cluster.objects.values()}) > 2
+        world.kill(0, 1.0)
+        del world.cluster.objects[world.cluster.entries[-1].checkpoint.shards[0].key]
+
+    world.at(8, lose_the_newest)
+    assert world.run()
+    assert entered(world) == [0]
+    assert all("no copy of" in str(worker.error) for worker in world.ranks.values())
+
+
+def test_a_full_store_is_logged_and_loses_nothing(caplog):
+    world = calm(steps=60, checkpoint_every=1.0)
+    world.at(3, setattr, world.cluster, "store_is_full", True)
+    world.at(7, world.kill, 2, 0.5)
+    world.at(9, setattr, world.cluster, "store_is_full", False)
+    finish(world)
+    assert "disk is full" in caplog.text
+    assert entered(world)[1] == max(e.step for e in world.of(CheckpointAcknowledged) if e.at < 7)
+
+
+def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing():
+    world = calm(steps=60, checkpoint_every=0.5)
+
+    def relaunch():
+        def blocks(*ends):
+            return set(ends) == {0, CONTROLLER}
+
+        world.network.cut(blocks)
+        world.at(4, world.network.heal, blocks)
+        world.launch += 1
+        for rank in range(4):
+            world.at(2, world.start, rank)
+
+    world.at(2, relaunch)
+    finish(world)
+    assert all("another lead has begun" in str(worker.error) for worker in world.workers[:4])
+    entries = world.cluster.entries
+    begun = next(entry for entry in entries if entry.configuration.generation == 2)
+    assert (
+        max(step for generation, step in world.cluster.uploaded if generation == 1)
+        > entered(world)[1]
+    )
+    later = [entry.checkpoint for entry in entries if entry.number > begun.number]
+    assert all(each == begun.checkpoint or each.generation == 2 for each in later)
+
+
+@pytest.mark.parametrize("lag", [0, 2])
+def test_a_diverged_job_goes_back_to_before_its_weights_went_bad(lag):
+    world = calm(checkpoint_every=0.1)
+    world.poison[1, 15] = lag
+    finish(world)
+    assert 0 < entered(world)[1] < 15
+
+
+def test_a_job_that_diverges_whatever_is_tried_ends_with_an_error():
+    world = calm()
+    world.poison = {(generation, 2): 0 for generation in range(100)}
+    assert world.run()
+    assert 2 <= len(entered(world)) <= 6
+    assert all("diverged" in str(worker.error) for worker in world.workers)
+
+
+def test_a_cut_is_obeyed_in_the_middle_of_a_step_and_a_raise_is_not(monkeypatch):
+    ceilings = iter([1e8, 1e6, *[1e8] * 1000])
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(next(ceilings), 1e5))
+    world = calm(steps=5, step_s=10)
+    finish(world)
+    heard = {event.version: event.at for event in world.of(GrantHeard) if event.rank == 2}
+    rounds = [event for event in world.of(RoundApplied) if event.rank == 2]
+    begun = {later.stamp.version: earlier.at for earlier, later in reversed(list(pairwise(rounds)))}
+    assert heard[2] < begun[2] - 4
+    assert heard[3] == pytest.approx(begun[3], abs=0.01)
