@@ -12,7 +12,7 @@ from cotune.core.configuration import Configuration
 
 Subject = TypeVar("Subject")
 
-_SECONDS = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
+_SECONDS = (0.002, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0, 2.5)
 
 _JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "step": ("Newest committed step", lambda job: job.step),

@@ -1,11 +1,12 @@
 """A replica's HTTP port. It only shows things, and only to those who have the viewer's password."""
 
+import base64
 import contextlib
 import hmac
 from collections.abc import AsyncIterator
 
 import msgspec
-from aiohttp import BasicAuth, web
+from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
@@ -23,11 +24,16 @@ def viewer_password(secret: bytes) -> str:
     return derive_key(secret, VIEWER).hex()
 
 
+def authorization(password: str) -> str:
+    """The value of a viewer's Authorization header."""
+    return "Basic " + base64.b64encode(f"{VIEWER}:{password}".encode()).decode()
+
+
 @contextlib.asynccontextmanager
 async def serve_web(
     address: Address, password: str, metrics: Metrics, switchboard: Switchboard
 ) -> AsyncIterator[None]:
-    expected = BasicAuth(VIEWER, password).encode().encode()
+    expected = authorization(password).encode()
 
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
