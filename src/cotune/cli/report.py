@@ -1,5 +1,36 @@
-"""Commands."""
+"""cotune report: a run's history as one HTML page."""
+
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
+from cotune.cli.output import JsonFlag, console, print_json
+from cotune.core.errors import InputError
+
 app = typer.Typer()
+
+
+@app.command()
+def report(
+    folder: Annotated[Path, typer.Argument(metavar="DIR", help="A run's history folder.")],
+    out: Annotated[
+        Path | None, typer.Option(help="The file to write; by default report.html in DIR.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Write one HTML file with a run's links, jobs, faults and decisions, and print its path."""
+    from cotune.history.files import read_history
+    from cotune.report.page import render
+    from cotune.report.runs import content_of
+
+    page = render(content_of(read_history(folder)))
+    path = out or folder / "report.html"
+    try:
+        path.write_text(page, encoding="utf-8")
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from None
+    if as_json:
+        print_json({"report": str(path)})
+    else:
+        console.print(str(path), soft_wrap=True)

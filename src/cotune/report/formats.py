@@ -1,0 +1,20 @@
+"""Numbers as the report writes them."""
+
+from cotune.scenario.units import BITS_PER_BYTE
+
+
+def clock(seconds: float) -> str:
+    minutes, second = divmod(max(round(seconds), 0), 60)
+    hours, minute = divmod(minutes, 60)
+    return f"{hours}:{minute:02}:{second:02}" if hours else f"{minute}:{second:02}"
+
+
+def count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def rate(bytes_a_second: float) -> str:
+    bits = bytes_a_second * BITS_PER_BYTE
+    units = ((1e12, "Tb/s"), (1e9, "Gb/s"), (1e6, "Mb/s"))
+    size, unit = next(((size, unit) for size, unit in units if bits >= size), (1e3, "kb/s"))
+    return f"{bits / size:.3g} {unit}"
