@@ -1,5 +1,6 @@
 """How one replica's etcd member is run."""
 
+import asyncio
 import contextlib
 import socket
 from collections.abc import Mapping
@@ -39,6 +40,7 @@ _SETTINGS = {
 _TLS_FILES = ("trusted-ca-file", "cert-file", "key-file")
 # Time for a member that leads etcd to hand over.
 _GRACE_S = 0.5
+_POLL_S = 0.05
 
 
 def member_name(replica: int) -> str:
@@ -67,7 +69,7 @@ class Etcd:
     def join(
         self, folder: Path, peer_urls: Mapping[str, str]
     ) -> contextlib.AbstractAsyncContextManager[Child]:
-        """Start on an empty folder, as the member that was added with our URL."""
+        """Start as the member that was added with our URL."""
         settings = self._identity(folder, peer_urls)
         return self._run(settings | {"initial-cluster-state": "existing"})
 
@@ -96,6 +98,14 @@ class Etcd:
             write_private(path, content)
         command = [program("etcd"), *_flags(_SETTINGS | settings)]
         return running("etcd", command, self._home / "etcd.log", clean_environment(), _GRACE_S)
+
+
+async def await_snapshot(folder: Path) -> None:
+    """Return once a new member has been sent the database whole, and has installed it."""
+    snapshots = folder / "member" / "snap"
+    while not any(snapshots.glob("*.snap")) or any(snapshots.glob("*.snap.db")):
+        await asyncio.sleep(_POLL_S)
+    await asyncio.sleep(_POLL_S)
 
 
 def _flags(settings: Mapping[str, object]) -> list[str]:

@@ -1,6 +1,7 @@
 """Drives Garage's repairs, which by themselves would start minutes late."""
 
 import asyncio
+import re
 from collections.abc import Callable, Collection
 from typing import Any
 
@@ -8,17 +9,35 @@ from cotune.cluster.garage import Garage, GarageError
 
 _POLL_S = 0.1
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
+_TABLE_ROWS = re.compile(r"^ +(\w+) +(\d+)(?: +\d+){4}$", re.MULTILINE)
 
 
 async def heal(garage: Garage, node_ids: Collection[str]) -> None:
     """Return once this node holds what these nodes do. Raises `GarageError` if one is lost."""
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
-    # A node pushes the rows that its peers lack, so every node must run the repair.
-    await asyncio.gather(*(_push_tables(garage, node) for node in node_ids))
+    await _copy_tables(garage, node_ids)
     await _await_workers(garage, "self", lambda name: name.endswith(" queue"), _drained)
     await _on(garage, "self", "LaunchRepairOperation", {"repairType": "blocks"})
     await _await_workers(garage, "self", lambda name: name.startswith("Block re"), _resting)
+
+
+async def _copy_tables(garage: Garage, node_ids: Collection[str]) -> None:
+    """A node pushes the rows that its peers lack, and if that fails it only logs a warning."""
+    while True:
+        await asyncio.gather(*(_push_tables(garage, node) for node in node_ids))
+        theirs = [await _count_rows(garage, node) for node in node_ids]
+        await asyncio.sleep(_POLL_S)  # For rows that are on their way.
+        ours = await _count_rows(garage, "self")
+        if all(ours[table] >= rows for counts in theirs for table, rows in counts.items()):
+            return
+
+
+async def _count_rows(garage: Garage, node: str) -> dict[str, int]:
+    text = _only(await garage.get("GetNodeStatistics", node=node))["freeform"]
+    if not (rows := _TABLE_ROWS.findall(text)):
+        raise GarageError("this version of Garage does not report its tables as 2.2 does")
+    return {table: int(count) for table, count in rows}
 
 
 async def _push_tables(garage: Garage, node: str) -> None:
@@ -49,7 +68,10 @@ def _resting(worker: Any) -> bool:
 
 
 async def _on(garage: Garage, node: str, operation: str, body: object) -> Any:
-    answer = await garage.post(operation, body, node=node)
+    return _only(await garage.post(operation, body, node=node))
+
+
+def _only(answer: Any) -> Any:
     for error in answer["error"].values():
-        raise GarageError(f"{operation} failed on a store node: {error}")
+        raise GarageError(f"a store node failed: {error}")
     return next(iter(answer["success"].values()))

@@ -1,6 +1,7 @@
 """The changes of etcd's membership by which a replica joins as a new member."""
 
 import asyncio
+import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -9,7 +10,7 @@ from aetcd import rpc
 
 from cotune.cluster.calls import NodeReport, gather_reports
 from cotune.cluster.etcd import member_name, peer_url
-from cotune.cluster.model import Cluster, Node
+from cotune.cluster.model import Cluster
 from cotune.core.errors import CotuneError
 from cotune.ledger.members import CALL_TIMEOUT_S, Member, Point
 
@@ -17,10 +18,11 @@ POLL_S = 0.05
 
 # etcd admits one learner at a time. One that has crashed is put out after this long.
 _STALE_LEARNER_S = 1.0
-_STEP_TIMEOUT_S = 10.0
+# Of two changes proposed at once, etcd drops one without a word. So each is tried again soon, and
+# judged by the list of members, not by the reply.
+_CHANGE_TIMEOUT_S = 0.4
+_TRIES = 20
 _PROBE = rpc.PutRequest(key=b"probe")
-# etcd's answers that mean "not yet": an ID made in the same second as a removed one, and so on.
-_PASSING = ("too many learner", "ID removed", "member not found", "ID exists", "in sync")
 
 
 class JoinFailed(CotuneError):
@@ -37,71 +39,103 @@ class Joining:
 
     async def enrol(self) -> dict[str, str]:
         """Replace our old member by a learner. Returns each member's peer URL."""
-        clock = asyncio.get_running_loop().time
-        evict_at = clock() + _STALE_LEARNER_S
         await self._probe()
+        for member in filter(self._is_ours, await self._members()):
+            await self._remove(member.ID)
         request = rpc.MemberAddRequest(peerURLs=[self._url], isLearner=True)
-        while True:
-            listed = await self._call(self._through.cluster.MemberList, rpc.MemberListRequest())
-            for member in listed.members:
-                if member.name == self._name or self._url in member.peerURLs:
-                    await self._remove(member)
-                elif member.isLearner and clock() > evict_at:
-                    evict_at = clock() + _STALE_LEARNER_S
-                    if not await self._is_joining(member):
-                        await self._remove(member)
-            if added := await self._call(self._through.cluster.MemberAdd, request):
-                self._id = added.member.ID
-                return {
-                    self._name if self._id == member.ID else f"{member.ID:x}": member.peerURLs[0]
-                    for member in added.members
-                }
-            await asyncio.sleep(POLL_S)
+        members = await self._change(
+            self._through.cluster.MemberAdd,
+            request,
+            lambda members: any(map(self._is_ours, members)),
+            before=self._await_other_learner,
+        )
+        ours = next(filter(self._is_ours, members))
+        if not ours.isLearner or ours.name:
+            raise JoinFailed("the list of members was out of date")
+        self._id = ours.ID
+        return {
+            self._name if each is ours else f"{each.ID:x}": each.peerURLs[0] for each in members
+        }
 
     async def catch_up(self, own: Member) -> None:
         """Return once our member holds every write from before it was added."""
         target = await self._probe()
         while True:
             if status := await own.status():
-                if (status.header.cluster_id, status.header.member_id) != self._identity:
+                header = status.header
+                if (header.cluster_id, header.member_id) != (self._etcd_cluster, self._id):
                     raise JoinFailed("etcd took its identity from an old list of members")
-                if status.header.revision >= target.revision:
+                if header.revision >= target.revision:
                     return
             await asyncio.sleep(POLL_S)
-            listed = await self._call(self._through.cluster.MemberList, rpc.MemberListRequest())
-            if all(self._id != member.ID for member in listed.members):
+            if all(self._id != member.ID for member in await self._members()):
                 raise JoinFailed("another replica removed our learner")
 
     async def promote(self) -> None:
-        request = rpc.MemberPromoteRequest(ID=self._id)
-        async with asyncio.timeout(_STEP_TIMEOUT_S):
-            while not await self._call(self._through.cluster.MemberPromote, request):
-                await asyncio.sleep(POLL_S)
+        await self._change(
+            self._through.cluster.MemberPromote,
+            rpc.MemberPromoteRequest(ID=self._id),
+            lambda members: any(self._id == each.ID and not each.isLearner for each in members),
+        )
 
-    @property
-    def _identity(self) -> tuple[int, int]:
-        return self._etcd_cluster, self._id
+    async def _remove(self, member_id: int) -> None:
+        await self._change(
+            self._through.cluster.MemberRemove,
+            rpc.MemberRemoveRequest(ID=member_id),
+            lambda members: all(member_id != each.ID for each in members),
+        )
+
+    async def _change(
+        self,
+        method: Callable[..., Awaitable[Any]],
+        request: Any,
+        made: Callable[[list[Any]], bool],
+        before: Callable[[], Awaitable[None]] | None = None,
+    ) -> list[Any]:
+        refusal = ""
+        for tries in range(_TRIES):
+            await asyncio.sleep(POLL_S if tries else 0)
+            if before:
+                await before()
+            try:
+                await method(request, timeout=_CHANGE_TIMEOUT_S)
+            except grpc.RpcError as error:
+                refusal = error.details()
+            if made(members := await self._members()):
+                return members
+        raise JoinFailed(f"etcd refused {type(request).__name__}: {refusal}")
+
+    async def _await_other_learner(self) -> None:
+        polls_to_check = round(_STALE_LEARNER_S / POLL_S)
+        for polls in itertools.count(1):
+            others = [m for m in await self._members() if m.isLearner and not self._is_ours(m)]
+            if not others:
+                return
+            if polls % polls_to_check == 0 and not await self._is_joining(others[0]):
+                await self._remove(others[0].ID)
+            await asyncio.sleep(POLL_S)
+
+    async def _is_joining(self, learner: Any) -> bool:
+        nodes = self._cluster.nodes_of("controller")
+        owners = [n for n in nodes if peer_url(self._cluster, n.number) in learner.peerURLs]
+        reports = await gather_reports(self._cluster, owners)
+        return any(isinstance(each, NodeReport) and each.state == "starting" for each in reports)
+
+    def _is_ours(self, member: Any) -> bool:
+        return member.name == self._name or self._url in member.peerURLs
+
+    async def _members(self) -> list[Any]:
+        listed = await self._call(self._through.cluster.MemberList, rpc.MemberListRequest())
+        return list(listed.members)
 
     async def _probe(self) -> Point:
         """A write, since only that proves a quorum to every version of etcd."""
         return Point.of(await self._call(self._through.kv.Put, _PROBE))
 
-    async def _remove(self, member: Any) -> None:
-        await self._call(self._through.cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.ID))
-
-    async def _is_joining(self, learner: Any) -> bool:
-        replicas = range(len(self._cluster.file.controllers))
-        owners = [n for n in replicas if peer_url(self._cluster, n) in learner.peerURLs]
-        reports = await gather_reports(self._cluster, [Node("controller", n) for n in owners])
-        return any(isinstance(each, NodeReport) and each.state == "starting" for each in reports)
-
     async def _call(self, method: Callable[..., Awaitable[Any]], request: Any) -> Any:
-        """The response, or None if etcd says "not yet"."""
         try:
             response = await method(request, timeout=CALL_TIMEOUT_S, wait_for_ready=True)
         except grpc.RpcError as error:
-            if any(words in error.details() for words in _PASSING):
-                return None
             raise JoinFailed(f"etcd refused {type(request).__name__}: {error.details()}") from None
         if response.header.cluster_id != self._etcd_cluster:
             raise JoinFailed("the ledger has restarted meanwhile")

@@ -13,7 +13,7 @@ from aetcd import rpc
 from cotune.cluster.calls import Excuse, NodeReport, Request, Unreachable, gather_reports
 from cotune.cluster.children import Child
 from cotune.cluster.copies import Copies
-from cotune.cluster.etcd import Etcd
+from cotune.cluster.etcd import Etcd, await_snapshot
 from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
@@ -126,7 +126,15 @@ class LedgerSupervisor:
         guide = self._members.all[through]
         joining = Joining(self._cluster, self._replica, guide, report.etcd_cluster)
         folder = self._copies.draft()
-        async with self._etcd.join(folder, await joining.enrol()) as etcd:
+        peer_urls = await joining.enrol()
+        async with contextlib.AsyncExitStack() as stack:
+            etcd = await stack.enter_async_context(self._etcd.join(folder, peer_urls))
+            await race(joining.catch_up(self._own), await_snapshot(folder), etcd.raise_when_ended())
+            if await self._own.status(POLL_S) is None:
+                # Installing a snapshot drops the member's announcement of itself, and it opens its
+                # port only after the retry, 6 s later. A learner has no vote, so it may restart.
+                await stack.aclose()
+                etcd = await stack.enter_async_context(self._etcd.join(folder, peer_urls))
             await _while_alive(etcd, joining.catch_up(self._own))
             self._copies.seal(folder, self._epoch)
             await _while_alive(etcd, joining.promote())
