@@ -36,7 +36,7 @@ def choose_scale(scenario: Scenario, machine: Machine) -> float:
     affordable = min(_FASTEST_LINK, machine.cores * _LINK_BYTES_PER_CORE / network.pods)
     needed = network.spine / affordable
     faithful = 1.0 if _trains_a_model(scenario) else min(_largest_scales(scenario).values())
-    scales = [digit * 10.0**power for power in range(12) for digit in (1, 2, 5)]
+    scales = [digit * 10.0**power for power in range(12) for digit in (1, 2, 3, 5)]
     return max(
         max((scale for scale in scales if scale <= faithful), default=1.0),
         min(scale for scale in scales if scale >= needed),
