@@ -8,11 +8,9 @@ leads are real, but stand for their workers (see control_plane_leads.py). Jobs c
 
 import argparse
 import asyncio
-import contextlib
 import json
 import multiprocessing
 import os
-import queue
 import signal
 import statistics
 import subprocess
@@ -30,14 +28,14 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from cotune.cluster import Node, create_cluster, health, wait_until_ready
 from cotune.cluster.jobs import operator
+from cotune.control.records import ENTRIES
 from cotune.control.status import FleetStatus
 from cotune.control.work import Pin
 from cotune.controller.requests import Status
 from cotune.controller.web import authorization, viewer_password
 from cotune.core.configuration import Setting
-from cotune.ledger import Ledger
-from cotune.control.records import ENTRIES
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.ledger import Ledger
 
 HOSTS = 2
 SAMPLE_EVERY_S = 30.0

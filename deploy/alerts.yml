@@ -1,0 +1,95 @@
+# Example Prometheus alert rules. docs/runbook.md has the scrape job, and what to do about each.
+# Only the leading replica reports jobs and links, so `max by` carries an alert through a failover.
+groups:
+  - name: cotune
+    rules:
+      - alert: CotuneNoLeader
+        expr: absent(cotune_leading == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No controller leads, so no job can start, restart or save a checkpoint.
+
+      - alert: CotuneLedgerBehind
+        expr: max by (name) (cotune_job_state{state="ledger-behind"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: The lead of {{ $labels.name }} has seen entries that the ledger has lost.
+
+      - alert: CotuneJobOutOfReach
+        expr: max by (name) (cotune_job_state{state="out-of-reach"}) == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The lead of {{ $labels.name }} has not been connected for five minutes.
+
+      - alert: CotuneJobNotStarting
+        expr: max by (name) (cotune_job_state{state=~"starting|restarting|waiting-for-cap"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} has been waiting to start for ten minutes."
+
+      - alert: CotuneJobStuck
+        expr: >
+          max by (name) (changes(cotune_job_step[15m])) == 0
+          and on (name) cotune_job_state{state="running"}
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} is connected, but commits no steps."
+
+      - alert: CotuneJobRestarting
+        expr: max by (name) (changes(cotune_job_generation[30m])) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} has restarted {{ $value }} times in half an hour."
+
+      - alert: CotuneCheckpointsLate
+        expr: >
+          max by (name) (changes(cotune_job_checkpoint_step[1h])) == 0
+          and on (name) cotune_job_state{state="running"}
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: No checkpoint of {{ $labels.name }} has been acknowledged for half an hour or more.
+
+      - alert: CotuneMonitorStale
+        expr: max by (pod) (cotune_link_monitor_stale) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: The monitor of pod {{ $labels.pod }} is silent, so no grant there can rise.
+
+      - alert: CotuneReplicaDown
+        expr: up{job="cotune"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Replica {{ $labels.instance }} does not answer.
+
+      - alert: CotuneLeaderFlapping
+        expr: sum(increase(cotune_terms_total[10m])) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: The leader keeps changing.
+
+      - alert: CotuneSlowLedger
+        expr: histogram_quantile(0.99, sum by (le) (rate(cotune_write_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Ledger writes are slow, so changes land late.
+
+      - alert: CotuneErrors
+        expr: sum by (where) (increase(cotune_errors_total[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The controller survived a fault ({{ $labels.where }}); its log has the cause.
+
+      - alert: CotuneFrozen
+        expr: max(cotune_frozen) == 1
+        for: 12h
+        labels: { severity: ticket }
+        annotations:
+          summary: Tuning has been frozen for twelve hours.

@@ -1,0 +1,189 @@
+"""A replica's ports: failover as leads see it, and callers that misbehave."""
+
+import asyncio
+import re
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from cotune.control.work import Cancel, Freeze, Pin
+from cotune.controller import leader, switchboard
+from cotune.controller.client import NoLeader
+from cotune.controller.web import authorization, viewer_password
+from cotune.core.measurements import LinkSample, Measurement, Signals
+from cotune.core.tickets import derive_key
+from cotune.protocol.messages import JOB, MONITOR, Reading, Report, encode
+from cotune.transport import ChannelClosed, Refused, connect
+from cotune.transport.uplink import Uplink
+from cotune.tuning.fixed import FixedPolicy
+from tests.control.world import FAST, SAFE
+from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
+
+VIEWER = {"Authorization": authorization(viewer_password(SECRET))}
+
+
+async def call(rig, identity):
+    return await connect(rig.replicas[0], identity, derive_key(SECRET, identity))
+
+
+async def is_hung_up_on(channel):
+    with pytest.raises(ChannelClosed):
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                await channel.receive()
+
+
+async def get(rig, path, headers=VIEWER, replica=0):
+    url = f"http://{rig.web[replica]}{path}"
+    async with aiohttp.request("GET", url, headers=headers) as response:
+        return response.status, await response.text()
+
+
+async def metric(rig, name):
+    _, text = await get(rig, "/metrics")
+    return float(re.search(rf"^{re.escape(name)} (.+)$", text, re.MULTILINE)[1])
+
+
+@synchronous
+async def test_leads_and_operators_follow_the_latest_term_past_a_leader_that_does_not_know():
+    async with Rig() as rig:
+        job = await rig.start()
+        rig.ledger.elect(1)
+        await rig.operator.command(Pin("job", FAST))
+        await job.reaches(FAST)
+        assert await metric(rig, "cotune_leading") == 1
+
+
+@synchronous
+async def test_a_replica_that_leads_again_begins_afresh_from_the_ledger():
+    async with Rig() as rig:
+        job = await rig.start()
+        await rig.operator.command(Pin("job", FAST))
+        rig.term.resign()
+        with pytest.raises(NoLeader, match="it stands by"):
+            await rig.operator._replace(patience=1.0).command(Freeze(True))
+        rig.ledger.elect(0)
+        await job.reaches(FAST)
+        await rig.operator.command(Cancel("job"))
+        await until(lambda: job.stopped == "cancelled")
+
+
+@synchronous
+async def test_a_wrong_key_is_refused_by_name():
+    async with Rig() as rig:
+        with pytest.raises(Refused, match="credentials of 'job:job'"):
+            await Uplink(rig.replicas, JOB + "job", rig.ticket("other").key).run()
+        with pytest.raises(Refused, match="credentials of 'operator'"):
+            await rig.operator._replace(key=rig.ticket("job").key).command(Freeze(True))
+        with pytest.raises(Refused):
+            await call(rig, "viewer")
+
+
+def about(job):
+    step = Measurement(job, 1, 10**6, 1, SAFE, 1.0, 1.0, 0.0, (), Signals(float("nan")))
+    return encode(Report(generation=1, measurements=(step,)))
+
+
+@pytest.mark.parametrize(
+    ("identity", "message"),
+    [
+        (JOB + "faulty", b"\xc1 not MessagePack"),
+        (JOB + "faulty", bytes(switchboard.MAX_MESSAGE_BYTES + 1)),
+        (JOB + "faulty", about("job")),
+        (JOB + "faulty", encode(Cancel("job"))),
+        (JOB + "faulty", encode(Reading(0.0, LinkSample(0, 0.05, 0)))),
+        (MONITOR + "1", encode(Reading(0.0, LinkSample(0, 0.05, 0)))),
+        (MONITOR + "0", encode(Reading(0.0, LinkSample(0, 0.05, float("nan"))))),
+    ],
+    ids=["malformed", "huge", "other-job", "command", "sample", "other-link", "not-a-number"],
+)
+@synchronous
+async def test_a_bad_message_ends_its_channel_and_touches_nothing(identity, message):
+    async with Rig() as rig:
+        job = await rig.start()
+        channel = await call(rig, identity)
+        channel.send(message)
+        await is_hung_up_on(channel)
+        assert await metric(rig, 'cotune_errors_total{where="message"}') == 1
+        await rig.operator.command(Pin("job", FAST))
+        await job.reaches(FAST)
+        fleet = await rig.status()
+        assert [(each.name, each.diverged) for each in fleet.jobs] == [("job", False)]
+        assert fleet.links[0].monitor == "stale"
+
+
+@synchronous
+async def test_jobs_are_served_through_floods_of_connections_and_reports(monkeypatch):
+    served = []
+    monkeypatch.setattr(switchboard, "_BURST_S", 0.01)
+    monkeypatch.setattr(switchboard, "report_fault", lambda job, _: served.append(job))
+    async with Rig() as rig:
+        idle = [await asyncio.open_connection(*rig.replicas[0]) for _ in range(200)]
+        channels = [await call(rig, JOB + "noisy") for _ in range(switchboard.CHANNELS_PER_JOB + 1)]
+        await is_hung_up_on(channels[0])
+        flood = 100_000
+        for _ in range(flood):
+            channels[-1].send(encode(Report()))
+        job = await rig.start()
+        await rig.operator.command(Pin("job", FAST))
+        await job.reaches(FAST)
+        assert 0 < served.count("noisy") < flood / 2
+        for _, writer in idle:
+            writer.close()
+
+
+@synchronous
+async def test_a_reading_held_up_in_transit_is_ignored():
+    async with Rig() as rig:
+        channel = await call(rig, MONITOR + "0")
+        for taken_at, load in ((1000.0, 0.9), (900.0, 0.1)):
+            channel.send(encode(Reading(taken_at, LinkSample(0, 0.05, load * 0.05 * 1e9))))
+        channel.send(b"\xc1")
+        await is_hung_up_on(channel)
+        assert (await rig.status()).links[0].load == pytest.approx(0.9)
+
+
+class FaultyPolicy(FixedPolicy):
+    def plan(self, now, jobs):
+        raise ZeroDivisionError
+
+    start = observe_step = job_memory = plan
+
+
+@synchronous
+async def test_jobs_start_and_obey_pins_under_a_policy_that_raises(monkeypatch):
+    monkeypatch.setattr(leader, "make_policy", lambda _, fleet: FaultyPolicy(fleet, SAFE))
+    async with Rig() as rig:
+        job = await rig.start()
+        assert job.configuration.reason.code == "policy-failed"
+        await rig.operator.command(Pin("job", FAST))
+        await job.reaches(FAST)
+        assert await metric(rig, 'cotune_errors_total{where="policy"}') > 0
+
+
+@synchronous
+async def test_http_shows_nothing_without_the_password():
+    async with Rig() as rig:
+        wrong = {"Authorization": authorization("guess")}
+        for path in ("/", "/metrics", "/status", "/missing"):
+            for headers in ({}, wrong):
+                assert await get(rig, path, headers) == (401, "")
+        assert (await get(rig, "/status"))[0] == 200
+        assert (await get(rig, "/status", replica=1))[0] == 503
+
+
+@synchronous
+async def test_every_metric_that_an_alert_reads_is_served():
+    rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+    async with Rig() as rig:
+        await rig.start('odd "name"\\')
+        await until(lambda: has_current(rig))
+        _, text = await get(rig, "/metrics")
+    served = set(re.findall(r"^(?:# TYPE )?(\w+)", text, re.MULTILINE))
+    assert set(re.findall(r"\b(?:cotune|process)_\w+", rules)) <= served
+    assert r'cotune_job_bits{name="odd \"name\"\\"} 32.0' in text
+
+
+async def has_current(rig):
+    return (await rig.status()).jobs[0].current
