@@ -22,6 +22,8 @@ MAX_TITLE_LINES = 50
 COLUMNS = ("bits", "accumulation", "step", "loss", "noise_scale", "codec_error")
 REQUIRED_COLUMNS = COLUMNS[:4]
 SEPARATORS = ",;\t| "
+# Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
+COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
 ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
 
 
@@ -108,7 +110,7 @@ def _data_lines(path: Path, lines: list[str], header: _Header) -> Iterator[tuple
     try:
         for row in reader:
             cells = [cell.strip() for cell in row]
-            if any(cells) and not cells[0].startswith("#") and cells[0].lower() not in COLUMNS:
+            if any(cells) and not COMMENT.match(cells[0]) and cells[0].lower() not in COLUMNS:
                 yield header.line + reader.line_num, cells
     except csv.Error as error:
         raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from None
@@ -144,7 +146,7 @@ def _parse_cell(column: str, text: str) -> float:
         value = parse_number(text if column == "step" else text.replace(",", "."))
     except ValueError as error:
         raise ValueError(f"{column}: {error}") from None
-    return value if math.isfinite(value) else math.nan
+    return math.nan if math.isinf(value) and column not in COLUMNS[:3] else value
 
 
 def _run(setting: Setting, rows: Iterable[_Row]) -> Run:

@@ -16,7 +16,7 @@ class Gateways:
         self._route = spine.route(round_hops(pod_sizes))
         self._grant = Grant(0.0, 0.0)
         self._round: Flow | None = None
-        self._round_size = self._sent_in_rounds = 0.0
+        self._sent_in_rounds = 0.0
         # By the pod that a checkpoint's shards leave or go to.
         self._copies: dict[int, Flow] = {}
 
@@ -28,7 +28,7 @@ class Gateways:
     def sent_in_rounds(self) -> float:
         """Bytes up each of the job's links."""
         self._spine.count()
-        under_way = self._round_size - self._round.left if self._round else 0.0
+        under_way = self._round.size - self._round.left if self._round else 0.0
         return self._sent_in_rounds + under_way
 
     def obey(self, grant: Grant) -> None:
@@ -40,7 +40,7 @@ class Gateways:
     def cross(self, size: float, done: Callable[[], None]) -> None:
         """Start a round's crossing. `done` must call `end_crossing`."""
         self._spine.count()
-        self._round, self._round_size = Flow(self._route, size, done), size
+        self._round = Flow(self._route, size, done)
         self._spine.add(self._round)
         self._reshare()
 
@@ -91,5 +91,5 @@ class Gateways:
             if flow is not None:
                 flow.ceiling = grant.ceiling * part
                 flow.floor = min(grant.floor, grant.ceiling) * part
-                flow.weight = grant.priority * part
+                flow.priority = grant.priority * part
         self._spine.reshare()

@@ -19,14 +19,17 @@ class Channel:
 class Flow:
     """Bytes that cross every channel of a route at one rate."""
 
-    __slots__ = ("capped_s", "ceiling", "done", "floor", "left", "rate", "route", "weight")
+    __slots__ = (
+        *("route", "size", "left", "done", "rate", "capped_s"),
+        *("floor", "ceiling", "priority", "weight"),
+    )
 
     def __init__(self, route: Sequence[Channel], size: float, done: Callable[[], None]) -> None:
         self.route = route
-        self.left = size
+        self.size = self.left = size
         self.done = done
         self.floor = self.ceiling = self.rate = self.capped_s = 0.0
-        self.weight = 1.0
+        self.priority = self.weight = 1.0
 
 
 def share(channels: Sequence[Channel]) -> None:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import Literal, TypeAlias
 
+from cotune.protocol.pacing import insistence
 from cotune.scenario.loads import summed_changes
 from cotune.scenario.model import Network, Scenario
 from cotune.simulator.clock import Clock, Timer
@@ -91,6 +92,8 @@ class Spine:
             channel.flows.remove(flow)
 
     def reshare(self) -> None:
+        for flow in self._flows:
+            flow.weight = flow.priority * insistence(flow.left / flow.size)
         share(self._links)
         soonest, first = math.inf, None
         for flow in self._flows:

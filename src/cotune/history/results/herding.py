@@ -30,27 +30,32 @@ class Herding(Struct, frozen=True):
     swing: float
     # The longest that any link with enough jobs was under steady load. At 0, `swing` is unmeasured.
     steady_s: float
+    # A job's rate is its ceiling. These two count a change of priority as a move as well.
+    largest_move_with_priority: float
+    reversals_with_priority: float
 
 
 class Move(NamedTuple):
     at: float
     job: str
-    knob: Literal["precision", "accumulation", "rate"]
-    # Whether the job will send more for it: more bits, less accumulation or a higher ceiling.
+    knob: Literal["precision", "accumulation", "rate", "priority"]
+    # Whether the job will send more for it: more bits, less accumulation or a higher grant.
     heavier: bool
 
 
 def herding(run: Timeline) -> Herding:
-    moves = {name: list(_moves(job)) for name, job in run.jobs.items()}
-    job_minutes = sum(job.ended - job.submitted for job in run.jobs.values()) / 60
+    every = {name: list(_moves(job)) for name, job in run.jobs.items()}
+    moves = {name: [m for m in each if m.knob != "priority"] for name, each in every.items()}
+    job_minutes = sum(job.ended - job.submitted for job in run.jobs.values()) / 60 or 1
+    pods = [link.pod for link in run.started.fleet.links]
     swings = [_swing(run, link) for link in run.links]
     return Herding(
-        largest_move=max(
-            (_largest_move(run, link.pod, moves) for link in run.started.fleet.links), default=0.0
-        ),
-        reversals_per_job_minute=sum(map(_reversals, moves.values())) / (job_minutes or 1),
+        largest_move=max((_largest_move(run, pod, moves) for pod in pods), default=0.0),
+        reversals_per_job_minute=sum(map(_reversals, moves.values())) / job_minutes,
         swing=max((swing for swing, _ in swings), default=0.0),
         steady_s=max((seconds for _, seconds in swings), default=0.0),
+        largest_move_with_priority=max((_largest_move(run, p, every) for p in pods), default=0.0),
+        reversals_with_priority=sum(map(_reversals, every.values())) / job_minutes,
     )
 
 
@@ -62,6 +67,8 @@ def _moves(job: JobTimeline) -> Iterator[Move]:
             yield Move(at, job.name, "accumulation", accumulation < old.setting.accumulation)
         if new.grant.ceiling != old.grant.ceiling:
             yield Move(at, job.name, "rate", new.grant.ceiling > old.grant.ceiling)
+        if new.grant.priority != old.grant.priority:
+            yield Move(at, job.name, "priority", new.grant.priority > old.grant.priority)
 
 
 def _reversals(moves: list[Move]) -> int:
