@@ -165,15 +165,21 @@ async def host_jobs(folder, slots, monitored_pods, events, redial_at):
     """Keep one job running in each slot. `events` gets (time, kind); a new `redial_at` makes every
     lead drop its channels and call again."""
     cluster, recording = find_cluster(folder), read_recording(RECORDING)
-    jobs, issuing = {}, asyncio.Semaphore(4)
+    jobs, issuing = {}, asyncio.Lock()
 
     def tell(kind):
         events.put((time.time(), kind))
 
+    async def make_bucket(name):
+        async with issuing:
+            await issue_ticket(cluster, name, timeout=300)
+
     async def keep_full(slot):
         for number in count():
-            async with issuing:
-                ticket = await issue_ticket(cluster, f"job-{slot}-{number}", timeout=300)
+            name = f"job-{slot}-{number}"
+            # Not waited for, so that all jobs start at once. Only collection needs the bucket.
+            tasks.create_task(make_bucket(name))
+            ticket = cluster.ticket(name, cluster.store_access(name))
             pods = len(cluster.fleet.links)
             jobs[slot] = StandInJob(ticket, pods, recording, tell)
             await jobs[slot].run()

@@ -174,6 +174,20 @@ async def test_http_shows_nothing_without_the_password():
 
 
 @synchronous
+async def test_the_live_report_shows_names_as_text_and_each_decision():
+    async with Rig() as rig:
+        assert (await get(rig, "/"))[0] == 200
+        job = await rig.start("<img src=x>")
+        await rig.start("other-job")
+        await rig.operator.command(Pin(job.name, FAST))
+        await job.reaches(FAST)
+        _, page = await get(rig, "/?jobs=img")
+    assert "&lt;img src=x&gt;" in page and "<img src=x>" not in page
+    assert "an operator pinned the job at 8 bits x1" in page
+    assert "other-job" not in page
+
+
+@synchronous
 async def test_every_metric_that_an_alert_reads_is_served():
     rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
     async with Rig() as rig:

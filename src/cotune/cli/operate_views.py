@@ -8,6 +8,7 @@ from rich.text import Text
 from cotune.cli.output import console
 from cotune.cluster.jobs import Overview
 from cotune.control.status import Choice, Explanation, JobStatus, LinkStatus, Steps
+from cotune.report.formats import rate
 from cotune.tuning.policy import Assessment
 
 _SHOWN_STEPS = 40
@@ -77,9 +78,9 @@ def _show_assessments(assessments: Sequence[Assessment], job: JobStatus) -> None
 
 
 def _link_row(link: LinkStatus) -> tuple[str, ...]:
-    cap = "-" if link.fleet_cap is None else f"{_rate(link.granted)} of {_rate(link.fleet_cap)}"
+    cap = "-" if link.fleet_cap is None else f"{rate(link.granted)} of {rate(link.fleet_cap)}"
     loads = (_number(load, "{:.0%}") for load in (link.load, link.fleet_load))
-    return (str(link.pod), _rate(link.capacity), *loads, cap, link.monitor)
+    return (str(link.pod), rate(link.capacity), *loads, cap, link.monitor)
 
 
 def _job_row(job: JobStatus) -> tuple[str, ...]:
@@ -90,7 +91,7 @@ def _job_row(job: JobStatus) -> tuple[str, ...]:
         str(job.step),
         "nan" if job.diverged else _number(job.loss),
         str(shown.setting) if shown else "-",
-        _rate(shown.grant.ceiling) if shown else "-",
+        rate(shown.grant.ceiling) if shown else "-",
         str(job.checkpoints[-1]) if job.checkpoints else "-",
         _notes(job),
     )
@@ -131,20 +132,13 @@ def _entry_row(entry: Choice) -> tuple[str, ...]:
         entry.kind,
         str(configuration.effective_step),
         str(configuration.setting) + (" (trial)" if configuration.risky else ""),
-        _rate(configuration.grant.ceiling),
+        rate(configuration.grant.ceiling),
         "it came too late for its step" if entry.kind == "deferral" else configuration.reason.text,
     )
 
 
 def _number(value: float | None, form: str = "{:.4g}") -> str:
     return "-" if value is None else form.format(value)
-
-
-def _rate(bytes_per_second: float) -> str:
-    bits = 8 * bytes_per_second
-    units = (("Tb/s", 1e12), ("Gb/s", 1e9), ("Mb/s", 1e6))
-    unit, size = next((each for each in units if bits >= each[1]), ("kb/s", 1e3))
-    return f"{bits / size:.3g} {unit}"
 
 
 def _table(columns: Sequence[str], rows: Iterable[Sequence[str]]) -> None:

@@ -93,11 +93,14 @@ class Controller:
                 self.tuner.release(job.progress.heard_at, job)
                 del self.jobs[name]
 
-    def link_sample(self, now: float, sample: LinkSample) -> None:
-        # A sample that spans a pause of its monitor says little about the present.
-        if sample.pod in self.links.sampled_at and 0 < sample.seconds <= self.links.stale_after_s:
-            self.links.sampled_at[sample.pod], self.links.samples[sample.pod] = now, sample
-            self.tuner.policy.observe_link(now, sample)
+    def link_sample(self, now: float, sample: LinkSample) -> bool:
+        """Return whether it was used. One that spans a pause of its monitor is not."""
+        links = self.links
+        if sample.pod not in links.sampled_at or not 0 < sample.seconds <= links.stale_after_s:
+            return False
+        links.sampled_at[sample.pod], links.samples[sample.pod] = now, sample
+        self.tuner.policy.observe_link(now, sample)
+        return True
 
     def tick(self, now: float) -> list[Work]:
         """Call once every control interval."""

@@ -37,12 +37,12 @@ def forced_setting(job: Job, spec: JobSpec, frozen: bool) -> tuple[Setting, Reas
 
 def within_limits(decision: Decision, job: Job, spec: JobSpec, frozen: bool) -> Decision:
     """The decision, with a setting that the job's owner and the operator allow."""
-    forced = forced_setting(job, spec, frozen)
+    forced, newest = forced_setting(job, spec, frozen), job.newest
     if forced is None and decision.setting not in spec.offered:
-        newest = job.newest
         setting = newest.setting if newest and newest.setting in spec.offered else spec.default
         forced = setting, Reason("limits", f"{decision.setting} is outside the owner's limits")
-    if forced is None or (forced[0] == decision.setting and not decision.risky):
+    keeps_setting = newest is not None and newest.setting == decision.setting
+    if forced is None or (keeps_setting and forced[0] == decision.setting and not decision.risky):
         return decision
     return Decision(job.name, forced[0], decision.grant, forced[1])
 

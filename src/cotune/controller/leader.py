@@ -12,6 +12,7 @@ from cotune.control import records, status
 from cotune.control.controller import Controller
 from cotune.control.work import Collect, Done, Send, StepDown, Work
 from cotune.controller.guard import GuardedPolicy
+from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
 from cotune.controller.requests import Explain, FindCheckpoint, Request, Status
 from cotune.core.entries import Entry
@@ -21,6 +22,7 @@ from cotune.core.measurements import LinkSample
 from cotune.core.transactions import Outcome, Transaction
 from cotune.ledger.term import Term
 from cotune.protocol.messages import Report
+from cotune.report.content import Content
 from cotune.tuning.policies import make_policy
 
 # Time for leads to report to a new leader, before its first plan.
@@ -53,6 +55,7 @@ class Leader:
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
         self.controller = Controller(fleet, policy, term.values, now())
+        self._recent = Recent(now())
         self._command_ids = itertools.count()
         self._commands: dict[int, asyncio.Future[bool]] = {}
         self._over = False
@@ -75,7 +78,11 @@ class Leader:
         self.controller.disconnected(job)
 
     def link_sample(self, sample: LinkSample) -> None:
-        self.controller.link_sample(now(), sample)
+        if self.controller.link_sample(now(), sample):
+            self._recent.sampled(now(), sample, self.controller.links.specs[sample.pod].capacity)
+
+    def content(self, matching: str) -> Content:
+        return self._recent.content(self.controller, now(), matching)
 
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, and `TermOver`."""
@@ -160,6 +167,8 @@ class Leader:
     def _note(self, entry: Entry) -> None:
         self._metrics.entries.labels(entry.kind).inc()
         configuration = entry.configuration
+        if entry.kind in ("generation", "change"):
+            self._recent.decided(now(), configuration)
         _log.info(
             "entry_saved",
             job=configuration.job,

@@ -1,5 +1,6 @@
 """A replica's HTTP port. It only shows things, and only to those who have the viewer's password."""
 
+import asyncio
 import base64
 import contextlib
 import hmac
@@ -16,8 +17,10 @@ from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, derive_key
+from cotune.report.page import render
 
 VIEWER = "viewer"
+_PAGE_HEADERS = {"Cache-Control": "no-store", "X-Frame-Options": "DENY"}
 
 
 def viewer_password(secret: bytes) -> str:
@@ -57,8 +60,17 @@ async def serve_web(
         body = msgspec.json.encode(fleet_status(leader().controller, now()))
         return web.Response(body=body, content_type="application/json")
 
+    async def show_report(request: web.Request) -> web.Response:
+        # One at a time and off the event loop, so that viewers cannot hold up the control of jobs.
+        async with drawing:
+            content = leader().content(request.query.get("jobs", ""))
+            page = await asyncio.to_thread(render, content)
+        return web.Response(text=page, content_type="text/html", headers=_PAGE_HEADERS)
+
+    drawing = asyncio.Lock()
     app = web.Application(middlewares=[authenticate])
-    app.add_routes([web.get("/metrics", show_metrics), web.get("/status", show_status)])
+    pages = {"/": show_report, "/metrics": show_metrics, "/status": show_status}
+    app.add_routes(web.get(path, show) for path, show in pages.items())
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
