@@ -39,7 +39,7 @@ class Toy:
         self.shapes = ((values // 2,), (values - values // 2,))
         self.gradient = np.zeros(values, np.float32)
         self.result = np.zeros(values, np.float32)
-        self._tolerance, self._first_weights = tolerance, weights
+        self.tolerance, self._first_weights = tolerance, weights
         self.state = State()
         self.wrong = []
         self.accumulated = []
@@ -79,7 +79,7 @@ class Toy:
         if not commit.non_finite_ranks:
             expected = self._pattern() * sum(rank % 4 + 1 for rank in range(self.workers))
             error = np.linalg.norm(self.result - expected)
-            if not error <= self._tolerance * np.linalg.norm(expected):
+            if not error <= self.tolerance * np.linalg.norm(expected):
                 self.wrong.append(state.step)
             state.updates += 1
             state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), state.weights)
