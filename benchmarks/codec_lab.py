@@ -17,7 +17,7 @@ OPTIONS = dict(
     model="wide-lm", a=2, steps=480, seed=0, bits=0.0625, fb=2, shared=0, norm=0.0, source="owed",
     decay=1.0, gain=1.0, iters=1, warm=1, vb=2, alloc=0.0, lead=0.0, real=0, late=0.0, hist=0,
     mom=0.0, lr=1.0, beta=0.0, core=0.0, oracle=0, kmax=128, forget=0.98, every=8, mix="2", ilead=0.0,
-    graded=0, exact="", gamma=0.0, keep=0.9, floor=1e-3, small=0,
+    graded=0, comp=0.0, each=0, clip=0, memory=0.97, exact="", gamma=0.0, keep=0.9, floor=1e-3, small=0,
 )  # fmt: skip
 for argument in sys.argv[1:]:
     key, value = argument.split("=")
@@ -228,6 +228,36 @@ class LabSpine:
             self.last = o.gamma * self.last + (1 - o.gamma) * now
 
 
+def compensate(job):
+    """Undoes what the codec's extra variance does to clipping and to Adam's step size."""
+    gradients, sums = job._gradients, 0.0
+    sizes = [p.numel() for p in gradients.parameters]
+    if o.each:
+        first = job.optimizer.param_groups[0]
+        job.optimizer.param_groups = [first | {"params": [p]} for p in gradients.parameters]
+
+    def update(count, used):
+        nonlocal sums
+        gradients.total /= count
+        gradients.hand_to_optimizer(used)
+        exact = torch.from_numpy(job._pod_sums.sum(0) / count).split(sizes)
+        rows = []
+        for p, true in zip(gradients.parameters, exact, strict=True):
+            v = job.optimizer.state.get(p, {}).get("exp_avg_sq")
+            weights = 1.0 if v is None else 1 / (v.flatten()[::7].sqrt() + 1e-6)
+            rows.append([(g.flatten()[::7].square() * weights).sum() for g in (p.grad, true)])
+        rows = torch.tensor(rows)
+        sums = o.memory * sums + rows / rows[:, 1].sum()
+        job.inflation = inflation = float(sums[:, 0].sum() / sums[:, 1].sum()) ** 0.5
+        torch.nn.utils.clip_grad_norm_(gradients.parameters, inflation if o.clip else 1.0)
+        factors = (sums[:, 0] / sums[:, 1]).sqrt().tolist() if o.each else [inflation]
+        for group, factor in zip(job.optimizer.param_groups, factors, strict=True):
+            group["lr"] = job._workload.rate_at(job.steps, o.a) * factor**o.comp
+        job.optimizer.step()
+
+    job._update = update
+
+
 def main():
     workload = find(o.model)
     object.__setattr__(workload, "learning_rate", workload.learning_rate * o.lr)
@@ -236,13 +266,20 @@ def main():
         job.optimizer.param_groups[0]["betas"] = (o.beta, 0.99)
     if not o.real:
         job.spine = LabSpine(job.shapes)
+    job.inflation = 1.0
+    if o.comp or o.clip:
+        compensate(job)
     losses = []
     while job.steps < o.steps:
         job.step()
         if job.steps % (o.steps // 40) == 0 and job.steps > o.steps * 0.4:
             losses.append(workload.held_out_loss(job.model))
     means = [f"{np.mean(part):.3f}" for part in np.array_split(losses, 4)]
-    print(*sys.argv[1:], f"| sent {getattr(job.spine, 'bits', o.bits):.4f} |", *means)
+    print(
+        *sys.argv[1:],
+        f"| sent {getattr(job.spine, 'bits', o.bits):.4f} | x{job.inflation:.2f} |",
+        *means,
+    )
 
 
 main()

@@ -95,6 +95,6 @@ GLYPHS = Workload(
     loss=cross_entropy,
     target_loss=0.5,
     batch_size=256,
-    learning_rate=0.1,
+    learning_rate=0.2,
     rate_scaling=_rate_scaling,
 )
