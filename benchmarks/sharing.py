@@ -41,7 +41,6 @@ class Job(NamedTuple):
     size: int
     compute_s: float
     grant: Grant
-    slot: pacing.Slot | None = None
 
 
 class Gateway:
@@ -78,16 +77,18 @@ async def run_job(job, hosts, options, ends_at):
     for exchange in exchanges:
         exchange.join(1, Plan([0, 1], job.size), {0: exchanges[0].address})
         exchange.obey(job.grant)
-        exchange.pacer.slot = job.slot
     chance, transfers = random.Random(options.seed * 1000 + job.index), []
-    await asyncio.sleep(0.3 + chance.random() * job.compute_s)
+    await asyncio.sleep(1.0 + chance.random() * job.compute_s)
     for step in itertools.count(1):
         began = time.monotonic()
         attempts = [exchange.begin(Stamp(1, step, 0, 1), 32.0) for exchange in exchanges]
         for attempt in attempts:
             attempt.ready(1)
-        both = asyncio.gather(*(attempt.finished() for attempt in attempts))
-        if not (await asyncio.wait([both], timeout=ends_at - began))[0]:
+        try:
+            async with asyncio.timeout_at(ends_at):
+                for attempt in attempts:
+                    await attempt.finished()
+        except TimeoutError:
             return [*transfers, (began, inf)]
         transfers.append((began, time.monotonic()))
         await asyncio.sleep(job.compute_s * chance.gauss(1, 0.05))
@@ -110,16 +111,6 @@ def make_jobs(options, capacity):
             Grant(inf, floor, next(priorities)),
         )
         for index in range(options.jobs)
-    ]
-
-
-def with_slots(jobs, period):
-    """Each job's slot is as long as its share of the demand."""
-    demand = np.array([job.size / job.compute_s for job in jobs])
-    lengths = period * demand / demand.sum()
-    slots = zip(lengths.cumsum(), lengths, strict=True)
-    return [
-        job._replace(slot=pacing.Slot(period, *slot)) for job, slot in zip(jobs, slots, strict=True)
     ]
 
 
@@ -173,8 +164,6 @@ def measure(options):
     tenant = Tenant(network, options.tenant, [0, 1], flows=16)
     jobs = make_jobs(options, capacity)
     pacing.INSISTENCE = options.insistence
-    if options.slots:
-        jobs = with_slots(jobs, options.slots)
     hosts = [(network.add_host(0), network.add_host(1)) for _ in jobs]
     ends_at = time.monotonic() + WARM_UP_S + options.seconds
     fork = multiprocessing.get_context("fork")
@@ -208,7 +197,6 @@ def parse():
     add("--spread", type=float, default=4.0, help="largest over smallest, of both")
     add("--priority", type=float, nargs="+", default=[1.0], help="given to the jobs in turn")
     add("--insistence", type=float, default=pacing.INSISTENCE, help="0 takes no turns")
-    add("--slots", type=float, help="take turns by slots, with this period in seconds")
     add("--seconds", type=float, default=15)
     add("--seed", type=int, default=1)
     add("--json", action="store_true")

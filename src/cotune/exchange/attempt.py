@@ -90,7 +90,8 @@ class Attempt:
         if stamp != self.stamp:
             self._foreign_stamps.add(stamp)
         if label.target == self._seat.rank or label.kind is Kind.RESULT:
-            self._arrivals[label].set_result(payload)
+            if not (arrival := self._arrivals[label]).cancelled():
+                arrival.set_result(payload)
         else:
             self._route(Frame(stamp, label, payload, self._seat.mesh.seed))
 

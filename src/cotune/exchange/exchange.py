@@ -14,7 +14,7 @@ from cotune.exchange.arrivals import Arrivals, Events
 from cotune.exchange.attempt import Attempt, Buffers, Seat
 from cotune.exchange.stand_in import StandInAttempt
 from cotune.transport.mesh import Mesh
-from cotune.transport.pacer import Pacer, Usage
+from cotune.transport.pacer import Pacer
 
 # Where other tenants are served first, our queue costs them nothing, and it drains more slowly.
 _PROTECTED_BUFFERS = 3.0
@@ -74,7 +74,7 @@ class Exchange:
         if bits != self._bits:
             self._switch(bits)
         if self.pacer:
-            self.pacer.usage = Usage(int(self._spine_bytes * self.pacer.share))
+            self.pacer.begin(int(self._spine_bytes * self.pacer.share))
         if self._buffers.stand_in is None:
             attempt = Attempt(self._seat, stamp, self._coders)
         else:

@@ -1,7 +1,6 @@
 """How fast a gateway may send: never above its ceiling, and under it only into free capacity."""
 
 from math import exp, inf, log, sqrt
-from typing import NamedTuple
 
 # A sender that wakes this late loses none of its rate.
 BUCKET_DEPTH_S = 0.02
@@ -30,21 +29,6 @@ LEAST_SHARE_LEFT = 0.05
 def insistence(share_left: float) -> float:
     """Multiplies a job's priority. Transfers near their end push ahead, so jobs take turns."""
     return float((2 * max(share_left, LEAST_SHARE_LEFT)) ** -INSISTENCE)
-
-
-SLOT_WEIGHT = 64.0
-
-
-class Slot(NamedTuple):
-    """The other way to take turns: a job has the link for a set part of each period."""
-
-    period: float
-    start: float
-    length: float
-
-    def weight(self, unix_time: float) -> float:
-        inside = (unix_time - self.start) % self.period < self.length
-        return SLOT_WEIGHT**0.5 if inside else SLOT_WEIGHT**-0.5
 
 
 # A direction that trails the other by this share of the transfer gets the most extra weight.
@@ -83,6 +67,8 @@ _QUANTUM_SCALE = 12_800
 # Timers are coarser than this, so a write that is due so soon goes now.
 _TIMER_SLACK_S = 0.0005
 _LOSS_MEMORY_S = 10.0
+# In buffers: a round trip passes four queues.
+_DEEPEST_QUEUE = 5
 
 
 class YieldingWindow:
@@ -126,7 +112,8 @@ class YieldingWindow:
 
     def acknowledged(self, size: int, rtt: float, now: float, held_back: bool) -> None:
         """`held_back` says that the window kept bytes waiting; if not, it has no cause to grow."""
-        self.rtt = rtt
+        # A longer one was a partition or a retransmission, and says no more about the queue.
+        self.rtt = rtt = min(rtt, self._least_rtt + _DEEPEST_QUEUE * self._buffer_s)
         self._least_rtt = min(self._least_rtt, rtt)
         target, queue = self._target(), self._queue_s(now) / self._buffer_s
         self._starting &= queue < target / 2

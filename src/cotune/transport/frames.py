@@ -24,6 +24,9 @@ _TYPE_SHIFT = 30
 # Format; generation, step, attempt, version; kind, origin, target, chunk, phase; size, checksum.
 _HEADER = struct.Struct("!B IQII BHHIB IQ")
 _SEAL = struct.Struct("!I")
+_FRAME_OVERHEAD = 2 * _PREFIX.size + _HEADER.size + _SEAL.size
+# Well under the kernel's limit on the buffers of one write.
+_MOST_PIECES = 256
 
 
 class Record(IntEnum):
@@ -61,9 +64,6 @@ def _sealed(record: Record, content: bytes, seed: int) -> bytes:
     return _prefix(record, len(content) + _SEAL.size) + content + seal
 
 
-_FRAME_OVERHEAD = 2 * _PREFIX.size + _HEADER.size + _SEAL.size
-
-
 class Outbox:
     """What waits to be written to one peer. Messages go before frames."""
 
@@ -97,13 +97,15 @@ class Outbox:
         self._offset, self.frame_bytes = None, 0
 
     def take(self, limit: int) -> list[bytes | memoryview]:
-        """The next pieces of the stream: at most `limit` bytes, and a header's more."""
+        """The next pieces of the stream: at most `limit` bytes, or else a single header."""
         pieces: list[bytes | memoryview] = []
         if self._urgent:
             pieces.append(bytes(self._urgent[:limit]))
             del self._urgent[:limit]
             limit -= len(pieces[0])
         while self._frames and limit > _PREFIX.size and len(pieces) < _MOST_PIECES:
+            if pieces and limit < _FRAME_OVERHEAD:
+                break
             limit -= self._take_from_first_frame(limit, pieces)
         return pieces
 
@@ -121,10 +123,6 @@ class Outbox:
             self._offset = None
             self.frame_bytes -= _PREFIX.size
         return len(header) + _PREFIX.size + len(body)
-
-
-# Well under the kernel's limit on the buffers of one write.
-_MOST_PIECES = 256
 
 
 class Sink(Protocol):

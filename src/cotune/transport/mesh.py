@@ -1,10 +1,12 @@
 """One worker's links to its peers in one generation, kept up for as long as that lasts."""
 
 import asyncio
-import contextlib
+import logging
 import socket
+import time
 from collections.abc import Collection, Mapping
 from functools import partial
+from math import inf
 from typing import Protocol
 
 import numpy as np
@@ -28,6 +30,8 @@ SILENT_TICKS = 5
 _DIAL_TIMEOUT_S = 5.0
 _FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0
 _SCRATCH_BYTES = 1 << 16
+
+_log = logging.getLogger(__name__)
 
 
 class MeshEvents(Protocol):
@@ -178,15 +182,24 @@ class Mesh:
             session.socket.close()
 
     async def _call(self, link: Link, address: Address, identity: str) -> None:
-        loop, ticket, pause = asyncio.get_running_loop(), self._ticket, _FIRST_REDIAL_S
         while True:
-            with contextlib.suppress(OSError):
+            link.attach(await self._reach(link.peer, address, identity))
+            await link.down.wait()
+            await asyncio.sleep(_FIRST_REDIAL_S)
+
+    async def _reach(self, peer: int, address: Address, identity: str) -> socket.socket:
+        ticket, pause = self._ticket, _FIRST_REDIAL_S
+        warn_at = time.monotonic() + SILENT_TICKS * TICK_S
+        while True:
+            try:
                 session = await dial(address, identity, ticket.key, _DIAL_TIMEOUT_S, ticket.dscp)
-                began = loop.time()
-                link.attach(session.socket)
-                await link.down.wait()
-                if loop.time() - began > _LAST_REDIAL_S:
-                    pause = _FIRST_REDIAL_S
+            except OSError as error:
+                if time.monotonic() > warn_at:
+                    warn_at = inf
+                    text = "rank %d cannot reach rank %d at %s, and keeps trying: %r"
+                    _log.warning(text, self._rank, peer, address, error)
+            else:
+                return session.socket
             await asyncio.sleep(pause)
             pause = min(2 * pause, _LAST_REDIAL_S)
 

@@ -1,11 +1,13 @@
 """Holds all that one gateway sends over the spine to its share of the job's grant."""
 
 import asyncio
+import sys
 import time
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
-from cotune.protocol.pacing import Progress, Slot, TokenBucket
+from cotune.core.errors import CotuneError
+from cotune.protocol.pacing import Progress, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
 # One write, and also a connection's bytes in flight, may be this share of an interval's grant.
@@ -47,6 +49,8 @@ class Pacer:
     """Shared by the gateway's connections and by its checkpoint uploads."""
 
     def __init__(self, share: float, interval: float, buffer_s: float) -> None:
+        if sys.platform != "linux":
+            raise CotuneError("a job that spans pods needs Linux, for its reports on TCP")
         self.share = share
         # However long the control interval, peers must hear from us well within their patience.
         self.interval = min(interval, 1.0)
@@ -54,12 +58,19 @@ class Pacer:
         self.bucket = TokenBucket(inf)
         self.floor, self.priority = 0.0, share
         self.usage = Usage()
-        self.slot: Slot | None = None
+        self._uploads = TokenBucket(inf)
 
     def obey(self, grant: Grant) -> None:
         self.bucket.rate = grant.ceiling * self.share
         self.floor = grant.floor * self.share
         self.priority = grant.priority * self.share
+
+    def begin(self, expected_bytes: int) -> None:
+        """Start to count for a new attempt."""
+        if self.usage.busy.seconds:
+            # An upload cannot sense the queue, so it goes as fast as the last round could.
+            self._uploads.rate = max(self.floor, self.usage.sent_bytes / self.usage.busy.seconds)
+        self.usage = Usage(expected_bytes)
 
     @property
     def burst_bytes(self) -> float:
@@ -74,6 +85,7 @@ class Pacer:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""
         while size > 0:
             piece = min(size, self.quantum)
-            now = time.monotonic()
-            await asyncio.sleep(self.bucket.take(wire_bytes(piece), now) - now)
+            for bucket in self._uploads, self.bucket:
+                now = time.monotonic()
+                await asyncio.sleep(bucket.take(wire_bytes(piece), now) - now)
             size -= piece

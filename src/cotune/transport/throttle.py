@@ -24,8 +24,9 @@ _OFFSET_RANGE = 1 << 32
 class _Write(NamedTuple):
     # The offset in the stream just past its last byte.
     end: int
-    # Unix time, which is what the kernel stamps with.
     at: float
+    # What the kernel stamps with.
+    unix_time: float
 
 
 class Throttle:
@@ -68,7 +69,7 @@ class Throttle:
             self._heard_at = now
         self._paid = None
         self.written += size
-        self._writes.append(_Write(self.written, time.time()))
+        self._writes.append(_Write(self.written, now, time.time()))
         self._window.wrote(size, now)
         self._charged += wire_bytes(size, self._counts.segment)
         if of_frames:
@@ -113,7 +114,7 @@ class Throttle:
         # A single packet, such as a vote, has no effect on the queue worth waiting for.
         opens_at = self._window.opens_at(in_flight) if waiting > self._segment else now
         if opens_at > now:
-            self._held_back_at = time.time()
+            self._held_back_at = now
         return opens_at
 
     def _patience(self, now: float) -> float:
@@ -156,11 +157,11 @@ class Throttle:
         # The peer may delay the acknowledgement of a lone packet, so that says little.
         if last is None or size <= min(self._segment, self._pacer.quantum // 2):
             return
-        rtt = tcp.info(self._socket).rtt if stamped_at is None else stamped_at - last.at
+        rtt = tcp.info(self._socket).rtt if stamped_at is None else stamped_at - last.unix_time
+        if not 0 < rtt <= now - last.at:
+            rtt = now - last.at  # Someone has set the clock.
         self._window.floor = self._pacer.floor
         self._window.weight = self._pacer.priority * progress.weight(self._window.quantum)
-        if self._pacer.slot:
-            self._window.weight *= self._pacer.slot.weight(time.time())
         self._window.acknowledged(size, max(rtt, _LEAST_RTT), now, self._held_back_at >= last.at)
 
     def _wait(self, seconds: float) -> int:

@@ -1,0 +1,71 @@
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from cotune.codecs.chunks import split
+from cotune.collective.costs import round_cost
+from cotune.collective.duties import assign
+from cotune.collective.plan import MAX_GROUP, Plan
+from cotune.core.gradients import StandIn
+
+LARGE = 1_500_000_000
+layouts = st.lists(st.integers(1, 70), min_size=1, max_size=5).flatmap(
+    lambda sizes: st.permutations([pod for pod, size in enumerate(sizes) for _ in range(size)])
+)
+
+
+def below(children, rank):
+    return [rank, *(each for child in children(rank) for each in below(children, child))]
+
+
+@given(layouts, st.integers(0, 999))
+def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(pod_of, chunk):
+    plan = Plan(pod_of, LARGE)
+    for pod in plan.pods.values():
+        assert max(map(len, pod.groups)) <= MAX_GROUP
+        reached = below(lambda rank, pod=pod: pod.children(rank, chunk), pod.owner(chunk))
+        assert sorted(reached) == list(pod.ranks)
+        for rank in pod.ranks:
+            for child in pod.children(rank, chunk):
+                assert pod.parent(child, chunk) == rank and child in plan.peers(rank)
+    for rank in plan.owners(chunk):
+        while len(plan.pods) > 1 and rank != plan.merger(chunk):
+            hop = plan.next_hop(rank, plan.merger(chunk), chunk)
+            assert hop in plan.peers(rank)
+            rank = hop
+
+
+@given(layouts, st.booleans(), st.sampled_from([1000, LARGE]))
+def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
+    pod_of, stand_in, size
+):
+    plan, ranks = Plan(pod_of, size), range(len(pod_of))
+    peers = [plan.peers(rank, stand_in=stand_in) for rank in ranks]
+    assert sorted(below(plan.vote_children, 0)) == list(ranks)
+    for rank in ranks:
+        assert all(plan.vote_parent(child) == rank for child in plan.vote_children(rank))
+        assert peers[rank] >= set(plan.vote_children(rank))
+        assert all(rank in peers[peer] for peer in peers[rank])
+        assert plan.share(rank) or all(pod_of[peer] == pod_of[rank] for peer in peers[rank])
+    for pod in plan.pods.values():
+        assert sum(plan.share(rank) or 0 for rank in pod.ranks) == (len(plan.pods) > 1)
+
+
+@pytest.mark.parametrize("pod_size", [16, 40, 128])
+def test_the_cost_of_a_round_is_what_the_plan_really_moves(pod_size):
+    chunks = split(((1 << 18,),) * 1560)
+    size = 4 * chunks[-1].stop
+    plan, sent = Plan([0] * pod_size + [1] * pod_size, size), Counter()
+    for rank in range(pod_size):
+        for duty in assign(plan, rank, chunks):
+            sent[rank] += len(duty.children) + (duty.parent is not None)
+    for chunk in range(len(chunks)):
+        for rank, target in plan.owners(chunk), plan.owners(chunk)[::-1]:
+            while rank != target:
+                sent[rank] += 1
+                rank = plan.next_hop(rank, target, chunk)
+    moving_s = max(sent.values()) * size / len(chunks) / 1e9
+    cost = round_cost(StandIn(size, 1e9, 1e9), 32.0, [pod_size] * 2)
+    assert cost.least_s - cost.before_s - cost.after_s == pytest.approx(moving_s, rel=0.03)

@@ -1,0 +1,80 @@
+import heapq
+from collections import deque
+from itertools import accumulate, combinations
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from cotune.protocol.pacing import BUCKET_DEPTH_S, TokenBucket, YieldingWindow
+
+CAPACITY, BUFFER_S, BASE_RTT, SEGMENT = 12.5e6, 0.01, 1e-4, 1448
+
+
+@given(st.lists(st.tuples(st.floats(0, 0.3), st.integers(1, 100)), max_size=30))
+def test_no_stretch_of_time_holds_more_than_the_rate_and_one_bucket(takes):
+    bucket, sizes = TokenBucket(1000), [size for _, size in takes]
+    asked = accumulate(gap for gap, _ in takes)
+    left = [max(now, bucket.take(size, now)) for now, size in zip(asked, sizes, strict=True)]
+    for first, last in combinations(range(len(takes)), 2):
+        allowed = bucket.rate * (left[last] - left[first] + BUCKET_DEPTH_S)
+        assert sum(sizes[first + 1 : last + 1]) <= allowed + 1e-6
+
+
+def test_a_cut_leaves_no_credit_from_the_old_rate():
+    bucket = TokenBucket(1e9)
+    bucket.take(1, now=0)
+    bucket.rate = 1000
+    assert bucket.take(1000, now=100) == pytest.approx(101 - BUCKET_DEPTH_S)
+
+
+def share_a_queue(windows, load, seconds=3.0):
+    """Senders with endless bytes in one FIFO beside a steady load: their rates, and the queue."""
+    events = [(index * 1e-3, index) for index in range(len(windows))]
+    flying, sent = [deque() for _ in windows], [0] * len(windows)
+    queue_s = then = 0.0
+    queues = []
+    while (now := events[0][0]) < seconds:
+        index = heapq.heappop(events)[1]
+        window, writes = windows[index], flying[index]
+        queue_s, then = min(max(0.0, queue_s - (1 - load) * (now - then)), BUFFER_S), now
+        while writes and writes[0][0] <= now:
+            _, size, rtt = writes.popleft()
+            window.acknowledged(size, rtt, now, held_back=True)
+            if rtt > BUFFER_S:
+                window.lost(now)
+        while (opens_at := window.opens_at(sum(size for _, size, _ in writes))) <= now:
+            size = window.quantum
+            queue_s += size / CAPACITY
+            window.wrote(size, now)
+            writes.append((now + BASE_RTT + queue_s, size, BASE_RTT + queue_s))
+            if now > 1:
+                sent[index] += size
+                queues.append(queue_s)
+        heapq.heappush(events, (min(opens_at, writes[0][0]) if writes else opens_at, index))
+    return [size / (seconds - 1) for size in sent], sum(queues) / len(queues)
+
+
+@pytest.mark.parametrize("senders", [1, 4, 40])
+@pytest.mark.parametrize("load", [0.0, 0.7, 0.9])
+def test_senders_fill_the_free_capacity_evenly_and_stay_inside_the_buffer(senders, load):
+    windows = [YieldingWindow(BUFFER_S, SEGMENT, BASE_RTT) for _ in range(senders)]
+    rates, queue_s = share_a_queue(windows, load)
+    assert sum(rates) == pytest.approx((1 - load) * CAPACITY, rel=0.05)
+    jain_index = sum(rates) ** 2 / senders / sum(rate**2 for rate in rates)
+    assert jain_index > 0.85 and queue_s < BUFFER_S
+
+
+def test_a_heavier_sender_gets_more():
+    windows = [YieldingWindow(BUFFER_S, SEGMENT, BASE_RTT) for _ in range(20)]
+    windows[0].weight = 4.0
+    rates, _ = share_a_queue(windows, 0.7)
+    assert rates[0] / (sum(rates[1:]) / 19) == pytest.approx(4, rel=0.3)
+
+
+@pytest.mark.parametrize("least_rtt", [BASE_RTT, BUFFER_S], ids=["seen empty", "never seen empty"])
+def test_on_a_full_link_a_sender_keeps_to_its_floor(least_rtt):
+    window = YieldingWindow(BUFFER_S, SEGMENT, least_rtt)
+    window.floor = 50_000
+    (rate,), _ = share_a_queue([window], 1.1)
+    assert rate == pytest.approx(window.floor, rel=0.1)

@@ -1,0 +1,103 @@
+import asyncio
+import contextlib
+import socket
+import struct
+
+import pytest
+
+from cotune.core.errors import CotuneError
+from cotune.core.tickets import Address
+from cotune.transport import ChannelClosed, Refused, connect, handshake, serve
+from cotune.transport.sockets import Listener, dial
+
+ANY_PORT = Address("127.0.0.1", 0)
+KEYS = {"alice": b"a" * 32, "bob": b"b" * 32}
+
+
+@contextlib.asynccontextmanager
+async def echoing(**options):
+    async def echo(channel):
+        while True:
+            channel.send(channel.identity.encode() + await channel.receive())
+
+    with contextlib.closing(await serve(ANY_PORT, KEYS.get, echo, **options)) as server:
+        yield server
+
+
+def test_messages_arrive_whole_and_in_order_though_receives_are_cancelled():
+    messages = [b"", b"short", bytes(3_000_000), b"last"]
+
+    async def run():
+        async with echoing() as server:
+            channel, answers = await connect(server.address, "bob", KEYS["bob"]), []
+            for message in messages:
+                channel.send(message)
+            while len(answers) < len(messages):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(0.001):
+                        answers.append(await channel.receive())
+            assert answers == [b"bob" + message for message in messages]
+        with pytest.raises(ChannelClosed):
+            await channel.receive()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("identity", "key"), [("alice", KEYS["bob"]), ("eve", b"")])
+def test_a_caller_without_its_key_is_refused(identity, key):
+    async def run():
+        async with echoing() as server:
+            with pytest.raises(Refused, match=identity):
+                await connect(server.address, identity, key)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("version", "message"),
+    [(handshake.PROTOCOL_VERSION, "does not hold the key"), (9, "version 9")],
+)
+def test_a_listener_without_the_key_or_of_another_version_is_refused(version, message):
+    def pretend(_, writer):
+        writer.write(b"cotune" + struct.pack("!H", version) + b"n" * 16 + b"p" * 16)
+        writers.append(writer)
+
+    async def run():
+        async with await asyncio.start_server(pretend, "127.0.0.1") as server:
+            with pytest.raises(Refused, match=message):
+                await connect(Address(*server.sockets[0].getsockname()), "bob", KEYS["bob"])
+
+    writers = []
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("size", [4, 1 << 31], ids=["unsigned", "oversized"])
+def test_a_bad_message_ends_its_channel_and_no_other(size):
+    async def run():
+        async with echoing() as server:
+            good = await connect(server.address, "bob", KEYS["bob"])
+            with (await dial(server.address, "alice", KEYS["alice"], 30)).socket as bad:
+                bad.send(struct.pack("!I", size) + bytes(16) + b"evil")
+                assert await asyncio.get_running_loop().sock_recv(bad, 100) == b""
+            good.send(b"!")
+            assert await good.receive() == b"bob!"
+
+    asyncio.run(run())
+
+
+def test_listeners_keep_to_their_port_range_and_both_ends_mark_their_packets():
+    async def run():
+        async with echoing() as probe:
+            port = probe.address.port
+        accepted = asyncio.Queue()
+        listener = Listener(ANY_PORT, KEYS.get, accepted.put_nowait, (port, port), dscp=8)
+        assert listener.address.port == port
+        with pytest.raises(CotuneError, match=f"every port from {port} to {port} is in use"):
+            Listener(ANY_PORT, KEYS.get, accepted.put_nowait, (port, port))
+        caller = await dial(listener.address, "bob", KEYS["bob"], 30, dscp=8)
+        for session in caller, await accepted.get():
+            with session.socket as sock:
+                assert sock.getsockopt(socket.IPPROTO_IP, socket.IP_TOS) == 8 << 2
+        listener.close()
+
+    asyncio.run(run())

@@ -1,0 +1,86 @@
+import contextlib
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from cotune.collective.inbox import Kind, Label
+from cotune.core.configuration import Stamp
+from cotune.transport.frames import BadFrame, Frame, Outbox, Reader
+
+STAMP = Stamp(3, 1 << 40, 2, 7)
+SEED = 5
+
+
+class Sink:
+    def __init__(self):
+        self.frames, self.messages = [], []
+
+    def place(self, stamp, label, size):
+        return memoryview(bytearray(size))
+
+    def on_frame(self, stamp, label, payload):
+        self.frames.append((stamp, label.chunk, bytes(payload)))
+
+    def on_message(self, message):
+        self.messages.append(message)
+
+
+def frame(chunk, payload):
+    return Frame(STAMP, Label(Kind.ENCODED, 1, 2, chunk), memoryview(payload), SEED)
+
+
+def read(stream, size=1 << 20, seed=SEED):
+    sink = Sink()
+    reader = Reader(seed, sink)
+    for start in range(0, len(stream), size):
+        reader.feed(memoryview(stream[start : start + size]))
+    return sink
+
+
+@given(
+    payloads=st.lists(st.binary(max_size=400), max_size=5),
+    messages=st.lists(st.binary(max_size=200), max_size=5),
+    write_size=st.integers(64, 500),
+    read_size=st.integers(1, 500),
+)
+def test_any_cutting_of_the_stream_gives_back_what_was_sent(
+    payloads, messages, write_size, read_size
+):
+    outbox, stream, unsent = Outbox(SEED), b"", list(messages)
+    for chunk, payload in enumerate(payloads):
+        outbox.add_frame(frame(chunk, payload))
+    while len(outbox) or unsent:
+        written = b"".join(outbox.take(min(len(outbox), write_size)))
+        assert len(written) <= write_size
+        stream += written
+        if unsent:
+            outbox.add_heartbeat()
+            outbox.add_message(unsent.pop(0))
+    sink = read(stream, read_size)
+    assert sink.frames == [(STAMP, *each) for each in enumerate(payloads)]
+    assert sink.messages == messages
+
+
+def test_a_frame_that_was_cut_short_is_not_delivered():
+    outbox = Outbox(SEED)
+    outbox.add_frame(frame(0, bytes(500)))
+    stream = b"".join(outbox.take(200))
+    outbox.drop_frames()
+    outbox.add_frame(frame(1, b"next"))
+    assert read(stream + b"".join(outbox.take(200))).frames == [(STAMP, 1, b"next")]
+
+
+def test_no_flipped_bit_and_no_other_job_gets_a_frame_delivered():
+    outbox = Outbox(SEED)
+    outbox.add_frame(frame(0, b"gradient"))
+    stream = b"".join(outbox.take(1000))
+    for bit in range(8 * len(stream)):
+        damaged = bytearray(stream)
+        damaged[bit // 8] ^= 1 << bit % 8
+        sink = Sink()
+        with contextlib.suppress(BadFrame):
+            Reader(SEED, sink).feed(memoryview(damaged))
+        assert not sink.frames and not sink.messages
+    with pytest.raises(BadFrame):
+        read(stream, seed=SEED + 1)
