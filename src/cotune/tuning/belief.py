@@ -14,7 +14,7 @@ from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory, Observer
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.stalls import stall_onset
+from cotune.tuning.stalls import find_stall
 from cotune.tuning.timing import nominal_bytes
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
@@ -29,6 +29,7 @@ _USUAL_PROGRESS = 500.0
 _LEAST_SHARE_LEFT = 0.03
 _MAX_FAILURES = 32
 _TRIAL_SPACING = 0.2
+_PATIENCE_GROWTH = 1.25
 
 
 class Belief:
@@ -81,21 +82,25 @@ class Belief:
         if not self._stall_check_due:
             return
         self._stall_check_due = False
-        trace = self.memory.trace
-        onset = stall_onset(trace, self.spec.target_loss)
-        if onset is not None:
-            setting = trace.blocks[onset].setting
+        trace, phase = self.memory.trace, phase_of(self.progress)
+        # Each setting that has already stalled here makes a plateau more likely.
+        earlier = sum(each.phase > phase - 1 for each in self.memory.failures)
+        step_s = self.memory.timing.step_s.value
+        stall = find_stall(trace, self.spec.target_loss, step_s, _PATIENCE_GROWTH**earlier)
+        if stall:
+            setting = trace.blocks[-1].setting
             # Those steps made no progress, so the fit must not see them.
-            del trace.blocks[onset:]
+            del trace.blocks[stall.onset :]
             if self.memory.open_block and self.memory.open_block.setting == setting:
                 self.memory.open_block = None
-            self._fail(setting, "stalled")
+            self._fail(setting, "stalled", stall.doubt)
 
     def restart(self, cause: StartCause, step: int, setting: Setting | None) -> None:
         """The job goes back to `step`. It was last given `setting`."""
         trial = self.memory.trial
-        if cause == "diverged" and setting:
-            self._fail(setting, "diverged")
+        culprit, self.memory.first_skipped = self.memory.first_skipped or setting, None
+        if cause == "diverged" and culprit:
+            self._fail(culprit, "diverged")
         elif trial and (trial.begun or trial.setting == setting):
             self._fail(trial.setting, "interrupted")
         self.memory.trial = None
@@ -132,7 +137,7 @@ class Belief:
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=self._bytes * (timing.overhead.value if timing.overhead.count else 1.0),
-            ruled_out=chance > _RULED_OUT,
+            ruled_out=self._bars(chance),
             progress=progress,
             progress_left=progress_left,
         )
@@ -145,14 +150,15 @@ class Belief:
         """Why each setting that is ruled out is so."""
         failures = [*self.family.failures, *self.memory.failures]
         direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
-        for index in np.flatnonzero(self._failure_chance() > _RULED_OUT):
+        for index in np.flatnonzero(self._bars(self._failure_chance())):
             setting = self.grid.settings[index]
             related = Reason("suspect", f"it is too like {' and '.join(map(str, direct))}")
             yield setting, direct.get(setting, related)
 
-    def _fail(self, setting: Setting, kind: FailureKind) -> None:
+    def _fail(self, setting: Setting, kind: FailureKind, doubt: float = 0.0) -> None:
         memory = self.memory
-        failure = Failure(self.spec.name, setting, kind, memory.step, phase_of(self.progress))
+        phase = phase_of(self.progress)
+        failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt)
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
         memory.failures = [*others, failure][-_MAX_FAILURES:]
         memory.trial = None
@@ -160,13 +166,15 @@ class Belief:
 
     def _failure_chance(self) -> Reals:
         indices = self.family.learner.grid.indices(self.grid.settings)
-        chance = self.family.suspicion[indices]
-        for failure in self.memory.failures:
-            index = self.grid.index.get(failure.setting)
-            # Only a plateau excuses a setting in which this very job has failed.
-            if index is not None and failure.kind != "interrupted":
-                chance[index] = failure.kind == "diverged" or chance[index] > 0
-        return chance
+        return self.family.suspicion[indices]
+
+    def _bars(self, chance: Reals) -> Reals:
+        """Should all be ruled out, a suspect comes before a failure, and an old one before a new."""
+        bars = np.where(chance > _RULED_OUT, chance, 0.0)
+        for age, failure in enumerate(self.memory.failures):
+            if failure.kind != "interrupted" and failure.setting in self.grid.index:
+                bars[self.grid.index[failure.setting]] = 2 + age
+        return bars
 
     def _points(self) -> Points:
         count = len(self.grid)

@@ -12,6 +12,7 @@ from cotune.tuning.outlook import Outlook
 
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
+_OFF_LIMITS = 100
 # Added to a jump in accumulation that could instead be walked for free.
 _NEEDLESS_JUMP = 100.0
 
@@ -55,7 +56,7 @@ class Board:
     def update(self, name: str, outlook: Outlook, off_limits: Mask) -> None:
         row, width = self.row[name], len(outlook.own_s)
         self.log_steps[row, :width] = outlook.log_steps
-        self.barred[row, :width] = RULED_OUT * (outlook.ruled_out | off_limits)
+        self.barred[row, :width] = RULED_OUT * (outlook.ruled_out + _OFF_LIMITS * off_limits)
         self.own_s[row, :width] = outlook.own_s
         self.sent_bytes[row, :width] = outlook.sent_bytes
         self.hidden_s[row] = outlook.hidden_s

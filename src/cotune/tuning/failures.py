@@ -21,14 +21,14 @@ FailureKind = Literal["stalled", "diverged", "interrupted"]
 _INTERRUPTED_SUSPICION = 0.4
 # The odds of a failure that a cause does not explain, against one that it does.
 _COINCIDENCE = 0.08
-# Doubt about a cause shrinks by e for each such span of phase that contradicts it, down to a floor.
-_REFUTING_PHASE, _LEAST_DOUBT = 0.25, 0.03
+# Doubt about a cause shrinks by e for each such span of phase that contradicts it.
+_REFUTING_PHASE = 0.15
 # Training that was healthy earlier in the run says little, as a fault may appear late.
-_EARLIER_HEALTH = 0.2
+_EARLIER_HEALTH = 0.03
 # The odds that a failure says nothing about its setting.
-_FLUKE = 0.04
-_PLATEAU_CERTAINTY = 0.85
+_FLUKE = 0.02
 _SAME_PLATEAU_PHASE = 0.3
+_ONSET_SLACK = 0.15
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -37,6 +37,8 @@ class Failure(Struct, frozen=True, array_like=True):
     kind: FailureKind
     step: int
     phase: float
+    # The odds that it was no failure at all.
+    doubt: float = 0.0
 
     @property
     def reason(self) -> Reason:
@@ -64,26 +66,20 @@ def _blame(
     # Precise rungs and small batches seldom fail.
     coarse = 1 / (1 + failure.setting.bits / 2)
     large = 1 - failure.setting.accumulation**-0.5 + 0.02
-    plateau = 0.1 * (failure.kind == "stalled")
+    plateau = 0.03 * (failure.kind == "stalled")
     odds = np.array([0.4 * coarse, coarse, 0.4 * large, 0.5 * coarse * large, 0.15, plateau])
 
-    for setting in {other.setting for other in failures} - {failure.setting}:
-        explained = causes[:, grid.index[setting]].copy()
-        explained[-1] = any(
-            other.setting == setting
-            and other.kind == "stalled"
-            and abs(other.phase - failure.phase) < _SAME_PLATEAU_PHASE
-            for other in failures
-        )
-        odds *= np.where(explained, 1.0, _COINCIDENCE)
+    for other in failures:
+        if other.setting != failure.setting:
+            explained = causes[:, grid.index[other.setting]].copy()
+            near = abs(other.phase - failure.phase) < _SAME_PLATEAU_PHASE
+            explained[-1] = near and other.kind == "stalled"
+            odds /= np.where(explained, min(_COINCIDENCE + other.doubt, 1.0), 1.0)
     earlier, later = _healthy_spans(grid, failure.phase, traces)
     contradiction = causes @ (later + _EARLIER_HEALTH * earlier)
     contradiction[-1] = later.sum()
-    odds *= _LEAST_DOUBT + np.exp(-contradiction / _REFUTING_PHASE)
-    if odds[-1] > _PLATEAU_CERTAINTY * odds.sum():
-        return np.zeros(len(grid))
-    fluke = _FLUKE * _COINCIDENCE ** (len({other.setting for other in failures}) - 1)
-    return np.asarray(odds[:-1] @ causes[:-1] / (odds[:-1].sum() + fluke))
+    odds *= np.exp(-contradiction / _REFUTING_PHASE)
+    return np.asarray(odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt))
 
 
 def _causes(grid: Grid, setting: Setting) -> tuple[Mask, ...]:
@@ -109,6 +105,6 @@ def _healthy_spans(grid: Grid, phase: float, traces: Sequence[Trace]) -> tuple[R
             start, end = phase_of(progress), phase_of(progress + block.progress)
             progress += block.progress
             if end > phase - 1:
-                spans[int(start >= phase), grid.index[block.setting]] += end - start
+                spans[int(start >= phase + _ONSET_SLACK), grid.index[block.setting]] += end - start
         earlier, later = np.maximum(earlier, spans[0]), np.maximum(later, spans[1])
     return earlier, later

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Reals
@@ -69,9 +70,13 @@ class Family:
         self.heritage = Heritage(most_telling(traces, MAX_ROWS * 2 // 3), list(self.failures))
 
     def blame(self, failure: Failure) -> None:
-        """Keep one failure of each kind for each setting."""
-        key = failure.setting, failure.kind
-        others = [each for each in self.failures if (each.setting, each.kind) != key]
+        """Keep one failure of each kind for each setting. A second witness halves the doubt."""
+        others = []
+        for other in self.failures:
+            if (other.setting, other.kind) != (failure.setting, failure.kind):
+                others.append(other)
+            elif other.job != failure.job:
+                failure = replace(failure, doubt=min(failure.doubt, other.doubt) / 2)
         self.failures = [*others, failure][-_MAX_FAILURES:]
         if failure.setting not in self._settings:
             self._settings.add(failure.setting)

@@ -39,6 +39,8 @@ class JobMemory(Struct, array_like=True):
     failures: list[Failure] = []
     trial: Trial | None = None
     setting: Setting | None = None
+    # The setting under which the present run of skipped steps began.
+    first_skipped: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
 
@@ -62,8 +64,10 @@ class Observer:
             self._recent_losses.clear()
         memory.step = step.step
         memory.trained_s += step.step_s
-        if step.skipped:
+        if step.skipped or math.isnan(step.signals.loss or 0.0):
+            memory.first_skipped = memory.first_skipped or step.setting
             return closed
+        memory.first_skipped = None
         self._average_signals(step.signals, step.step)
         if self._steps_to_skip:
             self._steps_to_skip -= 1

@@ -39,7 +39,7 @@ class _Recording:
         made = self.progress[end] - self.progress[start]
         return timed._replace(
             log_steps=np.log((steps + 0.1) / (made + 0.1)),
-            ruled_out=fails,
+            ruled_out=fails * 1.0,
             progress=progress,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )

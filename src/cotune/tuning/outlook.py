@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from cotune.tuning.arrays import Mask, Reals
+from cotune.tuning.arrays import Reals
 
 
 class Outlook(NamedTuple):
@@ -15,6 +15,7 @@ class Outlook(NamedTuple):
     hidden_s: float
     # Over each of the job's links, in one step.
     sent_bytes: Reals
-    ruled_out: Mask
+    # Above 0 for a setting that is ruled out, and higher the more firmly.
+    ruled_out: Reals
     progress: float
     progress_left: float

@@ -1,6 +1,7 @@
-"""Tells a loss that has stopped falling from one that is merely noisy."""
+"""Tells a loss that has stopped falling from one that is merely noisy, or resting."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -8,25 +9,41 @@ from cotune.tuning.arrays import Reals
 from cotune.tuning.trace import PROGRESS_OFFSET, Trace
 
 # The slope before a suspected stall is taken over this much phase.
-_LOOK_BACK = 0.8
-_MIN_STEPS = 8
-# Many runs sit still during warm-up.
-_WARM_UP_STEPS = 45
-# A stall keeps at most this share of the expected slope, and is this sure to have lost half of it.
-_STALLED_SHARE = 0.2
-_SURE_SHARE, _SURE_DEVIATIONS = 0.6, 2.6
-# A healthy run sheds at least this share of its distance to the target in a unit of phase.
-_LEAST_SLOPE_PER_GAP = 0.3
-_SLOWEST_RIPPLE = 0.02
+_LOOK_BACK, _ANCHOR = 0.8, 0.3
+# A healthy run keeps at least this share of that slope, and in a unit of phase sheds at least this
+# share of its distance to the target.
+_HEALTHY_SHARE, _HEALTHY_SHARE_OF_GAP = 0.6, 0.2
+# A stall keeps at most this share of the least healthy slope.
+_STALLED_SHARE = 0.1
+# The logarithm of the odds by which no slope must beat the least healthy one.
+_LOG_ODDS = 3.0
+# Healthy runs rest, for longest early on. A flat stretch must outlast this many steps, and either
+# this many seconds or this much phase.
+_RESTING_STEPS, _RESTING_S, _RESTING_PHASE = 10, 50.0, 0.9
+# Warm-up, in which many runs sit still, lasts this long, but within these numbers of steps.
+_WARM_UP_S, _WARM_UP_STEPS = 90.0, (16, 80)
+# The span of phase in which the odds that a flat stretch is only a rest fall by e, early and late.
+_REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
+# A point's variance over the median square of its distance from its neighbours' line.
+_VARIANCE_PER_MEDIAN = 1.5
 
 
-def stall_onset(trace: Trace, target: float | None) -> int | None:
-    """The index of the block at which the current setting stopped making progress, if it has.
+class Stall(NamedTuple):
+    # The index of its first block.
+    onset: int
+    # The odds that it is a rest, which would have ended by itself.
+    doubt: float
+
+
+def find_stall(trace: Trace, target: float | None, step_s: float, patience: float) -> Stall | None:
+    """Whether the current setting has stopped making progress. `patience` stretches the wait.
 
     For each possible onset, two lines that meet there are fitted to loss against phase.
     """
     blocks = trace.blocks
-    if len(blocks) < 3 or blocks[-1].last_step < _WARM_UP_STEPS:
+    fewest, most = _WARM_UP_STEPS
+    warm_up_steps = min(max(_WARM_UP_S / (step_s + 1e-9), fewest), most)
+    if len(blocks) < 3 or not blocks[-1].last_step >= warm_up_steps:
         return None
     first = len(blocks) - 1
     while first and blocks[first - 1].setting == blocks[-1].setting:
@@ -35,34 +52,43 @@ def stall_onset(trace: Trace, target: float | None) -> int | None:
     progress, steps, loss, samples = np.array(rows).T
     ends = PROGRESS_OFFSET + trace.origin + np.cumsum(progress)
     phase, starts = np.log(ends - progress / 2), np.log(ends - progress)
-    steps_since = np.cumsum(steps[::-1])[::-1]
-    onsets = np.arange(first, len(blocks) - 1)
-    onsets = onsets[steps_since[onsets] >= _MIN_STEPS]
+    flat_steps, flat_phase = np.cumsum(steps[::-1])[::-1], math.log(ends[-1]) - starts
+    outlasts = np.maximum(flat_steps * step_s / _RESTING_S, flat_phase / _RESTING_PHASE)
+    possible = (outlasts >= patience) & (flat_steps >= _RESTING_STEPS)
+    onsets = first + np.flatnonzero(possible[first:-1])
     if not len(onsets):
         return None
 
-    variance = trace.loss_variance / np.maximum(samples, 1e-9) + _ripple(phase, loss, samples)
+    variance = trace.loss_variance / np.maximum(samples, 1e-9)
+    variance += _ripple(phase[samples > 0], loss[samples > 0], variance[samples > 0])
     since = phase - starts[onsets, None]
-    weights = (since > -_LOOK_BACK) * (samples > 0) / (variance + 1e-30)
-    before, before_sd, after, after_sd = _hinge_slopes(since, loss, weights)
-    expected = before - before_sd
+    weights = (samples > 0) / (variance + 1e-12 * loss**2 + 1e-30)
+    before, before_sd, _, _ = _hinge_slopes(since, loss, weights * (since > -_LOOK_BACK))
+    # The curve bends, so only the blocks just before the onset may anchor the line after it.
+    anchor = np.minimum(flat_phase[onsets, None], _ANCHOR)
+    _, _, after, after_sd = _hinge_slopes(since, loss, weights * (since > -anchor))
+    healthy = _HEALTHY_SHARE * np.maximum(before - before_sd, 0.0)
     if target is not None:
-        expected = np.maximum(expected, _LEAST_SLOPE_PER_GAP * (blocks[-1].loss - target))
-    margin = (_SURE_SHARE * expected - after) / after_sd
-    long_enough = math.log(ends[-1]) - starts[onsets] > _SLOWEST_RIPPLE
-    stalled = long_enough & (expected > 0) & (after < _STALLED_SHARE * expected)
-    stalled &= margin > _SURE_DEVIATIONS
-    return int(onsets[np.where(stalled, margin, 0).argmax()]) if stalled.any() else None
+        healthy = np.maximum(healthy, _HEALTHY_SHARE_OF_GAP * (blocks[-1].loss - target))
+    log_odds = healthy * (healthy / 2 - np.maximum(after, -after_sd)) / after_sd**2
+    log_odds *= after < _STALLED_SHARE * healthy + after_sd
+    best = int(log_odds.argmax())
+    if log_odds[best] < _LOG_ODDS:
+        return None
+    onset = int(onsets[best])
+    span = np.interp(starts[onset], _REST_PHASES, _REST_SPANS)
+    return Stall(onset, float(np.exp(1 - flat_phase[onset] / span) + np.exp(2 - log_odds[best])))
 
 
-def _ripple(phase: Reals, loss: Reals, samples: Reals) -> float:
-    """The variance of recent blocks' losses about the line through their neighbours."""
-    phase, loss = phase[samples > 0][-14:], loss[samples > 0][-14:]
+def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:
+    """How much further recent blocks lie from the line through their neighbours than noise explains."""
+    phase, loss, variance = phase[-16:], loss[-16:], variance[-16:]
     if len(phase) < 3:
         return 0.0
     share = (phase[1:-1] - phase[:-2]) / (phase[2:] - phase[:-2])
     between = loss[:-2] + share * (loss[2:] - loss[:-2])
-    return float(np.median((loss[1:-1] - between) ** 2))
+    squares = (loss[1:-1] - between) ** 2
+    return max(float(np.median(_VARIANCE_PER_MEDIAN * squares - variance[1:-1])), 0.0)
 
 
 def _hinge_slopes(since: Reals, loss: Reals, weights: Reals) -> tuple[Reals, Reals, Reals, Reals]:
