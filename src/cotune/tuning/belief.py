@@ -1,6 +1,7 @@
 """What the tuner believes about one job, and the outlook that it hands to the planner."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
@@ -14,7 +15,7 @@ from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory, Observer
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.stalls import find_stall
+from cotune.tuning.stalls import find_flat
 from cotune.tuning.timing import nominal_bytes
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
@@ -28,8 +29,13 @@ _LOOK_AHEAD = 0.1
 _USUAL_PROGRESS = 500.0
 _LEAST_SHARE_LEFT = 0.03
 _MAX_FAILURES = 32
+_UNSAVED_S, _UNSAVED_SHARE = 45.0, 0.1
+_INTERRUPTED_DOUBT = 1.5
 _TRIAL_SPACING = 0.2
-_PATIENCE_GROWTH = 1.25
+_PATIENCE_GROWTH, _MOST_PATIENCE = 1.15, 20
+_REST_AGAIN = 0.3
+_CLEAR_EVIDENCE, _SOME_EVIDENCE = 2.0, 0.7
+_STALL_ODDS = 0.1
 
 
 class Belief:
@@ -79,21 +85,42 @@ class Belief:
             self._revision = -1
 
     def check_for_stall(self) -> None:
+        """Judge the newest blocks. A setting that was left on a flat stretch is held in doubt."""
         if not self._stall_check_due:
             return
         self._stall_check_due = False
-        trace, phase = self.memory.trace, phase_of(self.progress)
-        # Each setting that has already stalled here makes a plateau more likely.
-        earlier = sum(each.phase > phase - 1 for each in self.memory.failures)
-        step_s = self.memory.timing.step_s.value
-        stall = find_stall(trace, self.spec.target_loss, step_s, _PATIENCE_GROWTH**earlier)
-        if stall:
-            setting = trace.blocks[-1].setting
+        memory, phase = self.memory, phase_of(self.progress)
+        # Each setting that has already stalled here makes a plateau more likely, and a rest less.
+        earlier = [f for f in memory.failures if f.kind == "stalled" and f.phase > phase - 1]
+        patience = _PATIENCE_GROWTH ** min(len(earlier), _MOST_PATIENCE)
+        flat = find_flat(
+            memory.trace,
+            self.family.learner.curve,
+            self.spec.target_loss,
+            memory.timing.step_s.value,
+            patience,
+        )
+        if flat is None:
+            return
+        blocks = memory.trace.blocks[flat.onset :]
+        rest = flat.rest * _REST_AGAIN ** len(earlier)
+        if flat.is_stall:
             # Those steps made no progress, so the fit must not see them.
-            del trace.blocks[stall.onset :]
-            if self.memory.open_block and self.memory.open_block.setting == setting:
-                self.memory.open_block = None
-            self._fail(setting, "stalled", stall.doubt)
+            del memory.trace.blocks[flat.onset :]
+            memory.open_block = None
+        elif blocks[-1].setting == memory.setting:
+            return
+        shares: Counter[Setting] = Counter()
+        for block in blocks:
+            shares[block.setting] += block.progress / sum(each.progress for each in blocks)
+        for setting, share in shares.items():
+            evidence = share * flat.evidence
+            if flat.is_stall and (evidence >= _CLEAR_EVIDENCE or share == max(shares.values())):
+                self._fail(setting, "stalled", rest + math.exp(1 - evidence))
+            elif evidence >= _SOME_EVIDENCE and not (
+                setting == memory.setting and not flat.is_stall
+            ):
+                self._fail(setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS)
 
     def restart(self, cause: StartCause, step: int, setting: Setting | None) -> None:
         """The job goes back to `step`. It was last given `setting`."""
@@ -102,11 +129,16 @@ class Belief:
         if cause == "diverged" and culprit:
             self._fail(culprit, "diverged")
         elif trial and (trial.begun or trial.setting == setting):
-            self._fail(trial.setting, "interrupted")
+            self._fail(trial.setting, "interrupted", _INTERRUPTED_DOUBT)
         self.memory.trial = None
         self._observer.rewind(step)
         self.memory.setting = None
         self._revision = -1
+
+    def wants_checkpoint(self, unsaved_steps: int) -> bool:
+        """A divergence undoes all work since the last checkpoint, and any setting may diverge."""
+        unsaved_s = unsaved_steps * self.memory.timing.step_s.value
+        return unsaved_s > max(_UNSAVED_S, _UNSAVED_SHARE * self.memory.trained_s)
 
     def may_try(self) -> bool:
         """Whether a trial is worth considering: once for each stretch of progress."""
@@ -149,7 +181,7 @@ class Belief:
     def objections(self) -> Iterator[tuple[Setting, Reason]]:
         """Why each setting that is ruled out is so."""
         failures = [*self.family.failures, *self.memory.failures]
-        direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
+        direct = {each.setting: each.reason for each in failures if each.is_verdict}
         for index in np.flatnonzero(self._bars(self._failure_chance())):
             setting = self.grid.settings[index]
             related = Reason("suspect", f"it is too like {' and '.join(map(str, direct))}")
@@ -161,7 +193,8 @@ class Belief:
         failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt)
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
         memory.failures = [*others, failure][-_MAX_FAILURES:]
-        memory.trial = None
+        if memory.trial and memory.trial.setting == setting:
+            memory.trial = None
         self.family.blame(failure)
 
     def _failure_chance(self) -> Reals:
@@ -172,7 +205,7 @@ class Belief:
         """Should all be ruled out, a suspect comes before a failure, and an old one before a new."""
         bars = np.where(chance > _RULED_OUT, chance, 0.0)
         for age, failure in enumerate(self.memory.failures):
-            if failure.kind != "interrupted" and failure.setting in self.grid.index:
+            if failure.is_verdict and failure.setting in self.grid.index:
                 bars[self.grid.index[failure.setting]] = 2 + age
         return bars
 

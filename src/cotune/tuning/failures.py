@@ -1,8 +1,8 @@
 """Settings that stalled or diverged, and what that says about the others.
 
-A failure has several possible causes: the rung, too few bits, too large a batch, both, that one
-setting, or, for a stall, a plateau that no setting would pass. Other failures support a cause that
-explains them too. Healthy training under a setting that a cause would have broken refutes it.
+A failure has many possible causes: too few bits, too large a batch, both at once, one rung, one
+setting, or a plateau that no setting would pass. Other failures support a cause that explains them
+too. Healthy training under a setting that a cause would have broken refutes it.
 """
 
 from collections.abc import Sequence
@@ -15,20 +15,25 @@ from cotune.core.configuration import Reason, Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.trace import Trace, phase_of
 
-FailureKind = Literal["stalled", "diverged", "interrupted"]
+FailureKind = Literal["stalled", "diverged", "doubtful", "interrupted"]
+_VERBS: dict[FailureKind, str] = {
+    "stalled": "stalled",
+    "diverged": "diverged",
+    "doubtful": "may have stalled",
+    "interrupted": "was on trial when it restarted",
+}
 
-# The chance that a trial which ended without a verdict was going badly.
-_INTERRUPTED_SUSPICION = 0.4
+# Prior weights of the kinds of cause.
+_FEW_BITS, _LARGE_BATCH, _BOTH, _ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.4, 0.2, 0.2, 0.1, 0.1, 0.01
 # The odds of a failure that a cause does not explain, against one that it does.
-_COINCIDENCE = 0.08
-# Doubt about a cause shrinks by e for each such span of phase that contradicts it.
+_COINCIDENCE = 0.05
+# The odds that a clear failure says nothing about its setting.
+_FLUKE = 0.02
+# A cause's odds shrink by e for each such span of phase that contradicts it.
 _REFUTING_PHASE = 0.15
 # Training that was healthy earlier in the run says little, as a fault may appear late.
 _EARLIER_HEALTH = 0.03
-# The odds that a failure says nothing about its setting.
-_FLUKE = 0.02
-_SAME_PLATEAU_PHASE = 0.3
-_ONSET_SLACK = 0.15
+_ONSET_SLACK, _UNJUDGED_BLOCKS = 0.15, 4
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -41,70 +46,74 @@ class Failure(Struct, frozen=True, array_like=True):
     doubt: float = 0.0
 
     @property
+    def is_verdict(self) -> bool:
+        """Whether the job must never take the setting again."""
+        return self.kind in ("stalled", "diverged")
+
+    @property
     def reason(self) -> Reason:
-        verb = "was on trial at a restart" if self.kind == "interrupted" else self.kind
-        return Reason(self.kind, f"{self.job} {verb} at {self.setting}, at step {self.step}")
+        text = f"{self.job} {_VERBS[self.kind]} at {self.setting}, at step {self.step}"
+        return Reason(self.kind, text)
 
 
 def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) -> Reals:
     """For each setting, the chance that it would fail where others would not."""
     chance = np.zeros(len(grid))
-    verdicts = [failure for failure in failures if failure.kind != "interrupted"]
-    for failure in failures:
-        if failure.kind == "interrupted":
-            blamed = _INTERRUPTED_SUSPICION * _causes(grid, failure.setting)[-1]
-        else:
-            blamed = _blame(grid, failure, verdicts, traces)
+    if not failures:
+        return chance
+    causes, prior = _causes(grid)
+    spans = _Spans(grid, traces)
+    explains = causes[:, grid.indices(failure.setting for failure in failures)]
+    doubts = np.array([failure.doubt for failure in failures])
+    support = -np.log(np.minimum(_COINCIDENCE + doubts, 1.0))
+    diverged = np.array([failure.kind == "diverged" for failure in failures])
+    for index, failure in enumerate(failures):
+        odds = prior * explains[:, index] / (prior @ explains[:, index])
+        alike = (diverged == diverged[index]) & (np.arange(len(failures)) != index)
+        contradiction = causes @ spans.healthy(failure.phase) / _REFUTING_PHASE
+        odds *= np.exp(explains @ (support * alike) - contradiction)
+        # A plateau, the last cause, would stop every setting alike, so it speaks against none.
+        blamed = odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt)
         chance = np.maximum(chance, blamed)
     return chance
 
 
-def _blame(
-    grid: Grid, failure: Failure, failures: Sequence[Failure], traces: Sequence[Trace]
-) -> Reals:
-    causes = np.array([*_causes(grid, failure.setting), np.ones(len(grid), dtype=bool)])
-    # Precise rungs and small batches seldom fail.
-    coarse = 1 / (1 + failure.setting.bits / 2)
-    large = 1 - failure.setting.accumulation**-0.5 + 0.02
-    plateau = 0.03 * (failure.kind == "stalled")
-    odds = np.array([0.4 * coarse, coarse, 0.4 * large, 0.5 * coarse * large, 0.15, plateau])
-
-    for other in failures:
-        if other.setting != failure.setting:
-            explained = causes[:, grid.index[other.setting]].copy()
-            near = abs(other.phase - failure.phase) < _SAME_PLATEAU_PHASE
-            explained[-1] = near and other.kind == "stalled"
-            odds /= np.where(explained, min(_COINCIDENCE + other.doubt, 1.0), 1.0)
-    earlier, later = _healthy_spans(grid, failure.phase, traces)
-    contradiction = causes @ (later + _EARLIER_HEALTH * earlier)
-    contradiction[-1] = later.sum()
-    odds *= np.exp(-contradiction / _REFUTING_PHASE)
-    return np.asarray(odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt))
-
-
-def _causes(grid: Grid, setting: Setting) -> tuple[Mask, ...]:
-    """The settings that each cause would break. The last is the setting alone."""
-    rung, coarser = grid.bits == setting.bits, grid.bits <= setting.bits
-    larger = grid.accumulation >= setting.accumulation
-    return (
-        rung,
-        coarser,
-        larger,
-        coarser & larger,
-        rung & (grid.accumulation == setting.accumulation),
+def _causes(grid: Grid) -> tuple[Mask, Reals]:
+    """The settings that each cause would break, and its prior weight."""
+    coarse = grid.bits <= grid.rungs[:-1, None]
+    large = grid.accumulation >= np.unique(grid.accumulation)[1:, None]
+    # Precise rungs seldom fail.
+    frailty = 1 / (1 + grid.rungs**2 / 4)
+    kinds = (
+        (coarse, frailty[:-1], _FEW_BITS),
+        (large, np.ones(len(large)), _LARGE_BATCH),
+        (coarse[:, None] & large, np.repeat(frailty[:-1], len(large)), _BOTH),
+        (grid.bits == grid.rungs[:, None], frailty, _ONE_RUNG),
+        (np.eye(len(grid), dtype=bool), frailty[grid.rung_of], _ONE_SETTING),
+        (np.ones(len(grid), dtype=bool), np.ones(1), _PLATEAU),
     )
+    masks = np.concatenate([mask.reshape(-1, len(grid)) for mask, _, _ in kinds])
+    return masks, np.concatenate([total * each / (each.sum() or 1) for _, each, total in kinds])
 
 
-def _healthy_spans(grid: Grid, phase: float, traces: Sequence[Trace]) -> tuple[Reals, Reals]:
-    """For each setting, the phase that it covered shortly before `phase`, and after it."""
-    earlier, later = np.zeros(len(grid)), np.zeros(len(grid))
-    for trace in traces:
-        progress, spans = trace.origin, np.zeros((2, len(grid)))
-        # The newest blocks may be a stall that has not been noticed yet.
-        for block in trace.blocks[:-3]:
-            start, end = phase_of(progress), phase_of(progress + block.progress)
-            progress += block.progress
-            if end > phase - 1:
-                spans[int(start >= phase + _ONSET_SLACK), grid.index[block.setting]] += end - start
-        earlier, later = np.maximum(earlier, spans[0]), np.maximum(later, spans[1])
-    return earlier, later
+class _Spans:
+    """The stretches of phase that jobs have covered at each setting."""
+
+    def __init__(self, grid: Grid, traces: Sequence[Trace]) -> None:
+        rows = []
+        for owner, trace in enumerate(traces):
+            progress = trace.origin
+            # The newest blocks may be a stall that has not been noticed yet.
+            for block in trace.blocks[:-_UNJUDGED_BLOCKS]:
+                cell = owner * len(grid) + grid.index[block.setting]
+                rows.append((cell, phase_of(progress), phase_of(progress + block.progress)))
+                progress += block.progress
+        cells, self._starts, self._ends = np.array(rows).reshape(-1, 3).T
+        self._cells, self._shape = cells.astype(np.intp), (max(1, len(traces)), len(grid))
+
+    def healthy(self, phase: float) -> Reals:
+        """For each setting, the most phase that one job has covered with it from `phase` on."""
+        weight = np.where(self._starts >= phase + _ONSET_SLACK, 1.0, _EARLIER_HEALTH)
+        weight *= (self._ends - self._starts) * (self._ends > phase - 1)
+        covered = np.bincount(self._cells, weight, self._shape[0] * self._shape[1])
+        return np.asarray(covered.reshape(self._shape).max(axis=0))

@@ -11,8 +11,8 @@ from cotune.tuning.damping import MIN_GAIN, Momentum, MoveBudget
 
 # Bounds the time of a pass. The next pass goes on where this one stopped.
 _MOST_MOVES = 24
-# Above 0, a second counts for more in a job that is short, as in a geometric mean it does at 1.
-_SHORT_JOB_BIAS = 1.0
+# Jobs fall into step and take turns, so they harm each other less than random arrivals would.
+_PRICE = 0.6
 # A setting is expected to last this long, or for the rest of the job.
 _TENURE_S = 300.0
 
@@ -43,11 +43,13 @@ class Planner:
     def revalue(self, weights: Reals, trained_s: Reals) -> None:
         """The objective is a weighted mean of log times, so a second is worth weight / time."""
         total_s = trained_s + self.steps_left * self.congestion.step_s
-        self._board.value = weights / total_s**_SHORT_JOB_BIAS
+        self._board.value = weights / total_s
         self.congestion = self._board.congestion(self._capacity)
 
     def costs(self, rows: slice = slice(None)) -> Reals:
-        return self._board.costs(self.congestion.pace, self._priced * self.congestion.price, rows)
+        return self._board.costs(
+            self.congestion.pace, self._priced * _PRICE * self.congestion.price, rows
+        )
 
     def extra_costs(self, row: int) -> Reals:
         """Each setting's cost over the job's present one, the switch included."""

@@ -41,7 +41,9 @@ def make_policy(name: str, fleet: FleetSpec, future: Future | None = None) -> Po
         if future is None:
             raise InputError("the oracle must be told the future, so it runs only in the simulator")
         return OraclePolicy(fleet, future)
-    known = ", ".join([*SEARCHES, "bandit", "independent", "untuned", "fixed:BITS:ACCUMULATION", "oracle"])
+    known = ", ".join(
+        [*SEARCHES, "bandit", "independent", "untuned", "fixed:BITS:ACCUMULATION", "oracle"]
+    )
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 

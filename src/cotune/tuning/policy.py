@@ -33,6 +33,8 @@ class Decision(Struct, frozen=True):
     reason: Reason
     # The controller holds a risky change back until a recent checkpoint is acknowledged.
     risky: bool = False
+    # Asks for a checkpoint ahead of time. The rest of the decision may well change nothing.
+    checkpoint: bool = False
 
 
 class Assessment(Struct, frozen=True):

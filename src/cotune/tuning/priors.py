@@ -9,10 +9,10 @@ from cotune.tuning.arrays import Reals
 
 # The critical batch of a job about which nothing is known: small at first, and growing with phase.
 _BATCH_PHASES = (2.0, 5.5, 9.0)
-_TYPICAL_BATCHES = np.log((1.5, 9.0, 16.0))
+_TYPICAL_BATCHES = np.log((1.5, 12.0, 20.0))
 _BATCH_SPREAD = 1.3
-# A sound noise scale reads somewhat under the critical batch, most of all during warm-up.
-_BATCH_PER_NOISE_SCALE = 1.5
+# The critical batch outgrows a sound noise scale as a run goes on, and has a floor in warm-up.
+_SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.5, 5.5), (0.8, 2.0)
 _WARM_UP_BATCH = 0.6
 _SOUND_SPREAD = 0.6
 # A broken one may be off by a hundred times.
@@ -34,7 +34,8 @@ _QUANTISER_SLACK = 1.0
 def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     """The critical batch in micro-batches. The less plausible a signal, the less it counts."""
     typical = np.interp(phase, _BATCH_PHASES, _TYPICAL_BATCHES)
-    reading = np.log(_BATCH_PER_NOISE_SCALE * np.exp(noise_scale) + _WARM_UP_BATCH)
+    factor = np.interp(phase, _SOUND_PHASES, _BATCH_PER_NOISE_SCALE)
+    reading = np.log(factor * np.exp(noise_scale) + _WARM_UP_BATCH)
     absent = np.isnan(reading)
     surprise = np.where(absent, 0.0, reading - typical)
 

@@ -273,6 +273,8 @@ class SearchPolicy:
                 regrants += reason is not None
             if reason:
                 yield Decision(name, setting, replace(due, priority=priority), reason, risky)
+            elif self._knowledge.beliefs[name].wants_checkpoint(view.step - view.checkpoint_step):
+                yield Decision(name, held.setting, held.grant, held.reason, held.risky, True)
 
     def _equal_grants(self) -> EqualGrants:
         if self._grants is None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cotune.tuning.arrays import Reals
+from cotune.tuning.curve import Curve
 from cotune.tuning.trace import PROGRESS_OFFSET, Trace
 
 # The slope before a suspected stall is taken over this much phase.
@@ -13,6 +14,8 @@ _LOOK_BACK, _ANCHOR = 0.8, 0.3
 # A healthy run keeps at least this share of that slope, and in a unit of phase sheds at least this
 # share of its distance to the target.
 _HEALTHY_SHARE, _HEALTHY_SHARE_OF_GAP = 0.6, 0.2
+# With a target still ahead, it also keeps this share of its mean slope since it began.
+_HEALTHY_SHARE_OF_MEAN = 0.08
 # A stall keeps at most this share of the least healthy slope.
 _STALLED_SHARE = 0.1
 # The logarithm of the odds by which no slope must beat the least healthy one.
@@ -28,15 +31,23 @@ _REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
 _VARIANCE_PER_MEDIAN = 1.5
 
 
-class Stall(NamedTuple):
+class Flat(NamedTuple):
+    """The stretch at the end of a trace that looks most like a stall."""
+
     # The index of its first block.
     onset: int
+    # The logarithm of the odds by which no slope beats the least healthy one.
+    evidence: float
     # The odds that it is a rest, which would have ended by itself.
-    doubt: float
+    rest: float
+    # Whether it is sure and long enough to act on.
+    is_stall: bool
 
 
-def find_stall(trace: Trace, target: float | None, step_s: float, patience: float) -> Stall | None:
-    """Whether the current setting has stopped making progress. `patience` stretches the wait.
+def find_flat(
+    trace: Trace, curve: Curve | None, target: float | None, step_s: float, patience: float
+) -> Flat | None:
+    """`patience` stretches the time that a stall must last.
 
     For each possible onset, two lines that meet there are fitted to loss against phase.
     """
@@ -45,39 +56,41 @@ def find_stall(trace: Trace, target: float | None, step_s: float, patience: floa
     warm_up_steps = min(max(_WARM_UP_S / (step_s + 1e-9), fewest), most)
     if len(blocks) < 3 or not blocks[-1].last_step >= warm_up_steps:
         return None
-    first = len(blocks) - 1
-    while first and blocks[first - 1].setting == blocks[-1].setting:
-        first -= 1
     rows = [(b.progress, b.steps, b.loss, b.losses * b.setting.accumulation) for b in blocks]
     progress, steps, loss, samples = np.array(rows).T
     ends = PROGRESS_OFFSET + trace.origin + np.cumsum(progress)
     phase, starts = np.log(ends - progress / 2), np.log(ends - progress)
     flat_steps, flat_phase = np.cumsum(steps[::-1])[::-1], math.log(ends[-1]) - starts
-    outlasts = np.maximum(flat_steps * step_s / _RESTING_S, flat_phase / _RESTING_PHASE)
-    possible = (outlasts >= patience) & (flat_steps >= _RESTING_STEPS)
-    onsets = first + np.flatnonzero(possible[first:-1])
-    if not len(onsets):
+    seen = samples > 0
+    if seen.sum() < 3 or not seen[-1]:
         return None
 
     variance = trace.loss_variance / np.maximum(samples, 1e-9)
-    variance += _ripple(phase[samples > 0], loss[samples > 0], variance[samples > 0])
-    since = phase - starts[onsets, None]
-    weights = (samples > 0) / (variance + 1e-12 * loss**2 + 1e-30)
+    variance += _ripple(phase[seen], loss[seen], variance[seen]) + 1e-12 * loss**2 + 1e-30
+    since, weights = phase - starts[:, None], seen / variance
     before, before_sd, _, _ = _hinge_slopes(since, loss, weights * (since > -_LOOK_BACK))
     # The curve bends, so only the blocks just before the onset may anchor the line after it.
-    anchor = np.minimum(flat_phase[onsets, None], _ANCHOR)
+    anchor = np.minimum(flat_phase[:, None], _ANCHOR)
     _, _, after, after_sd = _hinge_slopes(since, loss, weights * (since > -anchor))
-    healthy = _HEALTHY_SHARE * np.maximum(before - before_sd, 0.0)
+    mean_slope = (loss[seen][0] - loss[-1]) / flat_phase[0]
+    fitted = curve.slope(starts - _ANCHOR) if curve else math.inf
+    healthy = _HEALTHY_SHARE * np.clip(before - before_sd, 0.0, np.minimum(fitted, abs(mean_slope)))
     if target is not None:
-        healthy = np.maximum(healthy, _HEALTHY_SHARE_OF_GAP * (blocks[-1].loss - target))
-    log_odds = healthy * (healthy / 2 - np.maximum(after, -after_sd)) / after_sd**2
-    log_odds *= after < _STALLED_SHARE * healthy + after_sd
-    best = int(log_odds.argmax())
-    if log_odds[best] < _LOG_ODDS:
+        least = max(
+            _HEALTHY_SHARE_OF_GAP * (loss[-1] - target), _HEALTHY_SHARE_OF_MEAN * mean_slope
+        )
+        healthy = np.maximum(healthy, least)
+    evidence = healthy * (healthy / 2 - np.maximum(after, -after_sd)) / after_sd**2
+    evidence *= after < _STALLED_SHARE * healthy + after_sd
+
+    outlasts = np.maximum(flat_steps * step_s / _RESTING_S, flat_phase / _RESTING_PHASE)
+    is_stall = (outlasts >= patience) & (flat_steps >= _RESTING_STEPS) & (evidence >= _LOG_ODDS)
+    is_stall[-1] = False
+    onset = int(np.where(is_stall | ~is_stall.any(), evidence, 0.0).argmax())
+    if evidence[onset] <= 0:
         return None
-    onset = int(onsets[best])
-    span = np.interp(starts[onset], _REST_PHASES, _REST_SPANS)
-    return Stall(onset, float(np.exp(1 - flat_phase[onset] / span) + np.exp(2 - log_odds[best])))
+    rest = math.exp(1 - flat_phase[onset] / np.interp(starts[onset], _REST_PHASES, _REST_SPANS))
+    return Flat(onset, float(evidence[onset]), rest, bool(is_stall[onset]))
 
 
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:

@@ -19,8 +19,9 @@ _MEMORY_STEPS = 8
 # Steps are grouped by the length of their crossing, this many groups to a factor of e.
 _BINS_PER_E = 2.5
 _MAX_BINS = 14
-# Some of the crossing counts as hidden only if that explains this much more of the steps' times.
+# Some of the crossing counts as hidden if that leaves this share of the misfit, or less.
 _HIDDEN_EVIDENCE = 0.5
+_HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
 
 
@@ -96,12 +97,19 @@ class Timing(Struct, array_like=True):
         rows = [(x.value, y.value, min(x.count, 4)) for x, y in self.exchanges.values()]
         busy, exchange, weight = np.array(rows).T
         weight /= weight.sum()
-        knees = np.concatenate(([0.0], busy, busy * 0.85, np.minimum(busy * 1.2, busy.max())))
+        shortest = int(busy.argmin())
+        # A crossing much shorter than the whole exchange may be hidden in it. To assume so is
+        # safe: the job then sends more, and sees. The opposite belief would never be tested.
+        hopeful = exchange[shortest] * (exchange[shortest] > 2 * busy[shortest])
+        seen = (busy, busy * 0.85, np.minimum(busy * 1.2, busy.max()))
+        knees = np.concatenate(([0.0, _HOPE * hopeful], *seen))
         rests = exchange - np.maximum(busy, knees[:, None])
         rest = rests @ weight
         misfit = (rests - rest[:, None]) ** 2 @ weight
         best = int(misfit.argmin())
-        if misfit[best] >= (1 - _HIDDEN_EVIDENCE) * misfit[0]:
+        if misfit[1] <= misfit[best] / _HIDDEN_EVIDENCE + (_JITTER * hopeful) ** 2:
+            best = 1
+        elif misfit[best] >= _HIDDEN_EVIDENCE * misfit[0]:
             best = 0
         return float(rest[best]), float(knees[best])
 
