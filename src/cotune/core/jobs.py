@@ -53,3 +53,5 @@ class FleetSpec(Struct, frozen=True):
     control_interval: float = 1.0
     policy: str = "joint"
     seed: int = 0
+    # The one pod that has the checkpoint store. None: every pod reaches it without the spine.
+    store_pod: int | None = None
