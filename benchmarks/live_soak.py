@@ -39,7 +39,7 @@ def disk_bytes(folder: Path) -> int:
 
 
 def sample(run: psutil.Process, out: Path) -> dict[str, float]:
-    """Of each kind of process, the largest. Memory leaves out mapped files, which can be evicted."""
+    """Of each kind of process, the largest. Memory leaves out mapped files."""
     usage: dict[str, float] = defaultdict(float)
 
     def note(name: str, value: float) -> None:

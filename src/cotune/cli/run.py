@@ -16,6 +16,7 @@ from cotune.core.errors import InputError
 if TYPE_CHECKING:
     from cotune.history.results import Results
     from cotune.scenario.model import Scenario
+    from cotune.testbed.machines import Machines
 
 app = typer.Typer()
 
@@ -35,6 +36,13 @@ def run(
     workers_per_process: Annotated[
         int | None, typer.Option(min=1, help="Replay workers that share a process.")
     ] = None,
+    machines: Annotated[
+        str | None,
+        typer.Option(
+            metavar="A,B,...",
+            help="Spread the run over these machines. Give each the same command.",
+        ),
+    ] = None,
     seed: Seed = None,
     out: Annotated[
         Path | None, typer.Option(help="A folder for the history and logs; by default in runs/.")
@@ -43,10 +51,15 @@ def run(
 ) -> None:
     """Run a scenario live. Exits 1 if a promise is broken or a worker fails by itself."""
     from cotune.scenario.loading import load
+    from cotune.testbed.machines import Machines
 
     scenario = load(path, seed)
     out = out or default_folder(path)
-    clean = play(scenario, policy, out, scale, workers_per_process)
+    spread = None if machines is None else Machines.find(machines.split(","))
+    clean = play(scenario, policy, out, scale, workers_per_process, spread)
+    if spread and spread.this != 0:
+        progress_console.print("This machine's part is done. The first machine has the results.")
+        raise typer.Exit(0 if clean else 1)
     outcome = conclude(out, as_json)
     raise typer.Exit(0 if clean and not outcome.violations else 1)
 
@@ -61,6 +74,7 @@ def play(
     out: Path,
     scale: float | None = None,
     workers_per_process: int | None = None,
+    machines: "Machines | None" = None,
 ) -> bool:
     """Run it in a sandbox, showing progress. False if a worker failed with no fault to blame."""
     from cotune.cli.progress import following
@@ -79,7 +93,7 @@ def play(
     progress_console.print("Starting the controllers, the store and the links.")
     try:
         with following(out, progress_console):
-            return run_scenario(scenario, policy, out, scale, workers_per_process)
+            return run_scenario(scenario, policy, out, scale, workers_per_process, machines)
     except KeyboardInterrupt:
         progress_console.print(f"Stopped. The history so far is in {out}.")
         sys.exit(_INTERRUPTED)

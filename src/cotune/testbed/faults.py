@@ -31,23 +31,34 @@ class Victims(Protocol):
 
 
 class Injector:
-    def __init__(self, stage: Stage, victims: Callable[[Target], Victims]) -> None:
-        """Make it before any node starts."""
-        self.struck = 0
+    def __init__(self, stage: Stage, victims: Callable[[Target], Victims | None]) -> None:
+        """Make it before any node starts. It leaves alone the targets on other machines."""
         self._stage = stage
-        self._victims = victims
-        for fault in stage.scenario.faults:
+        self._struck = 0
+        self._faults = [
+            (fault, found)
+            for fault in stage.scenario.faults
+            if (found := victims(fault.target)) and found.candidates(fault.target)
+        ]
+        for fault, found in self._faults:
             if fault.do == "skew":
-                for node in victims(fault.target).candidates(fault.target):
+                for node in found.candidates(fault.target):
                     node.allow_skew()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for number, fault in enumerate(self._stage.scenario.faults):
-                tasks.create_task(self._inject(fault, self._stage.scratch / f"old-disks-{number}"))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for number, (fault, victims) in enumerate(self._faults):
+                    old_disks = self._stage.scratch / f"old-disks-{number}"
+                    tasks.create_task(self._inject(fault, victims, old_disks))
+        finally:
+            if missed := len(self._faults) - self._struck:
+                self._stage.note(
+                    f"{missed} of {len(self._faults)} faults were due when what they aim at "
+                    "was not running."
+                )
 
-    async def _inject(self, fault: ScheduledFault, old_disks: Path) -> None:
-        victims = self._victims(fault.target)
+    async def _inject(self, fault: ScheduledFault, victims: Victims, old_disks: Path) -> None:
         if fault.do == "rollback":
             await self._stage.until(fault.at - ROLLBACK_AGE)
             old_disks.mkdir()
@@ -57,7 +68,7 @@ class Injector:
         await self._stage.until(fault.at)
         if not (nodes := await victims.resolve(fault.target)):
             return
-        self.struck += 1
+        self._struck += 1
         self._stage.history.write(Fault(time.time(), fault.label, str(fault.target)))
         async with AsyncExitStack() as in_force:
             effects = (each for node in nodes for each in self._effects(fault, node, old_disks))

@@ -1,10 +1,8 @@
 """One job of a live run: its hosts, its worker processes, and when it is over."""
 
 import asyncio
-import itertools
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from functools import partial
 
 import msgspec
@@ -14,6 +12,7 @@ from cotune.history.events import JobSubmitted
 from cotune.scenario.faults import Target
 from cotune.scenario.model import ModelJob, ReplayJob
 from cotune.testbed.fork_server import Order
+from cotune.testbed.layout import Berth, Ranks, berths, machine_for
 from cotune.testbed.meters import count_job
 from cotune.testbed.network import Host
 from cotune.testbed.nodes import Node
@@ -25,11 +24,9 @@ _LEAD_PORT = 7000
 # How long the others get to exit, once one worker has said that the job is done.
 _EXIT_GRACE_S = 10.0
 
-Ranks = tuple[int, ...]
-
 
 class LiveJob:
-    """Its workers in a pod share a host, except that any which is to be cut off has its own."""
+    """The part of a job that runs on this machine."""
 
     def __init__(
         self, stage: Stage, job: ReplayJob | ModelJob, number: int, forks: Forks, per_process: int
@@ -44,35 +41,34 @@ class LiveJob:
         self._running = False
         self._hosts: dict[int, list[Host]] = defaultdict(list)
         self._by_rank: dict[int, Node] = {}
-        faults = [fault for fault in stage.scenario.faults if fault.target.job == job.name]
-        alone = {int(fault.target.which) for fault in faults}
-        cut_off = {fault.target.which for fault in faults if fault.do == "isolate"}
-        shared = {pod: self._add_host(pod) for pod in job.pod_sizes}
-        for ranks in _processes(job, alone, per_process if isinstance(job, ReplayJob) else 1):
-            pod = job.pod_of(ranks[0])
-            host = self._add_host(pod) if ranks[0] in cut_off else shared[pod]
-            name = f"job-{number}-rank-{ranks[0]}"
-            node = Node(name, host, stage.logs, partial(self._launch, ranks))
-            self._by_rank |= dict.fromkeys(ranks, node)
-        self._lead = Address(self._by_rank[0].host.address, _LEAD_PORT)
-
-    def admit(self, ticket: Ticket) -> None:
-        self._ticket = ticket
-        self._ticket_file.write_bytes(msgspec.json.encode(ticket))
+        self._lead: Address
+        for berth in berths(stage.scenario, job, per_process):
+            machine = machine_for(number + job.pods.index(berth.pod), stage.machines)
+            if machine == stage.network.machine:
+                address = self._settle(berth, number).address
+            else:
+                address = stage.network.new_address(berth.pod, machine)
+            if berth.processes[0][0] == 0:
+                self._lead = Address(address, _LEAD_PORT)
 
     def candidates(self, target: Target) -> list[Node]:
-        return [self._by_rank[int(target.which)]]
+        node = self._by_rank.get(int(target.which))
+        return [node] if node else []
 
     async def resolve(self, target: Target) -> list[Node]:
         return self.candidates(target) if self._running else []
 
-    async def run(self) -> None:
-        job = self._job
+    async def run(self, ticket: Ticket) -> None:
+        job, pods = self._job, tuple(self._job.pod_sizes)
+        if not self._by_rank:
+            return
+        self._ticket = ticket
+        self._ticket_file.write_bytes(msgspec.json.encode(ticket))
         await self._stage.until(job.start)
-        pods = tuple(job.pod_sizes)
-        self._stage.history.write(
-            JobSubmitted(time.time(), job.name, job.workers, pods, job.target_loss, job.weight)
-        )
+        if 0 in self._by_rank:
+            self._stage.history.write(
+                JobSubmitted(time.time(), job.name, job.workers, pods, job.target_loss, job.weight)
+            )
         counting = asyncio.create_task(count_job(self._stage, job.name, self._hosts))
         nodes = dict.fromkeys(self._by_rank.values())
         workers = {asyncio.create_task(node.run()): node for node in nodes}
@@ -99,9 +95,14 @@ class LiveJob:
                 )
                 return
 
-    def _add_host(self, pod: int) -> Host:
-        self._hosts[pod].append(self._stage.network.add_host(pod))
-        return self._hosts[pod][-1]
+    def _settle(self, berth: Berth, number: int) -> Host:
+        host = self._stage.network.add_host(berth.pod)
+        self._hosts[berth.pod].append(host)
+        for ranks in berth.processes:
+            name = f"job-{number}-rank-{ranks[0]}"
+            node = Node(name, host, self._stage.logs, partial(self._launch, ranks))
+            self._by_rank |= dict.fromkeys(ranks, node)
+        return host
 
     async def _launch(self, ranks: Ranks, node: Node) -> Process:
         if isinstance(self._job, ModelJob):
@@ -150,14 +151,3 @@ def workload_command(job: ModelJob, seed: int) -> list[str]:
             values = value if isinstance(value, list) else [value]
             command += [f"--{key.replace('_', '-')}", *map(str, values)]
     return command
-
-
-def _processes(job: ReplayJob | ModelJob, alone: set[int], size: int) -> Iterator[Ranks]:
-    """Neighbours in a pod share a process, but not with a worker that a fault will strike."""
-
-    def kind(rank: int) -> tuple[int, int | None]:
-        return job.pod_of(rank), rank if rank in alone else None
-
-    for _, neighbours in itertools.groupby(range(job.workers), kind):
-        ranks = tuple(neighbours)
-        yield from (ranks[first : first + size] for first in range(0, len(ranks), size))

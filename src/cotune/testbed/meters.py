@@ -9,7 +9,7 @@ import psutil
 
 from cotune.history.events import Event, LinkCounted, SpineCounted
 from cotune.scenario.loads import Background
-from cotune.testbed.network import DIRECTIONS, Direction, Host
+from cotune.testbed.network import DIRECTIONS, Direction, Host, Network
 from cotune.testbed.stage import Stage
 from cotune.testbed.tenants import Tenant
 
@@ -23,10 +23,11 @@ _SATURATED_SHARE_TO_NOTE = 0.1
 
 
 class Backgrounds:
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, network: Network) -> None:
         self._stage = stage
+        self._network = network
         self._tenants = [
-            Tenant(stage.network, background.transport, background.pods, background.flows)
+            Tenant(network, background.transport, background.pods, background.flows)
             for background in stage.scenario.backgrounds
         ]
         self._dropped = False
@@ -37,7 +38,7 @@ class Backgrounds:
 
     def verify(self) -> None:
         """Note any generator whose load, as the kernel counted it, was not the scenario's."""
-        least = _SHORTEST_VERIFIED_S * _LOAD_TOLERANCE * self._stage.network.shape.capacity
+        least = _SHORTEST_VERIFIED_S * _LOAD_TOLERANCE * self._network.shape.capacity
         for number, tenant in enumerate(self._tenants):
             wanted = tenant.wanted_bytes()
             sent = [count for way in DIRECTIONS for count in tenant.sent_bytes(way).values()]
@@ -62,7 +63,7 @@ class Backgrounds:
             await asyncio.sleep(self._stage.scenario.control_interval / _COUNTS_PER_INTERVAL)
 
     def _link_counts(self) -> Iterator[LinkCounted]:
-        for pod, tap in enumerate(self._stage.network.taps):
+        for pod, tap in enumerate(self._network.taps):
             tenants = [tenant for tenant in self._tenants if pod in tenant.pods]
             for direction, count in tap.read().items():
                 self._dropped |= count.dropped_packets > 0
@@ -118,6 +119,6 @@ async def watch_processors(stage: Stage) -> None:
     finally:
         if saturated > _SATURATED_SHARE_TO_NOTE * samples:
             stage.note(
-                f"This machine's {len(cores)} cores were full for {saturated / samples:.0%} of "
-                "the run, so times are longer than a cluster's would be."
+                f"The {len(cores)} cores of machine {stage.network.machine} were full for "
+                f"{saturated / samples:.0%} of the run, so times are longer than a cluster's."
             )

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from cotune.testbed.sandbox import NEW_NETWORK, NoNamespaces, system_call
 
-# Every cable has two ends, so every end can have the same hardware address and the same permanent
-# neighbour. Nothing then asks ARP, whose table has one small limit for the whole machine.
-_HARDWARE_ADDRESS = "02:00:00:00:00:01"
+# Every cable has the same two hardware addresses, and each end knows the other for good. Nothing
+# then asks ARP, whose table has one small limit for the whole machine.
+_NEAR_END, _FAR_END = "02:00:00:00:00:01", "02:00:00:00:00:02"
 _OTHER_END = "169.254.0.1"
 
 _SETTINGS = {
@@ -98,16 +98,17 @@ class Namespace:
 def connect(near: Namespace, near_device: str, far: Namespace, far_device: str) -> None:
     near.ip(
         f"link add {near_device} type veth peer name {far_device} netns {far.path}",
-        *bring_up(near_device),
+        *bring_up(near_device, is_near=True),
     )
-    far.ip(*bring_up(far_device))
+    far.ip(*bring_up(far_device, is_near=False))
 
 
-def bring_up(device: str) -> list[str]:
+def bring_up(device: str, is_near: bool) -> list[str]:
     """The `ip` commands that make one end of a cable ready."""
+    own, other = (_NEAR_END, _FAR_END) if is_near else (_FAR_END, _NEAR_END)
     return [
-        f"link set {device} address {_HARDWARE_ADDRESS} up",
-        f"neighbour add {_OTHER_END} lladdr {_HARDWARE_ADDRESS} dev {device} nud permanent",
+        f"link set {device} address {own} up",
+        f"neighbour add {_OTHER_END} lladdr {other} dev {device} nud permanent",
     ]
 
 

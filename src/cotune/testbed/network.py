@@ -8,6 +8,7 @@ through the hub, so all that leaves a host by `spine0` crosses the spine.
 """
 
 from collections import Counter
+from ipaddress import IPv4Network
 from typing import Literal, NamedTuple
 
 from cotune.core.errors import InputError
@@ -23,8 +24,10 @@ Side = Literal["to", "from"]
 # An address is 10.ZONE.x.y. A pod's zone is its number; its tenants' far ends are 128 higher.
 MOST_PODS = 120
 FAR_ZONES = 128
-_NO_POD_ZONE = 127
+NO_POD_ZONE = 127
 _FAR_ENDS = f"10.{FAR_ZONES}.0.0/9"
+_MACHINE_BITS = 5
+MOST_MACHINES = 1 << _MACHINE_BITS
 TENANT_DEVICE = "tenant"
 
 
@@ -91,28 +94,37 @@ class LinkTap:
         return counts
 
 
-class Network:
-    """Make it after `sandbox.enter()`. It lasts as long as the calling process."""
+def block(zone: int, machine: int) -> IPv4Network:
+    """The addresses that one machine gives out in one zone."""
+    return IPv4Network(f"10.{zone}.{machine * 256 // MOST_MACHINES}.0/{16 + _MACHINE_BITS}")
 
-    def __init__(self, pods: int, shape: LinkShape) -> None:
-        if pods > MOST_PODS:
-            raise InputError(f"a live run can have {MOST_PODS} pods at most, not {pods}")
+
+class Edge:
+    """One machine's hosts, and the hub and routers that they plug into.
+
+    Make it after `sandbox.enter()`. It lasts as long as the calling process.
+    """
+
+    def __init__(self, pods: int, shape: LinkShape, machine: int = 0) -> None:
         self.shape = shape
+        self.machine = machine
         self.hub = Namespace.create()
-        self.spine = Namespace.create()
-        self.routers = [self._add_pod(pod) for pod in range(pods)]
-        self.taps = [LinkTap(pod, self.routers[pod], self.spine) for pod in range(pods)]
-        self._addresses_used = Counter[int]()
+        self.routers = [Namespace.create() for _ in range(pods)]
+        self._addresses_used = Counter[tuple[int, int]]()
         # The calling process, which reaches every host without the spine.
         self.here = self._attach(Namespace.current(), None)
 
     def add_host(self, pod: int | None = None) -> Host:
         return self._attach(Namespace.create(), pod)
 
-    def new_address(self, zone: int) -> str:
-        self._addresses_used[zone] += 1
-        high, low = divmod(self._addresses_used[zone], 250)
-        return f"10.{zone}.{high}.{low + 1}"
+    def new_address(self, zone: int, machine: int | None = None) -> str:
+        """Machines that ask in the same order agree on each other's addresses."""
+        where = zone, self.machine if machine is None else machine
+        self._addresses_used[where] += 1
+        addresses = block(*where)
+        if self._addresses_used[where] >= addresses.num_addresses:
+            raise InputError(f"a machine can run {addresses.num_addresses - 1} jobs a pod at most")
+        return str(addresses[self._addresses_used[where]])
 
     def cut(self, host: Host, side: Side) -> None:
         """Lose, silently, every packet to or from a host."""
@@ -126,17 +138,8 @@ class Network:
         for router in routers:
             router.ip(f"rule {verb} {side} {host.address} blackhole")
 
-    def _add_pod(self, pod: int) -> Namespace:
-        router, down = Namespace.create(), f"downlink{pod}"
-        connect(router, "uplink", self.spine, down)
-        router.ip(route("default", "uplink"))
-        self.spine.ip(route(f"10.{pod}.0.0/16", down))
-        router.tc(*spine_link("uplink", self.shape, f"dst {_FAR_ENDS}"))
-        self.spine.tc(*spine_link(down, self.shape, f"src {_FAR_ENDS}"))
-        return router
-
     def _attach(self, namespace: Namespace, pod: int | None) -> Host:
-        address = self.new_address(_NO_POD_ZONE if pod is None else pod)
+        address = self.new_address(NO_POD_ZONE if pod is None else pod)
         port = address.removeprefix("10.")
         connect(namespace, Host.device, self.hub, port)
         self.hub.ip(route(address, port))
@@ -149,8 +152,26 @@ class Network:
         namespace.ip(
             f"link set spine0 gso_max_segs {self.shape.segments}",
             route(f"10.{pod}.0.0/16", Host.device),
-            route(f"10.{_NO_POD_ZONE}.0.0/16", Host.device),
+            route(f"10.{NO_POD_ZONE}.0.0/16", Host.device),
             route("10.0.0.0/8", "spine0"),
         )
         namespace.tc(counted("spine0"))
         return Host(namespace, address, pod)
+
+
+class Network(Edge):
+    """An edge with the spine behind it: all that a run on one machine needs."""
+
+    def __init__(self, pods: int, shape: LinkShape) -> None:
+        super().__init__(pods, shape)
+        self.spine = Namespace.create()
+        self.taps = [self._link(pod, router) for pod, router in enumerate(self.routers)]
+
+    def _link(self, pod: int, router: Namespace) -> LinkTap:
+        down = f"downlink{pod}"
+        connect(router, "uplink", self.spine, down)
+        router.ip(route("default", "uplink"))
+        self.spine.ip(route(f"10.{pod}.0.0/16", down))
+        router.tc(*spine_link("uplink", self.shape, f"dst {_FAR_ENDS}"))
+        self.spine.tc(*spine_link(down, self.shape, f"src {_FAR_ENDS}"))
+        return LinkTap(pod, router, self.spine)

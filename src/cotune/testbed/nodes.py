@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from cotune.testbed.network import Host, Network, Side
+from cotune.testbed.network import Edge, Host, Side
 from cotune.testbed.processes import Process
 from cotune.testbed.skew import set_offset
 
@@ -88,7 +88,7 @@ class Node:
             self._signal(signal.SIGCONT)
 
     @asynccontextmanager
-    async def cut_off(self, network: Network, side: Side) -> AsyncIterator[None]:
+    async def cut_off(self, network: Edge, side: Side) -> AsyncIterator[None]:
         if not self._faults[side]:
             network.cut(self.host, side)
         self._faults[side] += 1

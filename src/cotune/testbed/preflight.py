@@ -11,12 +11,15 @@ from cotune.core.errors import InputError
 from cotune.scenario.model import ModelJob, Scenario
 from cotune.testbed import sandbox
 from cotune.testbed.jobs import workload_command
+from cotune.testbed.network import MOST_PODS
 
 
 def prepare(scenario: Scenario) -> None:
     """Refuse what cannot run live, fetch etcd and Garage, and go on inside a sandbox."""
     if scenario.controllers not in CONTROLLER_COUNTS:
         raise InputError(f"controllers: a live run needs 3 or 5, not {scenario.controllers}")
+    if scenario.network.pods > MOST_PODS:
+        raise InputError(f"network.pods: a live run can have {MOST_PODS} at most")
     _check_workloads(scenario)
     asyncio.run(ensure_programs())
     sandbox.enter()

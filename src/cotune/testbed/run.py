@@ -4,26 +4,28 @@ import asyncio
 import signal
 import tempfile
 import time
-from collections.abc import Coroutine, Iterable
-from contextlib import closing, suppress
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
 
+from cotune.core.tickets import Ticket
 from cotune.history.events import FORMAT, RunEnded, RunStarted
 from cotune.history.files import HistoryWriter
 from cotune.scenario.faults import Target
-from cotune.scenario.model import ReplayJob, Scenario
+from cotune.scenario.model import Scenario
 from cotune.testbed import sizing
 from cotune.testbed.faults import Injector, Victims
 from cotune.testbed.jobs import LiveJob
+from cotune.testbed.machines import First, Machines, Others
 from cotune.testbed.meters import Backgrounds, watch_processors
-from cotune.testbed.network import Network
+from cotune.testbed.network import Edge, Network
 from cotune.testbed.processes import Forks
 from cotune.testbed.services import Services
 from cotune.testbed.shaping import LinkShape
 from cotune.testbed.stage import Stage
 
-Work = Coroutine[Any, Any, None]
+Work = Coroutine[Any, Any, object]
 
 
 def run_scenario(
@@ -32,53 +34,60 @@ def run_scenario(
     out: Path,
     scale: float | None = None,
     workers_per_process: int | None = None,
+    machines: Machines | None = None,
 ) -> bool:
-    """Write the run's history to `out`. Call `sandbox.enter()` first.
+    """Write the run's history to `out`. Call `preflight.prepare` first.
 
     Returns False if a worker failed with no fault to blame.
     Raises KeyboardInterrupt, with the history closed and all stopped, if a signal ended the run.
     """
-    machine = sizing.Machine.here()
-    scale = scale or sizing.choose_scale(scenario, machine)
-    per_process = workers_per_process or sizing.workers_per_process(scenario, machine)
-    scaled = scenario.scaled(scale)
-    links = scaled.network
-    network = Network(links.pods, LinkShape(links.spine, links.buffer, links.protect_tenants))
-    notes = [*sizing.distortions(scenario, scale), *_simplifications(scenario, per_process)]
-    out = out.resolve()
+    count = len(machines.addresses) if machines else 1
+    fit = sizing.fit(scenario, sizing.Machine.here(), count, scale, workers_per_process)
+    scaled, out = scenario.scaled(fit.scale), out.resolve()
+    network = _build_network(scaled, machines)
     with (
         closing(HistoryWriter(out, "run")) as history,
         tempfile.TemporaryDirectory(prefix=".disks-", dir=out) as scratch,
     ):
-        stage = Stage(scaled, network, out, Path(scratch), history)
+        stage = Stage(scaled, network, out, Path(scratch), history, count)
         stage.logs.mkdir(exist_ok=True)
-        run = _Run(stage, policy, per_process)
+        if isinstance(network, Network):
+            work = _run_cluster(stage, network, policy, fit, machines)
+        else:
+            assert machines is not None
+            work = _run_workers_only(stage, fit, machines)
         try:
-            asyncio.run(run.perform(notes))
+            return asyncio.run(_until_signalled(work))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
-    return run.clean
 
 
-def _simplifications(scenario: Scenario, per_process: int) -> Iterable[str]:
-    if any(isinstance(job, ReplayJob) for job in scenario.jobs):
-        yield (
-            "Replay workers send their bytes over the spine, and wait out the computed time of "
-            "compute, codecs and transfers inside a pod."
-        )
-        if per_process > 1:
-            yield f"Each replay process hosts up to {per_process} workers."
+def _build_network(scenario: Scenario, machines: Machines | None) -> Edge:
+    links = scenario.network
+    shape = LinkShape(links.spine, links.buffer, links.protect_tenants)
+    if machines is None:
+        return Network(links.pods, shape)
+    edge = Edge(links.pods, shape, machines.this) if machines.this else Network(links.pods, shape)
+    machines.lay_trunks(edge)
+    return edge
 
 
-class _Run:
-    def __init__(self, stage: Stage, policy: str, per_process: int) -> None:
+async def _until_signalled(work: Coroutine[Any, Any, bool]) -> bool:
+    task = asyncio.create_task(work)
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    return await task
+
+
+class _Workforce:
+    """This machine's workers, and the faults that strike here."""
+
+    def __init__(self, stage: Stage, per_process: int, services: Services | None = None) -> None:
+        self.forks = Forks(stage.scenario)
         self._stage = stage
-        self._fleet = stage.scenario.fleet(policy)
-        self._forks = Forks(stage.scenario)
-        self._services = Services(stage, self._fleet)
-        self._backgrounds = Backgrounds(stage)
+        self._services = services
         self._jobs = {
-            job.name: LiveJob(stage, job, number, self._forks, per_process)
+            job.name: LiveJob(stage, job, number, self.forks, per_process)
             for number, job in enumerate(stage.scenario.jobs)
         }
         self._injector = Injector(stage, self._victims)
@@ -87,58 +96,67 @@ class _Run:
     def clean(self) -> bool:
         return not any(job.failed for job in self._jobs.values())
 
-    async def perform(self, notes: list[str]) -> None:
-        this = asyncio.current_task()
-        assert this is not None
-        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-            asyncio.get_running_loop().add_signal_handler(number, this.cancel)
-        with closing(self._backgrounds):
-            await _beside(self._play(notes), [self._forks.serve(), self._services.run()])
+    def helpers(self) -> list[Work]:
+        return [self._injector.run(), watch_processors(self._stage)]
 
-    async def _play(self, notes: list[str]) -> None:
-        stage, scenario = self._stage, self._stage.scenario
-        await self._services.until_ready()
-        for name, job in self._jobs.items():
-            job.admit(await self._services.ticket(name))
-        stage.origin = time.monotonic()
-        stage.history.write(
-            RunStarted(
-                time.time(),
-                FORMAT,
-                "live",
-                scenario.name,
-                self._fleet,
-                tuple(self._jobs),
-                scenario.scale,
-            )
-        )
-        for note in notes:
-            stage.note(note)
-        try:
-            helpers = [self._backgrounds.run(), self._injector.run(), watch_processors(stage)]
-            await _beside(self._train(), helpers)
-            await self._services.finish_reading()
-        finally:
-            self._backgrounds.verify()
-            if missed := len(scenario.faults) - self._injector.struck:
-                stage.note(f"{missed} of {len(scenario.faults)} faults found nothing to strike.")
-            stage.history.write(RunEnded(time.time()))
-
-    async def _train(self) -> None:
+    async def train(self, tickets: list[Ticket]) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(self._stage.scenario.deadline):
-                await asyncio.gather(*(job.run() for job in self._jobs.values()))
+                await asyncio.gather(*(self._jobs[each.job].run(each) for each in tickets))
 
-    def _victims(self, target: Target) -> Victims:
+    def _victims(self, target: Target) -> Victims | None:
         return self._services if target.job is None else self._jobs[target.job]
 
 
-async def _beside(main: Work, helpers: Iterable[Work]) -> None:
-    """Run `main` to its end, with `helpers` beside it. The first error in any ends them all."""
+async def _run_cluster(
+    stage: Stage, network: Network, policy: str, fit: sizing.Fit, machines: Machines | None
+) -> bool:
+    scenario, fleet = stage.scenario, stage.scenario.fleet(policy)
+    services = Services(stage, network, fleet)
+    workforce = _Workforce(stage, fit.workers_per_process, services)
+    others = Others(machines)
+    with closing(Backgrounds(stage, network)) as backgrounds:
+        async with _beside([services.run(), workforce.forks.serve()]):
+            await services.until_ready()
+            tickets = await services.tickets()
+            await others.gather()
+            names = tuple(job.name for job in scenario.jobs)
+            stage.history.write(
+                RunStarted(time.time(), FORMAT, "live", scenario.name, fleet, names, fit.scale)
+            )
+            for note in fit.notes:
+                stage.note(note)
+            stage.origin = time.monotonic()
+            others.start(scenario, tickets)
+            try:
+                async with _beside([backgrounds.run(), *workforce.helpers()]):
+                    await workforce.train(tickets)
+                    others_clean = await others.collect(stage.out)
+                await services.finish_reading()
+            finally:
+                backgrounds.verify()
+                stage.history.write(RunEnded(time.time()))
+    return workforce.clean and others_clean
+
+
+async def _run_workers_only(stage: Stage, fit: sizing.Fit, machines: Machines) -> bool:
+    workforce, first = _Workforce(stage, fit.workers_per_process), First(machines)
+    async with _beside([workforce.forks.serve()]):
+        tickets = await first.await_start(stage.scenario)
+        stage.origin = time.monotonic()
+        async with _beside([first.watch(), *workforce.helpers()]):
+            await workforce.train(tickets)
+    await first.hand_in(stage.out, workforce.clean)
+    return workforce.clean
+
+
+@asynccontextmanager
+async def _beside(helpers: Iterable[Work]) -> AsyncIterator[None]:
+    """Run `helpers` for as long as the block lasts. The first error in any ends them all."""
     try:
         async with asyncio.TaskGroup() as tasks:
             helping = [tasks.create_task(helper) for helper in helpers]
-            await main
+            yield
             for task in helping:
                 task.cancel()
     except ExceptionGroup as errors:

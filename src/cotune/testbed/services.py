@@ -5,8 +5,6 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
-
 from cotune.cluster import model
 from cotune.cluster.admin import issue_ticket, wait_until_ready
 from cotune.cluster.folder import create_cluster
@@ -17,6 +15,7 @@ from cotune.core.tickets import Ticket
 from cotune.history.events import EntrySaved
 from cotune.ledger import Ledger, LedgerUnavailable
 from cotune.scenario.faults import STORE_NODES, Target
+from cotune.testbed.network import Network
 from cotune.testbed.nodes import Node
 from cotune.testbed.processes import Process, start_module
 from cotune.testbed.stage import Stage
@@ -30,20 +29,23 @@ _POLL_S = 0.1
 class Services:
     """Each is a process on a host of its own. Only a store in a pod is behind the spine."""
 
-    def __init__(self, stage: Stage, fleet: FleetSpec) -> None:
-        network, store_pod = stage.network, stage.scenario.network.store_pod
+    def __init__(self, stage: Stage, network: Network, fleet: FleetSpec) -> None:
+        links = stage.scenario.network
         hosts = {
             "controller": [network.add_host() for _ in range(stage.scenario.controllers)],
-            "store": [network.add_host(store_pod) for _ in range(STORE_NODES)],
+            "store": [network.add_host(links.store_pod) for _ in range(STORE_NODES)],
             "monitor": [network.add_host() for link in fleet.links if link.monitored],
         }
         self._stage = stage
+        self._network = network
         self._cluster = create_cluster(
             stage.scratch / "cluster",
             fleet,
             controllers=[host.address for host in hosts["controller"]],
             stores=[host.address for host in hosts["store"]],
-            store_pod=store_pod,
+            store_pod=links.store_pod,
+            buffer=links.buffer,
+            protect_tenants=links.protect_tenants,
             history=stage.out,
         )
         self._nodes: dict[model.Node, Node] = {}
@@ -70,10 +72,9 @@ class Services:
             await asyncio.sleep(_POLL_S)
         self._ready = True
 
-    async def ticket(self, job: str) -> Ticket:
-        links = self._stage.scenario.network
-        ticket = await issue_ticket(self._cluster, job)
-        return replace(ticket, spine_buffer=links.buffer, tenants_protected=links.protect_tenants)
+    async def tickets(self) -> list[Ticket]:
+        names = (job.name for job in self._stage.scenario.jobs)
+        return [await issue_ticket(self._cluster, name) for name in names]
 
     async def finish_reading(self) -> None:
         """Catch what the watch has not brought yet, if the ledger has a majority."""
@@ -107,8 +108,7 @@ class Services:
 
     async def _launch(self, which: model.Node, node: Node) -> Process:
         if which.kind == "monitor":
-            network = self._stage.network
-            link = network.routers[which.number].path, network.spine.path
+            link = self._network.routers[which.number].path, self._network.spine.path
             module = ["cotune.testbed.monitor", str(self._cluster.folder), str(which.number), *link]
         else:
             _python, _dash_m, *module = self._cluster.command(which)

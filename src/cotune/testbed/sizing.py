@@ -2,6 +2,7 @@
 
 import math
 import os
+from collections.abc import Iterator
 
 import psutil
 from msgspec import Struct
@@ -30,7 +31,31 @@ class Machine(Struct, frozen=True):
         return cls(len(os.sched_getaffinity(0)), psutil.virtual_memory().available)
 
 
-def choose_scale(scenario: Scenario, machine: Machine) -> float:
+class Fit(Struct, frozen=True):
+    scale: float
+    workers_per_process: int
+    # What a reader of the results must know.
+    notes: list[str]
+
+
+def fit(
+    scenario: Scenario,
+    machine: Machine,
+    machines: int = 1,
+    scale: float | None = None,
+    workers_per_process: int | None = None,
+) -> Fit:
+    """Chooses what is not given, for `machines` like `machine`."""
+    scale = scale or _choose_scale(scenario, machine)
+    workers = sum(job.workers for job in scenario.jobs) / max(machines - 1, 1)
+    per_process = workers_per_process or math.ceil(workers / _room_for_processes(machine))
+    notes = [*_distortions(scenario, scale), *_simplifications(scenario, per_process)]
+    if machines > 1:
+        notes.append(f"Workers ran on {machines - 1} machines; the cluster and links on one more.")
+    return Fit(scale, per_process, notes)
+
+
+def _choose_scale(scenario: Scenario, machine: Machine) -> float:
     """The largest round scale that distorts nothing, unless the machine needs a larger one."""
     network = scenario.network
     affordable = min(_FASTEST_LINK, machine.cores * _LINK_BYTES_PER_CORE / network.pods)
@@ -43,8 +68,7 @@ def choose_scale(scenario: Scenario, machine: Machine) -> float:
     )
 
 
-def distortions(scenario: Scenario, scale: float) -> list[str]:
-    """What a reader of the results must know about running at `scale`."""
+def _distortions(scenario: Scenario, scale: float) -> list[str]:
     notes = [
         f"At a scale of {scale:g}, {problem}, which distorts TCP; "
         f"a scale of {largest:.3g} or less does not."
@@ -56,11 +80,19 @@ def distortions(scenario: Scenario, scale: float) -> list[str]:
     return notes
 
 
-def workers_per_process(scenario: Scenario, machine: Machine) -> int:
-    room = min(
-        machine.cores * _PROCESSES_PER_CORE, machine.free_memory * _MEMORY_SHARE / _PROCESS_BYTES
-    )
-    return math.ceil(sum(job.workers for job in scenario.jobs) / room)
+def _simplifications(scenario: Scenario, per_process: int) -> Iterator[str]:
+    if any(isinstance(job, ReplayJob) for job in scenario.jobs):
+        yield (
+            "Replay workers send their bytes over the spine, and wait out the computed time of "
+            "compute, codecs and transfers inside a pod."
+        )
+        if per_process > 1:
+            yield f"Each replay process hosts up to {per_process} workers."
+
+
+def _room_for_processes(machine: Machine) -> float:
+    by_memory = machine.free_memory * _MEMORY_SHARE / _PROCESS_BYTES
+    return min(machine.cores * _PROCESSES_PER_CORE, by_memory)
 
 
 def _trains_a_model(scenario: Scenario) -> bool:

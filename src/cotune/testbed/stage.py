@@ -8,19 +8,21 @@ from pathlib import Path
 from cotune.history.events import Note
 from cotune.history.files import HistoryWriter
 from cotune.scenario.model import Scenario
-from cotune.testbed.network import Network
+from cotune.testbed.network import Edge
 
 
 @dataclass
 class Stage:
     # Already scaled.
     scenario: Scenario
-    network: Network
+    network: Edge
     # Holds the history, and `logs`.
     out: Path
     # Holds credentials and disks, and is deleted after the run.
     scratch: Path
     history: HistoryWriter
+    # How many the run is spread over.
+    machines: int
     # The scenario's time 0, on the monotonic clock.
     origin: float = field(init=False)
 
