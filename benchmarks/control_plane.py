@@ -159,7 +159,9 @@ class Bench:
     async def ledger_sizes(self):
         ledger, sizes = Ledger(self.cluster.ledger), Counter()
         for key, value in (await ledger.read()).items():
-            sizes["entry" if key.startswith(ENTRIES) else key.rpartition("/")[2]] += len(value)
+            sizes["entry" if key.startswith(ENTRIES) else key.rpartition("/")[2].split("-")[0]] += (
+                len(value)
+            )
         await ledger.close()
         return {kind: round(size / 1e3) for kind, size in sizes.items()}
 

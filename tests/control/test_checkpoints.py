@@ -7,7 +7,8 @@ from cotune.control.work import Collect, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.protocol.lead import Acknowledged, Begin
-from tests.control.world import BAD, FAST, SAFE, World
+from cotune.tuning.policy import Decision
+from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, World
 
 NEVER = 1e9
 
@@ -71,6 +72,15 @@ def test_a_trial_waits_for_a_fresh_checkpoint_and_asks_for_one(world):
     assert world.kinds() == ["generation", "checkpoint", "change"]
 
 
+def test_a_policy_can_ask_for_a_checkpoint_without_a_change(world):
+    job = world.start()
+    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, checkpoint=True)
+    world.tick()
+    world.settle()
+    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    assert world.kinds() == ["generation"]
+
+
 def test_one_request_for_a_checkpoint_causes_one_snapshot(world):
     job = world.start()
     job.step(100)
@@ -124,7 +134,7 @@ def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
         world.settle()
         world.kill(job)
         world.change(stayer, (FAST, SAFE)[index % 2])
-        sizes.append(len(world.ledger))
+        sizes.append(sum("steps-" not in key for key in world.ledger))
     assert sizes[-1] == sizes[-40]
     assert set(world.controller.jobs) == {"stayer", "job/117", "job/118", "job/119"}
     assert set(world.policy.seen) == {"stayer"}

@@ -3,6 +3,7 @@
 import pytest
 
 from cotune.control.controller import SAVE_EVERY_S, Controller
+from cotune.control.shelf import TRACE_PARTS
 from cotune.control.trace import MAX_SPANS, RECENT_STEPS
 from cotune.protocol.lead import Lead
 from tests.control.world import BAD, FAST, World, fleet_of
@@ -168,6 +169,20 @@ def test_one_policy_is_not_given_the_memory_of_another():
     world.fleet = fleet_of(policy="another")
     world.elect()
     assert world.policy.banned["job"] == set()
+
+
+@pytest.mark.parametrize("step_s", [0.1, 1.0, 7.0])
+def test_a_new_leader_loads_the_very_trace_that_was_saved(step_s):
+    world = World()
+    job = world.start()
+    for save in range(2 * TRACE_PARTS + 3):
+        job.step(round(SAVE_EVERY_S / step_s) + 1, step_s, loss=save)
+        world.settle()
+        world.tick()
+        world.settle()
+        trace = world.controller.jobs["job"].trace
+        world.elect()
+        assert world.controller.jobs["job"].trace == trace
 
 
 def test_the_trace_covers_a_long_run_in_bounded_room():

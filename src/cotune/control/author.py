@@ -103,9 +103,13 @@ def keeping(configuration: Configuration, reason: Reason) -> Decision:
     return Decision(c.job, c.setting, c.grant, reason, c.risky)
 
 
+def switches(old: Configuration, new: Configuration | Decision) -> bool:
+    """Whether more changes than the grant."""
+    return old.setting != new.setting or old.risky != new.risky
+
+
 def _is_same(configuration: Configuration, decision: Decision, grant: Grant) -> bool:
-    c = configuration
-    return (c.setting, c.grant, c.risky) == (decision.setting, grant, decision.risky)
+    return configuration.grant == grant and not switches(configuration, decision)
 
 
 def _version(

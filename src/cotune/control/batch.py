@@ -1,14 +1,12 @@
 """The contents of one transaction, and what follows from its being saved."""
 
-from cotune.control import records
+from cotune.control import records, shelf
 from cotune.control.job import Job
-from cotune.control.records import KEPT_ENTRIES, FleetRecord
+from cotune.control.records import KEPT_ENTRIES, FleetRecord, Memory
 from cotune.protocol.messages import Position
 
-# By default etcd takes 128 operations and 1.5 MiB. These leave room for one more job, the fleet's
-# record and some jobs to forget.
-_FULL_OPERATIONS = 80
-_FULL_BYTES = 400_000
+# Small writes cost little more time than one large one, and far less of etcd's memory.
+_FULL_BYTES = 16_000
 
 
 class Batch:
@@ -19,35 +17,29 @@ class Batch:
         self.jobs: dict[Job, Position] = {}
         self.commands: list[int] = []
         self.forgotten: list[str] = []
-        # An entry may follow from a lesson that other jobs share, so that must be saved with it.
-        self.teaches = False
-        self.ends_a_job = False
         self._bytes = 0
 
     @property
     def full(self) -> bool:
-        return len(self.put) + len(self.delete) >= _FULL_OPERATIONS or self._bytes >= _FULL_BYTES
+        return self._bytes >= _FULL_BYTES
 
-    def put_job(self, job: Job, memory: bytes | None, with_trace: bool) -> None:
-        prefix = records.job_prefix(job.name)
-        self._put(prefix + "record", job.latest)
-        self._put(prefix + "memory", memory or b"")
-        if with_trace:
-            self._put(prefix + "trace", job.trace)
-        self.jobs[job] = job.trace.position if with_trace else job.saved_position
+    def put_job(self, job: Job) -> None:
+        for key, value in shelf.record_parts(job):
+            self._put(key, value)
+        if job.latest.entry is not job.saved.entry and job.number > KEPT_ENTRIES:
+            self.delete.append(records.entry_key(job.name, job.number - KEPT_ENTRIES))
+        self.jobs[job] = job.saved_position
         self.commands += job.commands
         job.commands = []
 
-        entry, before = job.latest.entry, job.saved.entry
-        if entry is None or entry is before:
-            return
-        self._put(records.entry_key(job.name, entry.number), entry)
-        if entry.number > KEPT_ENTRIES:
-            self.delete.append(records.entry_key(job.name, entry.number - KEPT_ENTRIES))
-        new, old = entry.configuration, before.configuration if before else None
-        switches = old is not None and (new.setting, new.risky) != (old.setting, old.risky)
-        self.teaches |= switches or entry.kind in ("generation", "finish")
-        self.ends_a_job |= entry.kind == "finish"
+    def put_memory(self, job: Job, memory: Memory) -> None:
+        self._put(records.job_prefix(job.name) + "memory", memory)
+
+    def put_trace(self, job: Job) -> None:
+        """Only with the job's memory, since its lead will forget the steps of both."""
+        if job.trace.position > job.saved_position:
+            self._put(*shelf.trace_part(job))
+            self.jobs[job] = job.trace.position
 
     def put_fleet(self, record: FleetRecord) -> None:
         self._put(records.FLEET, record)

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from cotune.control import records
 from cotune.control.admission import MAX_LIVE_JOBS, spec_fault
-from cotune.control.author import Author
+from cotune.control.author import Author, switches
 from cotune.control.batch import Batch
 from cotune.control.commands import apply_command, unknown_job
 from cotune.control.job import Job
 from cotune.control.records import FleetRecord, JobRecord
 from cotune.control.rules import Links
+from cotune.control.shelf import load_jobs
 from cotune.control.tuner import Tuner
 from cotune.control.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
 from cotune.control.writer import Writer
@@ -26,7 +27,7 @@ from cotune.core.transactions import Outcome
 from cotune.protocol.messages import GenerationRequest, Report
 from cotune.tuning.policy import Policy
 
-# What has been learned is saved with each entry, and else this often. Leads keep the rest.
+# What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
 # Older jobs that have ended are forgotten, and their checkpoints deleted.
 KEPT_ENDED_JOBS = 200
@@ -40,8 +41,7 @@ class Controller:
     ) -> None:
         self.fleet = fleet
         self.links = Links(fleet)
-        names = filter(None, map(records.job_of_record, stored))
-        self.jobs = {name: Job.load(name, stored, now, fleet.control_interval) for name in names}
+        self.jobs = load_jobs(stored, now, fleet.control_interval, fleet.policy)
         shared = FleetRecord()
         if records.FLEET in stored:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
@@ -179,10 +179,10 @@ class Controller:
             job = next(iter(self._owing))
             del self._owing[job]
             self._stage(now, job, batch)
-        if batch.ends_a_job:
+        if any(not job.live for job in batch.jobs):
             self._forget_oldest(batch)
         periodic = now >= self._fleet_due_at and self.tuner.has_jobs
-        if periodic or batch.teaches or self._fleet_commands:
+        if periodic or self.tuner.has_lesson or self._fleet_commands:
             batch.put_fleet(self.tuner.fleet_record())
             batch.commands += self._fleet_commands
             self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
@@ -191,7 +191,7 @@ class Controller:
         return [self._writer.begin(now, batch.put, tuple(batch.delete))]
 
     def _stage(self, now: float, job: Job, batch: Batch) -> None:
-        """Add what a job owes to the batch: an entry, and with it all that has been learned."""
+        """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
         if record is None and not job.must_save:
             return
@@ -201,22 +201,27 @@ class Controller:
             proven=job.proven,
             pinned=job.pinned,
             cancelled=job.cancelled,
-            observed=job.observed,
-            policy=self.fleet.policy,
             serial=self._writer.next_serial,
         )
         if job.seed:
             record, job.seed = replace(record, checkpoints=(job.seed,)), None
-        job.latest, job.must_save = record, False
+        before, job.latest, job.must_save = job.newest, record, False
         if not job.live and not job.request:
             self.tuner.release(now, job)
-        with_trace = now >= job.trace_due_at or not job.running or not job.live
-        if with_trace:
+        batch.put_job(job)
+        due = now >= job.trace_due_at or not job.running or not job.live
+        if due or (before and job.newest and switches(before, job.newest)):
+            batch.put_memory(job, self.tuner.memory(job))
+        if due:
+            batch.put_trace(job)
             job.trace_due_at = now + SAVE_EVERY_S
-        batch.put_job(job, self.tuner.memory(job), with_trace)
 
     def _forget_oldest(self, batch: Batch) -> None:
-        ended = [job for job in self.jobs.values() if job.latest.entry and not job.live]
+        ended = [
+            job
+            for job in self.jobs.values()
+            if (job.latest.entry or job.cancelled) and not job.live
+        ]
         ended.sort(key=lambda job: job.latest.serial)
         for job in ended[:-KEPT_ENDED_JOBS]:
             if not (job.request or job.behind or job in self._owing or job.saved is not job.latest):

@@ -1,9 +1,7 @@
 """One job as the controller knows it: what is saved, what its lead says, and what is still owed."""
 
-from collections.abc import Mapping
 from math import inf, isfinite
 
-from cotune.control import records
 from cotune.control.progress import Progress
 from cotune.control.records import JobRecord
 from cotune.control.trace import Trace
@@ -11,7 +9,7 @@ from cotune.core.configuration import Configuration, Reason
 from cotune.core.entries import Entry, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.protocol.messages import GenerationRequest, Report, Update
+from cotune.protocol.messages import ORIGIN, GenerationRequest, Report, Update
 from cotune.tuning.policy import Decision, JobView
 
 # A checkpoint is fresh enough for a risky change if going back to it would lose no more than this.
@@ -26,6 +24,9 @@ class Job:
         self.saved = self.latest = record
         self.trace = Trace()
         self.saved_position = self.trace.position
+        self.trace_parts = 0
+        # The newest measurement that the policy has been given.
+        self.observed = ORIGIN
         # The policy's memory, while the policy does not hold the job.
         self.memory: bytes | None = None
         self.admitted: JobSpec | None = None
@@ -37,7 +38,6 @@ class Job:
         self.proven = record.proven
         self.pinned = record.pinned
         self.cancelled = record.cancelled
-        self.observed = record.observed
         self.seed: Manifest | None = None
 
         # From the lead.
@@ -66,20 +66,6 @@ class Job:
 
         self.wants_checkpoint = False
         self.checkpoint_saved_at = -inf
-
-    @classmethod
-    def load(
-        cls, name: str, stored: Mapping[str, bytes], now: float, control_interval: float
-    ) -> "Job":
-        prefix = records.job_prefix(name)
-        record = records.decode(prefix + "record", stored[prefix + "record"], JobRecord)
-        job = cls(name, record, now, control_interval)
-        if memory := stored.get(prefix + "memory"):
-            job.memory = records.decode(prefix + "memory", memory, bytes)
-        if trace := stored.get(prefix + "trace"):
-            job.trace = records.decode(prefix + "trace", trace, Trace)
-            job.saved_position = job.trace.position
-        return job
 
     @property
     def newest(self) -> Configuration | None:
@@ -224,6 +210,6 @@ class Job:
         self.progress.landed()
         if newest.risky:
             # Or a failover and a lost lead together would have the trial deferred, and run again.
-            self.must_save = True
+            self.must_save, self.trace_due_at = True, -inf
         else:
             self.proven = newest.setting

@@ -1,11 +1,14 @@
 """What the controller keeps in the ledger, and under which keys.
 
-    state/serial              counts the writes; each compares it, and so every job's last entry
-    state/fleet               FleetRecord
-    state/job/NAME/record     JobRecord
-    state/job/NAME/memory     what the policy has learned, up to the record's `observed`
-    state/job/NAME/trace      Trace
-    entry/NAME/NUMBER         Entry; a job's last KEPT_ENTRIES are kept
+    state/serial                   counts the writes, each of which compares it
+    state/fleet                    FleetRecord
+    state/job/NAME/record          JobRecord, but for its parts that seldom change:
+    state/job/NAME/spec
+    state/job/NAME/checkpoints
+    state/job/NAME/memory          Memory
+    state/job/NAME/trace           Trace
+    state/job/NAME/steps-N         the steps since that was saved
+    entry/NAME/NUMBER              Entry; a job's last KEPT_ENTRIES are kept
 
 A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack.
 """
@@ -20,7 +23,7 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
-from cotune.protocol.messages import ORIGIN, Position
+from cotune.protocol.messages import Position
 
 FORMAT = 1
 KEPT_ENTRIES = 64
@@ -39,9 +42,17 @@ Value = TypeVar("Value")
 
 class FleetRecord(Struct, frozen=True):
     frozen: bool = False
-    # The policy that wrote all the memories. No other is given them.
+    # No other policy is given the memory.
     policy: str = ""
     memory: bytes = b""
+
+
+class Memory(Struct, frozen=True):
+    """What a policy has learned about a job, from its measurements up to `observed`."""
+
+    policy: str
+    observed: Position
+    learned: bytes
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):
@@ -58,9 +69,6 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     checkpoints: tuple[Manifest, ...] = ()
     pinned: Setting | None = None
     cancelled: bool = False
-    # The newest measurement that the policy's memory has taken in, and that policy's name.
-    observed: Position = ORIGIN
-    policy: str = ""
     # The serial of the write that saved this record.
     serial: int = 0
 

@@ -62,12 +62,11 @@ class Trace(Struct):
 
     def add(self, measurement: Measurement) -> None:
         m, signals = measurement, measurement.signals
-        self.position = (m.generation, m.step)
         bits, error = m.setting.bits, None
         for probed, probed_error in signals.codec_errors:
             if probed == bits:
                 error = probed_error
-        self.recent.append(
+        self.append(
             Span(
                 m.generation,
                 m.step,
@@ -81,6 +80,10 @@ class Trace(Struct):
                 m.step_s,
             )
         )
+
+    def append(self, step: Span) -> None:
+        self.position = (step.generation, step.last)
+        self.recent.append(step)
         if len(self.recent) > RECENT_STEPS:
             self._age(self.recent.pop(0))
 

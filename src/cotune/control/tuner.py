@@ -4,9 +4,9 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from cotune.control.author import keeping
+from cotune.control.author import keeping, switches
 from cotune.control.job import Job
-from cotune.control.records import FleetRecord
+from cotune.control.records import FleetRecord, Memory
 from cotune.control.rules import Links, forced_setting, lowered, within_limits
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
@@ -33,14 +33,14 @@ class Tuner:
     ) -> None:
         self.policy = policy
         self.frozen = shared.frozen
+        # The policy has chosen a setting, or lost a job, since its shared memory was last saved.
+        self.has_lesson = False
         self._name = fleet.policy
         self._links = links
         self._jobs = jobs
         if shared.memory and shared.policy == fleet.policy:
             policy.restore_shared(now, shared.memory)
         for job in jobs.values():
-            if job.saved.policy != fleet.policy:
-                job.memory = None
             if job.live and job.saved.spec:
                 self._admit(now, job, job.saved.spec)
 
@@ -49,15 +49,18 @@ class Tuner:
         return any(job.admitted for job in self._jobs.values())
 
     def fleet_record(self) -> FleetRecord:
+        self.has_lesson = False
         return FleetRecord(self.frozen, self._name, self.policy.shared_memory())
 
-    def memory(self, job: Job) -> bytes | None:
-        return self.policy.job_memory(job.name) if job.admitted else job.memory
+    def memory(self, job: Job) -> Memory:
+        learned = self.policy.job_memory(job.name) if job.admitted else job.memory
+        return Memory(self._name, job.observed, learned or b"")
 
     def release(self, now: float, job: Job) -> None:
         if job.admitted:
             job.memory, job.admitted = self.policy.job_memory(job.name), None
             self.policy.retire(now, job.name)
+            self.has_lesson = True
 
     def observe(self, now: float, job: Job, measurements: Iterable[Measurement]) -> None:
         if not job.admitted and job.live and job.latest.spec:
@@ -73,6 +76,7 @@ class Tuner:
         cause, newest = _cause(job, request), job.newest
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pinned = None  # Or the job would diverge again and again.
+        self.has_lesson |= newest is not None
         step = job.checkpoint.step if job.checkpoint else 0
         decision = self.policy.start(now, job.name, cause, step, self._views())
         if self.frozen and newest and cause != "diverged":
@@ -92,10 +96,12 @@ class Tuner:
             if view is None or not view.changeable or view.spec.mode == "observe":
                 continue
             job = self._jobs[decision.job]
-            decision = within_limits(decision, job, view.spec, self.frozen)
-            if not decision.risky or view.current.risky or job.has_fresh_checkpoint(now):
-                job.decision = decision
-            elif not job.wants_checkpoint:
+            allowed = within_limits(decision, job, view.spec, self.frozen)
+            held = allowed.risky and not view.current.risky and not job.has_fresh_checkpoint(now)
+            if not held:
+                job.decision = allowed
+                self.has_lesson |= switches(view.current, allowed)
+            if (held or decision.checkpoint) and not job.wants_checkpoint:
                 job.wants_checkpoint = True
                 asked.append(job)
         self._overrule(views)

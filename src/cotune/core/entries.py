@@ -33,7 +33,9 @@ class Entry(Struct, frozen=True):
     change: a new version.
     deferral: the same version, at a later step.
     checkpoint: acknowledges `checkpoint`.
-    finish: the job has ended, or was cancelled.
+    finish: the job has ended, or was cancelled. Unless cancelled, it may be started again.
+
+    In the ledger's log, the checkpoint of a change or a deferral has its shards left out.
     """
 
     number: int
