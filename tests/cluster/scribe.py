@@ -1,7 +1,7 @@
 """A replica whose controller is a scribe: while it leads it appends numbered keys to the ledger.
 
-Run as `scribe.py FOLDER NODE [--silent]`. Each write that it is told is saved goes into a journal outside the
-node's disk, so the journals are the truth that the ledger is checked against.
+Run as `scribe.py FOLDER NODE [--silent]`. Each write that it is told is saved goes into a journal
+outside the node's disk, so the journals are the truth that the ledger is checked against.
 """
 
 import asyncio

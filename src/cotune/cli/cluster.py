@@ -164,7 +164,10 @@ def restore(
 
     cluster = find_cluster(folder)
     asyncio.run(backup.restore(cluster, local_nodes(cluster), file, discard_current))
-    _say("Restored. `cotune up` starts the ledger from this backup.")
+    _say(
+        "Restored. `cotune up` starts the ledger from this backup. A job that has run since the"
+        " backup then keeps its settings until `cotune adopt JOB`."
+    )
 
 
 async def _announce(cluster: "Cluster", nodes: "list[Node]") -> None:

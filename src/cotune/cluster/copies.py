@@ -62,7 +62,7 @@ class Copies:
         try:
             return Position(seal.epoch, 0 if seal.blank else await revision_of(_database(folder)))
         except ProgramFailed as error:
-            _log.warning("passing over a damaged copy of the ledger", why=str(error))
+            _log.warning("copy_damaged", why=str(error))
             return None
 
     def draft(self) -> Path:

@@ -5,21 +5,46 @@ import re
 from collections.abc import Callable, Collection
 from typing import Any
 
+import structlog
+
 from cotune.cluster.garage import Garage, GarageError
 
 _POLL_S = 0.1
+_RETRY_S = 0.5
+# An upload that was cut short leaves a block that no node has, so errors may never reach zero.
+_BLOCK_TRIES = 4
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
-_TABLE_ROWS = re.compile(r"^ +(\w+) +(\d+)(?: +\d+){4}$", re.MULTILINE)
+# The repair covers only these tables, so we rely on no other.
+_TABLE_ROWS = re.compile(r"^ +(bucket_v2|key|object|version|block_ref) +(\d+) ", re.MULTILINE)
+
+_log = structlog.get_logger()
 
 
 async def heal(garage: Garage, node_ids: Collection[str]) -> None:
     """Return once this node holds what these nodes do. Raises `GarageError` if one is lost."""
+    _log.info("healing", nodes=len(node_ids))
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
     await _copy_tables(garage, node_ids)
-    await _await_workers(garage, "self", lambda name: name.endswith(" queue"), _drained)
+    _log.info("tables_copied")
+    await _copy_blocks(garage)
+    _log.info("blocks_copied")
+
+
+async def _copy_blocks(garage: Garage) -> None:
+    """The repair worker lists the blocks, and only then do resync workers have them to fetch."""
+    newest = max(worker["id"] for worker in await _on(garage, "self", "ListWorkers", {}))
     await _on(garage, "self", "LaunchRepairOperation", {"repairType": "blocks"})
-    await _await_workers(garage, "self", lambda name: name.startswith("Block re"), _resting)
+    # A worker is listed only after its first step.
+    while not any(w["id"] > newest for w in await _on(garage, "self", "ListWorkers", {})):
+        await asyncio.sleep(_POLL_S)
+    await _await_workers(garage, "self", "Block repair", _done)
+    for _ in range(_BLOCK_TRIES):
+        await _await_workers(garage, "self", "Block resync", _idle)
+        if not _only(await garage.get("ListBlockErrors", node="self")):
+            return
+        await asyncio.sleep(_RETRY_S)
+        await _on(garage, "self", "RetryBlockResync", {"all": True})
 
 
 async def _copy_tables(garage: Garage, node_ids: Collection[str]) -> None:
@@ -41,19 +66,19 @@ async def _count_rows(garage: Garage, node: str) -> dict[str, int]:
 
 
 async def _push_tables(garage: Garage, node: str) -> None:
-    await _await_workers(garage, node, lambda name: name.endswith(" Merkle"), _drained)
+    await _await_workers(garage, node, " Merkle", _drained)
     await _on(garage, node, "LaunchRepairOperation", {"repairType": "tables"})
-    await _await_workers(garage, node, lambda name: name.endswith(" sync"), _drained)
+    await _await_workers(garage, node, " sync", _drained)
 
 
 async def _await_workers(
-    garage: Garage, node: str, chosen: Callable[[str], bool], finished: Callable[[Any], bool]
+    garage: Garage, node: str, named: str, finished: Callable[[Any], bool]
 ) -> None:
     """Each needs to be seen finished only once, since new writes give them new work."""
     seen = set()
     while True:
         await asyncio.sleep(_POLL_S)
-        workers = [w for w in await _on(garage, node, "ListWorkers", {}) if chosen(w["name"])]
+        workers = [w for w in await _on(garage, node, "ListWorkers", {}) if named in w["name"]]
         seen |= {worker["id"] for worker in workers if finished(worker)}
         if all(worker["id"] in seen for worker in workers):
             return
@@ -63,8 +88,12 @@ def _drained(worker: Any) -> bool:
     return not worker["queueLength"]
 
 
-def _resting(worker: Any) -> bool:
-    return worker["state"] in ("idle", "done")
+def _done(worker: Any) -> bool:
+    return bool(worker["state"] == "done")
+
+
+def _idle(worker: Any) -> bool:
+    return bool(worker["state"] == "idle")
 
 
 async def _on(garage: Garage, node: str, operation: str, body: object) -> Any:

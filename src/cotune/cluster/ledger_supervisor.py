@@ -63,13 +63,13 @@ class LedgerSupervisor:
             except (CotuneError, OSError) as error:
                 pause = min(2 * pause, _LONGEST_RETRY_S) if self._failure else _FIRST_RETRY_S
                 self._failure = str(error) or "timed out"
-                _log.warning("the ledger member stopped", why=self._failure)
+                _log.warning("member_stopped", why=self._failure)
             self._enter(Phase.STARTING)
             await asyncio.sleep(pause)
 
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
-            _log.warning("the operator has excused replicas", replicas=request.numbers)
+            _log.warning("overridden", replicas=request.numbers)
             self._excused = request.numbers
             self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
         return self._describe()
@@ -97,7 +97,7 @@ class LedgerSupervisor:
         return decision
 
     async def _run_member(self, decision: rejoin.Seed | rejoin.Join) -> None:
-        _log.info("starting the ledger member", how=repr(decision), copy=self._position)
+        _log.info("member_starting", how=repr(decision), copy=self._position)
         self._claim = None
         if isinstance(decision, rejoin.Join):
             self._promise(decision.epoch)
@@ -144,7 +144,7 @@ class LedgerSupervisor:
         while True:
             await asyncio.sleep(_CHECK_S)
             if isinstance(await self._decide(), rejoin.Stop):
-                _log.info("stopping the ledger member, for a restart of the whole ledger")
+                _log.info("member_stopping_for_cold_restart")
                 return
             calm_until = time.monotonic() + _CALM_S
             while self._phase is Phase.SERVING and time.monotonic() < calm_until:
@@ -176,7 +176,7 @@ class LedgerSupervisor:
 
     def _enter(self, phase: Phase) -> None:
         if phase is not self._phase and phase in (Phase.SERVING, Phase.STRANDED):
-            _log.info(f"the ledger member is {phase}", epoch=self._epoch)
+            _log.info(f"member_{phase}", epoch=self._epoch)
         self._phase = phase
 
     def _report(self) -> rejoin.Report:

@@ -45,7 +45,7 @@ async def ensure_programs() -> None:
 async def _fetch() -> None:
     import rattler
 
-    _log.info("fetching from conda-forge", packages=_PACKAGES, into=str(_prefix()))
+    _log.info("fetching_from_conda_forge", packages=_PACKAGES, into=str(_prefix()))
     downloads = _prefix().with_name("downloads")
     try:
         records = await rattler.solve(

@@ -30,7 +30,7 @@ _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
 _NEARLY_FULL_BYTES = 64 << 20
-_NOT_FOUND, _CONFLICT = 404, 409
+_NOT_FOUND = 404
 
 _log = structlog.get_logger()
 
@@ -43,32 +43,36 @@ class StoreSupervisor:
         self._layout_file = layout_file(cluster, number)
         self._disk = cluster.disk(Node("store", number))
         make_folder(self._disk)
-        self._layout = b""
+        # Garage's own file may hold a layout that was never applied; this copy never does.
+        self._layout_copy = self._disk / "layout"
+        self._layout = self._layout_copy.read_bytes() if self._layout_copy.exists() else b""
         self._serving: Garage | None = None
         # The nodes that this one is connected to, and those it has caught up with; itself too.
         self._connected: set[int] = set()
         self._caught_up = {number}
+        self._excused: set[int] = set()
         self._failure = ""
         self._admitting = asyncio.Lock()
 
     async def run(self) -> None:
         while True:
             try:
-                await self._borrow_layout()
-                async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
-                    await self._connected_while(garage, self._catch_up(garage))
+                while len(self._caught_up) < _QUORUM:
+                    await self._borrow_layout()
+                    async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
+                        await self._connected_while(garage, self._catch_up(garage))
                 async with run_garage(self._cluster, self._number, serve_s3=True) as garage:
                     await self._connected_while(garage, self._serve(garage))
             except (CotuneError, OSError) as error:
                 self._failure = str(error)
-                _log.warning("the store node stopped", why=self._failure)
+                _log.warning("garage_stopped", why=self._failure)
             self._caught_up = {self._number}
             await asyncio.sleep(_RETRY_S)
 
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
-            _log.warning("the operator has excused store nodes", nodes=request.numbers)
-            self._caught_up |= set(request.numbers)
+            _log.warning("overridden", nodes=request.numbers)
+            self._excused |= set(request.numbers)
         elif isinstance(request, Admit):
             async with self._admitting:
                 await self._admit(request.job)
@@ -76,12 +80,19 @@ class StoreSupervisor:
 
     async def _borrow_layout(self) -> None:
         """Garage would learn it too, but only at its next gossip, ten seconds on."""
-        if not self._layout_file.exists():
-            for report in await gather_reports(self._cluster, self._nodes):
-                if isinstance(report, NodeReport) and report.layout:
-                    make_folder(self._layout_file.parent)
-                    write_private(self._layout_file, report.layout)
-                    return
+        if not self._layout and (layout := max(filter(None, await self._layouts()), default=None)):
+            make_folder(self._layout_file.parent)
+            write_private(self._layout_file, layout)
+            self._keep_layout()
+
+    async def _layouts(self) -> list[bytes | None]:
+        reports = await gather_reports(self._cluster, self._nodes)
+        return [report.layout if isinstance(report, NodeReport) else None for report in reports]
+
+    def _keep_layout(self) -> None:
+        layout = self._layout_file.read_bytes()
+        write_private(self._layout_copy, layout)
+        self._layout = layout
 
     async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
         try:
@@ -95,8 +106,8 @@ class StoreSupervisor:
                 status = await garage.get("GetClusterStatus")
                 up = {node["id"] for node in status["nodes"] if node["isUp"]}
                 self._connected = {n for n, each in enumerate(self._ids) if each in up}
-                if status["layoutVersion"] and not self._layout:
-                    self._layout = self._layout_file.read_bytes()
+                if status["layoutVersion"] and not self._layout and self._layout_file.exists():
+                    self._keep_layout()
                 if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
                     await self._connect(garage, lost)
             await asyncio.sleep(_CALM_S if self._serving else _POLL_S)
@@ -109,23 +120,21 @@ class StoreSupervisor:
             await asyncio.wait_for(asyncio.gather(*calls, return_exceptions=True), _CALM_S)
 
     async def _catch_up(self, garage: Garage) -> None:
+        """Returns early if there is a layout to borrow."""
         while len(self._caught_up) < _QUORUM:
             await asyncio.sleep(_POLL_S)
             with contextlib.suppress(GarageError):
-                if not self._layout:
-                    await self._lay_out_if_new(garage)
-                elif len(self._connected) >= _QUORUM:
+                if self._layout:
                     await self._heal(garage)
+                elif any(layouts := await self._layouts()) and not self._layout_file.exists():
+                    return
+                elif self._number == 0 and set(layouts) == {b""}:
+                    await self._lay_out(garage)
 
-    async def _lay_out_if_new(self, garage: Garage) -> None:
-        if (
-            self._number != 0
-            or self._layout_file.exists()
-            or len(self._connected) < len(self._nodes)
-        ):
-            return
-        reports = await gather_reports(self._cluster, self._nodes)
-        if all(isinstance(report, NodeReport) and not report.layout for report in reports):
+    async def _lay_out(self, garage: Garage) -> None:
+        """Once, when the store is new."""
+        layout = await garage.get("GetClusterLayout")
+        if len(self._connected) == len(self._nodes) and not layout["version"]:
             roles = [
                 {"id": each, "zone": f"store-{number}", "capacity": _CAPACITY, "tags": []}
                 for number, each in enumerate(self._ids)
@@ -138,7 +147,7 @@ class StoreSupervisor:
         while len(self._connected) < _QUORUM:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
-        _log.info("the store node is serving")
+        _log.info("serving")
         in_step = set(self._caught_up)
         while True:
             in_step &= self._connected
@@ -149,36 +158,27 @@ class StoreSupervisor:
 
     async def _heal(self, garage: Garage) -> set[int]:
         nodes = set(self._connected)
-        await heal(garage, [self._ids[number] for number in nodes])
-        self._caught_up |= nodes & self._connected
-        return nodes & self._connected
+        if len(nodes) >= _QUORUM:
+            await heal(garage, [self._ids[number] for number in nodes])
+        self._caught_up |= nodes
+        return nodes
 
     async def _admit(self, job: str) -> None:
         if (garage := self._serving) is None:
             raise CotuneError(self._describe().detail)
         access = self._cluster.store_access(job)
-        bucket = await self._find_bucket(garage, access.bucket)
-        if bucket is None:
-            await self._require_all_healed()
-            bucket = await self._find_bucket(garage, access.bucket) or await garage.post(
-                "CreateBucket", {"globalAlias": access.bucket}
-            )
-        try:
+        if await _buckets_of(garage, access.key_id):
+            return
+        await self._require_all_healed()
+        if (buckets := await _buckets_of(garage, access.key_id)) is None:
             key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
             await garage.post("ImportKey", key)
-        except GarageError as error:
-            if error.status != _CONFLICT:
-                raise
-        grant = {"bucketId": bucket["id"], "accessKeyId": access.key_id}
-        await garage.post("AllowBucketKey", grant | {"permissions": {"read": True, "write": True}})
-
-    async def _find_bucket(self, garage: Garage, name: str) -> Any:
-        try:
-            return await garage.get("GetBucketInfo", globalAlias=name)
-        except GarageError as error:
-            if error.status != _NOT_FOUND:
-                raise
-        return None
+        if not buckets:
+            # Only this key knows the bucket's name. A global name would be in a table that Garage's
+            # repair leaves out.
+            allow = {"read": True, "write": True}
+            alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": allow}
+            await garage.post("CreateBucket", {"localAlias": alias})
 
     async def _require_all_healed(self) -> None:
         """Or the bucket might exist after all, and a second would hide its checkpoints."""
@@ -188,7 +188,7 @@ class StoreSupervisor:
                 raise CotuneError(f"{node} has not yet caught up with every other store node")
 
     def _describe(self) -> NodeReport:
-        behind = [n for n in range(len(self._nodes)) if n not in self._caught_up]
+        behind = [n for n in range(len(self._nodes)) if n not in self._caught_up | self._excused]
         needs = tuple(number for number in behind if number not in self._connected)
         names = ", ".join(str(self._nodes[number]) for number in needs)
         fields: dict[str, Any] = {"layout": self._layout, "healed": not behind, "needs": needs}
@@ -204,3 +204,14 @@ class StoreSupervisor:
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
         return NodeReport(state="starting", detail="catching up", **fields)
+
+
+async def _buckets_of(garage: Garage, key_id: str) -> list[Any] | None:
+    """Those that the key can name and write to; None if there is no such key."""
+    try:
+        buckets = (await garage.get("GetKeyInfo", id=key_id))["buckets"]
+    except GarageError as error:
+        if error.status != _NOT_FOUND:
+            raise
+        return None
+    return [each for each in buckets if each["localAliases"] and each["permissions"]["write"]]
