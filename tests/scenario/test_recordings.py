@@ -1,0 +1,149 @@
+import math
+import statistics
+
+import pytest
+
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
+from cotune.scenario.recording_csv import read_recording, write_recording
+from cotune.scenario.replay import ComputeTimes, Replay
+from tests.scenario.samples import RECORDING, sample
+
+HEADER, *ROWS = RECORDING.splitlines()
+PLAIN, DOUBLE, STALLS, DIVERGES = Setting(32, 1), Setting(32, 2), Setting(1, 1), Setting(0.5, 1)
+
+
+def runs_in(tmp_path, text):
+    path = tmp_path / "saved.csv"
+    path.write_bytes(text.encode())
+    return read_recording(path).runs
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\ufeff" + RECORDING.replace("\n", "\r\n"),
+        RECORDING.replace(",", ";").replace(".", ","),
+        RECORDING.replace(",", "\t"),
+        "Runs of March, by setting\n\n" + RECORDING.replace("\n", "\n,,,\n# a remark\n"),
+        "\n".join([HEADER.title().replace("_", " "), *reversed(ROWS), HEADER, ROWS[0]]),
+        "\n".join(f'"{line}", "extra"'.replace(",", '","', 5) for line in (HEADER, *ROWS)),
+        RECORDING.replace("nan", "inf"),
+    ],
+    ids=["windows", "semicolons", "tabs", "title", "reordered", "quoted", "infinite"],
+)
+def test_a_recording_reads_the_same_however_it_was_saved(tmp_path, text):
+    assert runs_in(tmp_path, text) == runs_in(tmp_path, RECORDING)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (RECORDING.replace("noise_scale", "noise_scal"), "line 1: .*did you mean 'noise_scale'"),
+        (RECORDING.replace("loss", "x"), "line 1: the column 'loss' is missing"),
+        (RECORDING + "32,1,1,2.5,8,0", "line 18: step 1 of 32 bits x1 differs from line 2"),
+        (RECORDING + "32,1,7,,8,0", "line 18: loss is empty; write nan"),
+        (RECORDING + "#DIV/0!,1,7,2,8,0", "line 18: bits: '#DIV/0!' is not a number"),
+        (RECORDING + "32,1,7,2,5,8,0", "line 18: 7 cells, but the header has 6"),
+        (RECORDING + "32,1.5,7,2,8,0", "line 18: accumulation must be a whole number"),
+        (RECORDING + '32,1,"1,000",2,8,0', "line 18: step: '1,000' is ambiguous"),
+        (HEADER, "no rows"),
+    ],
+    ids=range(9),
+)
+def test_a_bad_recording_is_refused_by_line_and_cause(tmp_path, text, message):
+    with pytest.raises(InputError, match=f"saved.csv.*{message}"):
+        runs_in(tmp_path, text)
+
+
+def test_what_is_written_reads_back(tmp_path):
+    runs = runs_in(tmp_path, RECORDING)
+    write_recording(tmp_path / "copy.csv", runs)
+    assert read_recording(tmp_path / "copy.csv").runs == runs
+
+
+def replay_of(tmp_path, **parts):
+    return Replay(sample(tmp_path, **parts).jobs[0], seed=1)
+
+
+def step(replay, setting, times=1):
+    for _ in range(times):
+        replay.advance(setting)
+    return replay.cursor.loss
+
+
+def test_steps_between_rows_are_interpolated_up_to_the_target(tmp_path):
+    replay = replay_of(tmp_path)
+    assert step(replay, PLAIN, 26) == pytest.approx(2.5)
+    step(replay, PLAIN, 74)
+    assert not replay.reached
+    step(replay, PLAIN)
+    assert replay.reached and replay.failure is None
+
+
+def test_a_switch_enters_the_new_run_where_it_first_reached_the_best_loss(tmp_path):
+    replay = replay_of(tmp_path, recording=RECORDING + "32,1,11,2.5,8,0\n32,1,21,2.9,8,0")
+    assert step(replay, PLAIN, 21) == pytest.approx(2.9)
+    assert replay.failure is None
+    assert step(replay, DOUBLE) == pytest.approx(2.5 - 0.04)
+
+
+def test_switching_back_and_forth_neither_gains_nor_loses(tmp_path):
+    replay = replay_of(tmp_path)
+    for _ in range(10):
+        step(replay, PLAIN)
+        step(replay, DOUBLE)
+    assert replay.cursor.loss == pytest.approx(3 - 9 * 0.02 - 10 * 0.04)
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "idle"), [(1, 2, 0), (2, 8, 5), (1, 8, 10), (8, 1, 10)]
+)
+def test_each_doubling_past_the_first_costs_five_steps(tmp_path, before, after, idle):
+    replay = replay_of(tmp_path)
+    loss = step(replay, Setting(32, before), 3)
+    assert step(replay, Setting(32, after), idle) == loss
+    assert step(replay, Setting(32, after)) < loss
+
+
+def test_a_run_that_never_got_lower_makes_no_progress(tmp_path):
+    replay = replay_of(tmp_path)
+    loss = step(replay, PLAIN, 60)
+    assert (step(replay, STALLS, 500), replay.failure) == (loss, "stalled")
+    assert step(replay, PLAIN) == pytest.approx(loss - 0.02)
+
+
+def test_a_run_that_diverged_first_leaves_nan_until_a_checkpoint_is_restored(tmp_path):
+    replay = replay_of(tmp_path)
+    loss = step(replay, PLAIN, 60)
+    checkpoint = replay.cursor
+    assert math.isnan(step(replay, DIVERGES)) and math.isnan(step(replay, PLAIN, 5))
+    assert replay.failure == "diverged" and math.isnan(replay.signals().loss)
+    replay.cursor = checkpoint
+    assert step(replay, PLAIN) == pytest.approx(loss - 0.02)
+
+
+def test_signals_carry_the_stated_noise(tmp_path):
+    replay = replay_of(tmp_path, job="loss_noise = 0.2\nmin_bits = 1")
+    loss = step(replay, DOUBLE, 5)
+    reports = [replay.signals() for _ in range(4000)]
+    assert [bits for bits, _ in reports[0].codec_errors] == [32, 4, 1]
+    for values, mean, deviation in [
+        ([each.loss for each in reports], loss, 0.2 / math.sqrt(2)),
+        ([each.noise_scale for each in reports], 8, 0.3 * 8),
+        ([dict(each.codec_errors)[4] for each in reports], 0.02, 0.3 * 0.02),
+    ]:
+        assert statistics.fmean(values) == pytest.approx(mean, rel=0.02)
+        assert statistics.stdev(values) == pytest.approx(deviation, rel=0.06)
+
+
+def test_absent_columns_give_absent_signals(tmp_path):
+    replay = replay_of(tmp_path, recording="bits,accumulation,step,loss\n32,1,1,3\n32,1,9,1")
+    step(replay, PLAIN)
+    assert (replay.signals().noise_scale, replay.signals().codec_errors) == (None, ())
+
+
+def test_a_step_waits_for_the_slower_of_two_workers(tmp_path):
+    times = ComputeTimes(sample(tmp_path, job="compute_jitter = 0.1").jobs[0], seed=1)
+    mean = statistics.fmean(times.slowest_worker(4) for _ in range(4000))
+    assert mean == pytest.approx(4 + 0.1 * math.sqrt(4) / math.sqrt(math.pi), abs=0.01)

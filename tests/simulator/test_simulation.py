@@ -1,0 +1,195 @@
+import json
+import math
+from statistics import geometric_mean
+
+import pytest
+from typer.testing import CliRunner
+
+from cotune.cli.main import app
+from cotune.collective.costs import WIRE_OVERHEAD
+from cotune.core.errors import InputError
+from cotune.history import events as ev
+from cotune.history.results import results
+from cotune.protocol.lead import Lead
+from cotune.scenario.loading import load
+from cotune.simulator import hindsight
+from cotune.simulator.comparison import POLICIES, run_policy
+from cotune.simulator.simulation import simulate
+from tests.scenario.samples import JOB, background, fault, sample, write
+
+STEPS = 101
+# One step of the sample job at 32 bits, alone on an idle link.
+STEP_S = 1 + WIRE_OVERHEAD
+
+
+def time_to_loss(scenario, policy="untuned"):
+    outcome = run_policy(scenario, policy)
+    assert not outcome.violations
+    return outcome.geomean_s
+
+
+def of_kind(events, kind):
+    return [event for event in events if isinstance(event, kind)]
+
+
+@pytest.mark.parametrize(
+    ("parts", "policy", "expected"),
+    [
+        ({}, "untuned", STEPS * STEP_S),
+        ({}, "fixed:4:2", 51 * (2 + WIRE_OVERHEAD / 8)),
+        ({"rest": background((0, 0.75))}, "untuned", STEPS * (1 + 4 * WIRE_OVERHEAD)),
+        ({"rest": background((0, 1.2))}, "fixed:4:1", STEPS * (1 + 20 * WIRE_OVERHEAD / 8)),
+        ({"rest": background((0, 0.5), extra="pods = [1]")}, "untuned", STEPS * (2 * STEP_S - 1)),
+        ({"job": "pods = [1]", "rest": background((0, 1))}, "untuned", STEPS),
+        ({"job": "overlap = 0.5"}, "untuned", STEPS * (STEP_S - 0.5)),
+        ({"network": 'fleet_cap = "4 Gb/s"'}, "untuned", STEPS * (1 + 2 * WIRE_OVERHEAD)),
+    ],
+    ids=["idle", "compressed", "congested", "min-share", "one-link", "one-pod", "overlap", "cap"],
+)
+def test_a_lone_job_takes_the_time_worked_out_by_hand(tmp_path, parts, policy, expected):
+    assert time_to_loss(sample(tmp_path, **parts), policy) == pytest.approx(expected, rel=0.03)
+
+
+def test_jobs_that_fill_a_link_end_when_it_has_carried_all_their_bytes(tmp_path):
+    outcome = run_policy(sample(tmp_path, job="count = 8", rest=background((0, 0.5))), "untuned")
+    assert outcome.worst_job.time_to_loss_s == pytest.approx(16 * STEPS * WIRE_OVERHEAD, rel=0.04)
+    assert outcome.tenants_kept > 0.999 and outcome.free_capacity_used > 0.95
+
+
+def test_scaling_leaves_times_as_they_are_and_a_seed_decides_all(tmp_path):
+    scenario = sample(tmp_path, job="count = 3\ncompute_jitter = 0.1", rest=background((0, 0.6)))
+    assert simulate(scenario, "joint") == simulate(scenario, "joint")
+    assert time_to_loss(scenario.scaled(128)) == pytest.approx(time_to_loss(scenario), rel=1e-3)
+
+
+def test_checkpoints_cross_the_spine_only_to_a_store_in_one_pod(tmp_path):
+    often = 'checkpoint = { every = "20 s" }'
+
+    def carried(network):
+        events = simulate(sample(tmp_path, network=network, job=often), "untuned")
+        saved = len(of_kind(events, ev.CheckpointAcknowledged))
+        return saved, {(e.pod, e.direction): e.fleet_bytes for e in of_kind(events, ev.LinkCounted)}
+
+    (_, plain), (saved, stored) = carried(""), carried("store_pod = 0")
+    assert stored[0, "up"] == stored[1, "down"] == pytest.approx(plain[0, "up"])
+    assert stored[1, "up"] - plain[1, "up"] == pytest.approx(
+        saved * 1.5e9 * WIRE_OVERHEAD, rel=0.15
+    )
+
+
+@pytest.mark.parametrize("target", ["controller:leader", "controller:all", "store:0", "monitor:1"])
+@pytest.mark.parametrize("do", ["kill", "pause", "isolate", "wipe", "rollback"])
+def test_no_step_waits_for_a_node_outside_the_job(tmp_path, target, do):
+    hit = sample(tmp_path, rest=fault(30, do, target, 60))
+    assert time_to_loss(hit) == time_to_loss(sample(tmp_path))
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_killed_worker_costs_the_work_since_the_checkpoint(tmp_path, rank):
+    job = 'checkpoint = { every = "60 s" }'
+    events = simulate(
+        sample(tmp_path, job=job, rest=fault(100, "kill", f"worker:a:{rank}", 5)), "untuned"
+    )
+    saved, entered = (
+        of_kind(events, ev.CheckpointAcknowledged),
+        of_kind(events, ev.GenerationEntered),
+    )
+    assert entered[1].after_step == saved[0].step > 0
+    outcome = results(events)
+    assert (outcome.jobs[0].restarts, outcome.violations) == (1, [])
+    assert outcome.geomean_s == pytest.approx(115 + (STEPS - saved[0].step) * STEP_S, rel=0.02)
+
+
+def test_a_paused_worker_stalls_its_job_without_a_restart(tmp_path):
+    outcome = run_policy(sample(tmp_path, rest=fault(50, "pause", "worker:a:0", 40)), "untuned")
+    assert outcome.jobs[0].restarts == 0
+    assert outcome.geomean_s == pytest.approx(40 + STEPS * STEP_S, rel=0.02)
+
+
+def test_a_job_waits_to_start_until_a_majority_of_replicas_is_back(tmp_path):
+    faults = fault(1, "kill", "controller:1", 50) + fault(1, "wipe", "controller:2", 10)
+    events = simulate(sample(tmp_path, job='start = "5 s"', rest=faults), "untuned")
+    assert 51 < of_kind(events, ev.GenerationEntered)[0].at < 54
+
+
+@pytest.mark.parametrize(
+    ("parts", "policy", "cause"),
+    [
+        ({}, "fixed:1:1", "stood still"),
+        ({}, "fixed:0.5:1", "diverged"),
+        ({"rest": fault(9, "kill", "worker:a:1")}, "untuned", "workers never came back"),
+        ({"rest": fault(0, "kill", "controller:all")}, "untuned", "controller"),
+        ({"network": "protect_tenants = true", "rest": background((0, 1))}, "untuned", "tenants"),
+        ({"top": 'deadline = "1 min"'}, "untuned", "deadline"),
+    ],
+)
+def test_a_job_that_cannot_finish_ends_early_with_the_cause(tmp_path, parts, policy, cause):
+    events = simulate(sample(tmp_path, **parts), policy)
+    outcome = results(events)
+    assert (outcome.geomean_s, outcome.jobs[0].reached) == (None, False)
+    assert cause in outcome.notes[-1]
+    assert events[-1].at < 3600
+
+
+def test_restarting_in_a_setting_that_diverged_is_a_repeated_bad_trial(tmp_path):
+    assert run_policy(sample(tmp_path), "fixed:0.5:1").repeated_bad_trials == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_faults_break_no_promise(tmp_path, seed):
+    job = 'count = 3\ncheckpoint = { every = "15 s" }\nrestart = "2 s"\nmin_bits = 4'
+    faults = '[random_faults]\ncount = 40\nevery = "8 s"\nlongest = "4 s"'
+    path = write(tmp_path, network="store_pod = 1", job=job, rest=background((0, 0.6)) + faults)
+    outcome = run_policy(load(path, seed), "joint")
+    assert outcome.geomean_s and not outcome.violations
+    assert sum(job.restarts for job in outcome.jobs)
+
+
+def test_a_lead_that_switches_a_step_early_is_caught(tmp_path, monkeypatch):
+    announce = Lead.announce
+    monkeypatch.setattr(Lead, "announce", lambda lead, step: announce(lead, step) and lead._taken)
+    scenario = sample(tmp_path, job='count = 4\nstart_every = "9 s"')
+    assert run_policy(scenario, "fixed:4:1").violations
+
+
+@pytest.mark.parametrize("load_share", [0, 0.9, 1])
+def test_best_fixed_is_the_best_of_all_and_its_bounds_are_sound(tmp_path, load_share):
+    other = JOB.format(name="b").replace("1 GB", "6 GB") + 'max_accumulation = 2\nstart = "20 s"\n'
+    scenario = sample(tmp_path, job="count = 2", rest=other + background((0, load_share)))
+    supplies = [hindsight._Supply(scenario, pod) for pod in (0, 1)]
+    times = []
+    for setting, demands in hindsight._candidates(scenario):
+        if all(demand.steps < math.inf for demand in demands):
+            times.append(time_to_loss(scenario, f"fixed:{setting.bits}:{setting.accumulation}"))
+            assert 0.5 * times[-1] < math.exp(hindsight._bound(demands, supplies)) <= times[-1]
+    assert time_to_loss(scenario, "best-fixed") == min(times)
+
+
+def test_a_real_model_cannot_be_simulated(tmp_path):
+    real = '[[jobs]]\nname = "real"\nworkers = 2\nmodel = "mlp"\ntarget_loss = 1'
+    with pytest.raises(InputError, match="'real' trains a real model"):
+        run_policy(sample(tmp_path, rest=real), "joint")
+
+
+def test_simulate_prints_one_object_and_leaves_a_history_that_checks(tmp_path):
+    command = ["simulate", str(write(tmp_path, job="count = 2")), "--policy", "fixed:4:1", "--json"]
+    for _ in range(2):
+        printed = CliRunner().invoke(app, [*command, "--out", str(tmp_path / "run")]).stdout
+    result = json.loads(printed)
+    times = [job["time_to_loss_s"] for job in result["jobs"]]
+    assert result["geomean_s"] == pytest.approx(geometric_mean(times))
+    assert result["worker_hours"] == pytest.approx(2 * sum(times) / 3600)
+    assert {"name", "reached", "changes", "restarts"} < result["jobs"][0].keys()
+    assert {"largest_move", "reversals_per_job_minute", "swing"} < result["herding"].keys()
+    assert {"policy", "tenants_kept", "tenants_kept_worst_10s", "violations"} < result.keys()
+    assert CliRunner().invoke(app, ["check", str(tmp_path / "run")]).exit_code == 0
+
+
+def test_compare_runs_every_policy_and_draws_a_plot(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.cpu_count", lambda: 2)
+    path = write(tmp_path, job="min_bits = 4", rest=background((0, 0.8)))
+    run = CliRunner().invoke(app, ["compare", str(path), "--json", "--out", str(tmp_path / "all")])
+    policies = json.loads(run.stdout)["policies"]
+    assert list(policies) == list(POLICIES)
+    assert policies["best-fixed"]["geomean_s"] < policies["untuned"]["geomean_s"] / 3
+    assert (tmp_path / "all" / "comparison.png").read_bytes().startswith(b"\x89PNG")

@@ -1,0 +1,32 @@
+import pytest
+
+from cotune.history.events import StepMeasured
+from cotune.history.results import results
+from cotune.simulator.comparison import run_policy
+from cotune.simulator.simulation import simulate
+from tests.scenario.samples import RECORDING, background, fault, sample
+
+
+def test_the_bandit_leaves_an_arm_that_teaches_nothing(tmp_path):
+    dead = "\n2,2,1,3,8,0.1\n2,2,900,2.9,8,0.1"
+    scenario = sample(tmp_path, job="min_bits = 2", recording=RECORDING + dead)
+    outcome = run_policy(scenario, "bandit")
+    assert outcome.geomean_s < 3 * run_policy(scenario, "best-fixed").geomean_s
+
+
+@pytest.mark.parametrize("policy", ["bandit", "independent"])
+def test_a_rival_remembers_a_divergence_across_a_failover(tmp_path, policy):
+    trap = "".join(f"\n2,{a},1,3,8,0.1\n2,{a},3,nan,," for a in (1, 2))
+    recording = RECORDING.replace("\n1,1,", "\n0.7,1,") + trap
+    rest = background((0, 0.95)) + fault(40, "kill", "controller:all", 1)
+    events = simulate(sample(tmp_path, job="min_bits = 2", rest=rest, recording=recording), policy)
+    outcome = results(events)
+    assert outcome.geomean_s and outcome.jobs[0].restarts and not outcome.repeated_bad_trials
+    assert [each for each in events if isinstance(each, StepMeasured)][-1].at > 60
+
+
+def test_independent_tuners_herd(tmp_path):
+    spikes = background((0, 0.3), (20, 0.95), (25, 0.3), extra='repeat = "40 s"')
+    scenario = sample(tmp_path, job="count = 12\nmin_bits = 4", rest=spikes)
+    herding = run_policy(scenario, "independent").herding
+    assert herding.largest_move > 0.5 and herding.reversals_per_job_minute > 1
