@@ -110,7 +110,7 @@ def test_faults_are_sorted_and_random_ones_follow_the_seed(tmp_path):
     first, second = sample(tmp_path, rest=listed).faults
     assert (first.label, first.target) == ("isolate-in", Target("worker", 1, "a"))
     assert (str(second.target), second.duration) == ("store:2", 0)
-    path = write(tmp_path, rest="[random_faults]\ncount = 200")
+    path = write(tmp_path, rest="[random_faults]\ncount = 600")
     drawn = load(path, 1).faults
     assert drawn == load(path, 1).faults != load(path, 2).faults
     assert len({(each.do, each.target.kind) for each in drawn}) == 6 * 4

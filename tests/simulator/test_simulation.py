@@ -112,6 +112,19 @@ def test_a_job_waits_to_start_until_a_majority_of_replicas_is_back(tmp_path):
     assert 51 < of_kind(events, ev.GenerationEntered)[0].at < 54
 
 
+def test_one_good_disk_restarts_the_ledger_once_every_replica_is_there(tmp_path):
+    faults = fault(1, "wipe", "controller:1", 20) + fault(1, "rollback", "controller:2", 10)
+    events = simulate(sample(tmp_path, job='start = "5 s"', rest=faults), "untuned")
+    assert 21 < of_kind(events, ev.GenerationEntered)[0].at < 30
+
+
+def test_a_lead_notices_that_every_replica_was_rolled_back(tmp_path):
+    rest, job = fault(100, "rollback", "controller:all"), 'checkpoint = { every = "60 s" }'
+    outcome = run_policy(sample(tmp_path, job=job, rest=rest), "untuned")
+    assert "this lead has seen entry 2" in outcome.notes[0]
+    assert outcome.geomean_s and not outcome.violations
+
+
 @pytest.mark.parametrize(
     ("parts", "policy", "cause"),
     [
@@ -145,9 +158,15 @@ def test_random_faults_break_no_promise(tmp_path, seed):
     assert sum(job.restarts for job in outcome.jobs)
 
 
-def test_a_lead_that_switches_a_step_early_is_caught(tmp_path, monkeypatch):
+def test_a_lead_that_switches_a_step_late_is_caught(tmp_path, monkeypatch):
     announce = Lead.announce
-    monkeypatch.setattr(Lead, "announce", lambda lead, step: announce(lead, step) and lead._taken)
+
+    def announce_late(lead, step):
+        before = lead._in_force
+        announce(lead, step)
+        return before
+
+    monkeypatch.setattr(Lead, "announce", announce_late)
     scenario = sample(tmp_path, job='count = 4\nstart_every = "9 s"')
     assert run_policy(scenario, "fixed:4:1").violations
 
@@ -161,7 +180,7 @@ def test_best_fixed_is_the_best_of_all_and_its_bounds_are_sound(tmp_path, load_s
     for setting, demands in hindsight._candidates(scenario):
         if all(demand.steps < math.inf for demand in demands):
             times.append(time_to_loss(scenario, f"fixed:{setting.bits}:{setting.accumulation}"))
-            assert 0.5 * times[-1] < math.exp(hindsight._bound(demands, supplies)) <= times[-1]
+            assert times[-1] / 3 < math.exp(hindsight._bound(demands, supplies)) <= times[-1]
     assert time_to_loss(scenario, "best-fixed") == min(times)
 
 

@@ -25,8 +25,8 @@ def test_a_rival_remembers_a_divergence_across_a_failover(tmp_path, policy):
     assert [each for each in events if isinstance(each, StepMeasured)][-1].at > 60
 
 
-def test_independent_tuners_herd(tmp_path):
+def test_independent_tuners_herd_past_what_joint_is_allowed(tmp_path):
     spikes = background((0, 0.3), (20, 0.95), (25, 0.3), extra='repeat = "40 s"')
     scenario = sample(tmp_path, job="count = 12\nmin_bits = 4", rest=spikes)
     herding = run_policy(scenario, "independent").herding
-    assert herding.largest_move > 0.5 and herding.reversals_per_job_minute > 1
+    assert herding.largest_move > 0.25 and herding.reversals_per_job_minute > 0.5

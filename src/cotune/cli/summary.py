@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 from rich import box
-from rich.table import Table
+from rich.table import Column, Table
 
 from cotune.cli.output import console
 
@@ -44,11 +44,11 @@ def print_comparison(policies: Mapping[str, "Results"]) -> None:
     first_name, first = next(iter(policies.items()))
     table = _table(
         "policy",
-        "time to loss",
-        f"over {first_name}",
-        "worker-hours",
-        "tenants kept",
-        "largest move",
+        "time to\nloss",
+        f"over\n{first_name}",
+        "worker\nhours",
+        "tenants\nkept",
+        "largest\nmove",
     )
     for name, results in policies.items():
         ratio = results.geomean_s and first.geomean_s and results.geomean_s / first.geomean_s
@@ -65,7 +65,7 @@ def print_comparison(policies: Mapping[str, "Results"]) -> None:
 
 
 def _table(first: str, *numeric: str) -> Table:
-    table = Table(first, box=box.SIMPLE_HEAD)
+    table = Table(Column(first, overflow="fold"), box=box.SIMPLE_HEAD, pad_edge=False)
     for heading in numeric:
         table.add_column(heading, justify="right")
     return table

@@ -36,6 +36,12 @@ class ScheduledFault(Struct, frozen=True, kw_only=True):
     direction: Direction = "both"
     # Seconds added to the node's clock, for `skew`.
     by: float = 0.0
+    # Drawn at random. Such a fault waits while it would leave most nodes of a kind with lost disks.
+    drawn: bool = False
+
+    @property
+    def loses_disk(self) -> bool:
+        return self.do in ("wipe", "rollback")
 
     @property
     def label(self) -> str:
@@ -70,6 +76,7 @@ class RandomFaults(Struct, frozen=True, kw_only=True):
                 duration=self.longest * draws.uniform(0.1, 1),
                 direction=draws.choice(directions) if do == "isolate" else "both",
                 by=draws.uniform(-MAX_RANDOM_SKEW, MAX_RANDOM_SKEW) if do == "skew" else 0.0,
+                drawn=True,
             )
 
 

@@ -138,7 +138,9 @@ class Scenario(Struct, frozen=True, kw_only=True):
             LinkSpec(pod, network.spine, network.min_share, network.fleet_cap, network.monitor)
             for pod in range(network.pods)
         )
-        return FleetSpec(links, self.control_interval, policy, self.seed)
+        return FleetSpec(
+            links, self.control_interval, policy, self.seed, store_pod=network.store_pod
+        )
 
     def backgrounds_on(self, pod: int) -> list[Background]:
         return [background for background in self.backgrounds if pod in background.pods]

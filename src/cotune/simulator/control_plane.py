@@ -19,7 +19,7 @@ from cotune.tuning.policy import Policy
 COMMIT_S = 0.01
 MESSAGE_S = 0.002
 FAILOVER_S = 1.5
-# How long a replica that has lost its disk takes to catch up.
+# How long a replica that has lost its disk takes to catch up, or all take to restart together.
 REJOIN_S = 5.0
 
 
@@ -40,8 +40,8 @@ class ControlPlane:
         self._random = random.Random(f"{fleet.seed}/controllers")
         self._clients: dict[str, Client] = {}
         self._replicas = Nodes(world.scenario.controllers)
-        # Replicas with an old or empty disk, which have no vote until they have caught up.
-        self._behind: set[int] = set()
+        # Replicas with an old or empty disk, and what it holds. They have no vote until caught up.
+        self._behind: dict[int, dict[str, bytes]] = {}
         self._skews = [0.0] * self._replicas.count
         # A replica reads the wall clock once, and goes on from there by a steady one.
         self._leader_skew = 0.0
@@ -78,10 +78,11 @@ class ControlPlane:
         if self._controller:
             self._perform(self._controller.tick(self._now))
 
-    def fail(self, replica: int, loses_disk: bool) -> None:
+    def fail(self, replica: int, disk: dict[str, bytes] | None) -> None:
+        """`disk`, if given, replaces the replica's own."""
         self._replicas.fail(replica)
-        if loses_disk:
-            self._behind.add(replica)
+        if disk is not None:
+            self._behind[replica] = disk
         if replica == self.leader or not self._has_quorum():
             self._depose()
 
@@ -89,6 +90,9 @@ class ControlPlane:
         self._replicas.heal(replica)
         self._clock.after(REJOIN_S, self._catch_up)
         self._call_election()
+
+    def can_spare_disk(self, replica: int) -> bool:
+        return 2 * len({*self._behind, replica}) < self._replicas.count
 
     def skew(self, replica: int, seconds: float) -> None:
         self._skews[replica] += seconds
@@ -101,9 +105,16 @@ class ControlPlane:
         return 2 * len(self._voters()) > self._replicas.count
 
     def _catch_up(self) -> None:
-        """Only a majority is sure to hold every saved write."""
+        """From a majority if there is one; else, once all are there, from the freshest disk."""
+        replicas = self._replicas
         if self._has_quorum():
-            self._behind = {each for each in self._behind if not self._replicas.is_up(each)}
+            self._behind = {n: disk for n, disk in self._behind.items() if not replicas.is_up(n)}
+        elif all(map(replicas.is_up, range(replicas.count))):
+            disks = (self._behind.get(replica, self.ledger) for replica in range(replicas.count))
+            freshest = max(disks, key=lambda disk: int(disk.get(records.SERIAL, -1)))
+            if freshest or freshest is self.ledger:
+                self.ledger, self._behind = freshest, {}
+                self._call_election()
 
     def _depose(self) -> None:
         if self._write:

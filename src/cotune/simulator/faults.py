@@ -4,10 +4,12 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from cotune.history.events import Fault
-from cotune.scenario.faults import ScheduledFault
+from cotune.scenario.faults import ROLLBACK_AGE, ScheduledFault
 from cotune.simulator.control_plane import ControlPlane
 from cotune.simulator.job import JobActor
 from cotune.simulator.world import World
+
+RETRY_S = 1.0
 
 
 class Faults:
@@ -15,11 +17,21 @@ class Faults:
         self._world = world
         self._control = control
         self._jobs = jobs
+        self._old_disks: dict[ScheduledFault, dict[str, bytes]] = {}
         for fault in world.scenario.faults:
+            if fault.do == "rollback" and fault.target.kind == "controller":
+                world.clock.at(fault.at - ROLLBACK_AGE, self._keep_old_disk, fault)
             world.clock.at(fault.at, self._begin, fault)
+
+    def _keep_old_disk(self, fault: ScheduledFault) -> None:
+        self._old_disks[fault] = dict(self._control.ledger)
 
     def _begin(self, fault: ScheduledFault) -> None:
         clock = self._world.clock
+        at_risk = fault.drawn and fault.loses_disk and fault.target.kind == "controller"
+        if at_risk and not all(map(self._control.can_spare_disk, self._nodes(fault))):
+            clock.after(RETRY_S, self._begin, fault)
+            return
         self._world.record(Fault(clock.now, fault.label, str(fault.target)))
         hit = self._skew if fault.do == "skew" else self._take_out
         cures = [hit(fault, node) for node in self._nodes(fault)]
@@ -52,7 +64,7 @@ class Faults:
             job.fail(node, dies=fault.do not in ("pause", "isolate"))
             return partial(job.heal, node)
         if fault.target.kind == "controller":
-            self._control.fail(node, loses_disk=fault.do in ("wipe", "rollback"))
+            self._control.fail(node, {} if fault.do == "wipe" else self._old_disks.get(fault))
             return partial(self._control.heal, node)
         nodes = self._world.store if fault.target.kind == "store" else self._world.monitors
         nodes.fail(node)

@@ -21,7 +21,7 @@ class Flow:
 
     __slots__ = (
         *("route", "size", "left", "done", "rate", "capped_s"),
-        *("floor", "ceiling", "priority", "weight"),
+        *("floor", "ceiling", "priority", "luck", "weight"),
     )
 
     def __init__(self, route: Sequence[Channel], size: float, done: Callable[[], None]) -> None:
@@ -29,7 +29,7 @@ class Flow:
         self.size = self.left = size
         self.done = done
         self.floor = self.ceiling = self.rate = self.capped_s = 0.0
-        self.priority = self.weight = 1.0
+        self.priority = self.luck = self.weight = 1.0
 
 
 def share(channels: Sequence[Channel]) -> None:

@@ -1,6 +1,7 @@
 """The spine's links as a fluid: other tenants' loads, the fleet's flows, and the counters."""
 
 import math
+import random
 from collections.abc import Iterable, Iterator
 from typing import Literal, TypeAlias
 
@@ -16,6 +17,11 @@ DIRECTIONS: tuple[Direction, ...] = ("up", "down")
 
 # How long senders take to yield once other tenants surge.
 YIELD_DELAY_S = 0.1
+# Weights change as transfers go on, so they are worked out again each time the first to end has
+# halved what is left of it, down to this share.
+REWEIGH_UNTIL = 0.3
+# Real senders never split a link exactly, which is what lets equal jobs fall into taking turns.
+WEIGHT_NOISE = 0.2
 
 
 def round_hops(pods: Iterable[int]) -> list[Hop]:
@@ -42,8 +48,9 @@ class Spine:
         self._network = scenario.network
         self._clock = clock
         self._flows: list[Flow] = []
+        self._random = random.Random(f"{scenario.seed}/spine")
         self._counted_at = 0.0
-        self._next_end: Timer | None = None
+        self._next_change: Timer | None = None
         self.by_hop: dict[Hop, Link] = {}
         alike: dict[object, Link] = {}
         for pod, direction in round_hops(range(self._network.pods)):
@@ -56,7 +63,7 @@ class Spine:
 
     @property
     def moving(self) -> bool:
-        return self._next_end is not None
+        return self._next_change is not None
 
     def route(self, hops: Iterable[Hop]) -> list[Link]:
         return list(dict.fromkeys(self.by_hop[hop] for hop in hops))
@@ -82,6 +89,7 @@ class Spine:
 
     def add(self, flow: Flow) -> None:
         """Like `remove`, to be called between `count` and `reshare`."""
+        flow.luck = 1 + WEIGHT_NOISE * (2 * self._random.random() - 1)
         self._flows.append(flow)
         for channel in flow.route:
             channel.flows.append(flow)
@@ -93,14 +101,23 @@ class Spine:
 
     def reshare(self) -> None:
         for flow in self._flows:
-            flow.weight = flow.priority * insistence(flow.left / flow.size)
+            flow.weight = flow.priority * flow.luck * insistence(flow.left / flow.size)
         share(self._links)
         soonest, first = math.inf, None
         for flow in self._flows:
             if flow.rate > 0 and flow.left < soonest * flow.rate:
                 soonest, first = flow.left / flow.rate, flow
-        self._clock.cancel(self._next_end)
-        self._next_end = self._clock.at(self._clock.now + soonest, first.done) if first else None
+        self._clock.cancel(self._next_change)
+        if first is None:
+            self._next_change = None
+        elif first.left > REWEIGH_UNTIL * first.size and len(self._flows) > 1:
+            self._next_change = self._clock.at(self._clock.now + soonest / 2, self._reweigh)
+        else:
+            self._next_change = self._clock.at(self._clock.now + soonest, first.done)
+
+    def _reweigh(self) -> None:
+        self.count()
+        self.reshare()
 
     def _await_load(self, link: Link, changes: Iterator[tuple[float, float]]) -> None:
         if change := next(changes, None):

@@ -41,7 +41,7 @@ class Storage:
     def download(self, manifest: Manifest | None, done: Callable[[Snapshot], None]) -> None:
         if manifest is None:
             done(Snapshot())
-        elif self._world.store.majority_up:
+        elif self._world.store.majority_up and manifest in self._held:
             self._move(False, partial(done, self._held[manifest]))
         else:
             self._timer = self._world.clock.after(STORE_S, self.download, manifest, done)

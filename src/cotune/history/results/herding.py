@@ -81,11 +81,9 @@ def _reversals(moves: list[Move]) -> int:
 
 
 def _largest_move(run: Timeline, pod: int, moves: dict[str, list[Move]]) -> float:
-    links = [link for link in run.links if link.spec.pod == pod]
     by_way: dict[bool, list[Move]] = defaultdict(list)
     for move in sorted(m for name, ms in moves.items() if run.jobs[name].crosses(pod) for m in ms):
-        is_cut = move.knob == "rate" and not move.heavier
-        if not (is_cut and any(_overloaded(link, move.at) for link in links)):
+        if not _is_exempt(run, move):
             by_way[move.heavier].append(move)
     largest = 0.0
     for way in by_way.values():
@@ -95,6 +93,14 @@ def _largest_move(run: Timeline, pod: int, moves: dict[str, list[Move]]) -> floa
             if jobs >= MIN_JOBS and end - start > largest * jobs:
                 largest = max(largest, len({move.job for move in way[start:end]}) / int(jobs))
     return min(largest, 1.0)
+
+
+def _is_exempt(run: Timeline, move: Move) -> bool:
+    """A cut in rate, while one of the job's links is overloaded."""
+    if move.knob != "rate" or move.heavier:
+        return False
+    job = run.jobs[move.job]
+    return any(job.crosses(link.spec.pod) and _overloaded(link, move.at) for link in run.links)
 
 
 def _overloaded(link: LinkTimeline, at: float) -> bool:
