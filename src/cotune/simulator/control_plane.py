@@ -46,7 +46,7 @@ class ControlPlane:
         # A replica reads the wall clock once, and goes on from there by a steady one.
         self._leader_skew = 0.0
         self._election: Timer | None = None
-        self._controller: Controller | None = None
+        self.controller: Controller | None = None
         self._write: tuple[Transaction, Timer] | None = None
         self.ledger: dict[str, bytes] = {}
         # The replica that leads, or last led.
@@ -59,24 +59,24 @@ class ControlPlane:
 
     def connect(self, job: str, client: Client) -> None:
         self._clients[job] = client
-        if self._controller:
+        if self.controller:
             client.connected()
 
     def disconnect(self, job: str) -> None:
-        if self._clients.pop(job, None) and self._controller:
-            self._controller.disconnected(job)
+        if self._clients.pop(job, None) and self.controller:
+            self.controller.disconnected(job)
 
     def report(self, job: str, report: Report) -> None:
-        if self._controller and job in self._clients:
-            self._perform(self._controller.report(self._now, job, report))
+        if self.controller and job in self._clients:
+            self._perform(self.controller.report(self._now, job, report))
 
     def link_sample(self, sample: LinkSample) -> None:
-        if self._controller:
-            self._controller.link_sample(self._now, sample)
+        if self.controller:
+            self.controller.link_sample(self._now, sample)
 
     def tick(self) -> None:
-        if self._controller:
-            self._perform(self._controller.tick(self._now))
+        if self.controller:
+            self._perform(self.controller.tick(self._now))
 
     def fail(self, replica: int, disk: dict[str, bytes] | None) -> None:
         """`disk`, if given, replaces the replica's own."""
@@ -123,11 +123,11 @@ class ControlPlane:
             # A write that its leader never hears back from may have been saved all the same.
             if self._random.random() < 0.5:
                 self._apply(transaction)
-        self._controller = self._write = None
+        self.controller = self._write = None
         self._call_election()
 
     def _call_election(self) -> None:
-        if self._controller is None and self._election is None:
+        if self.controller is None and self._election is None:
             self._election = self._clock.after(FAILOVER_S, self._elect)
 
     def _elect(self) -> None:
@@ -138,7 +138,7 @@ class ControlPlane:
         self._leader_skew = self._skews[self.leader]
         self._world.record(LeaderElected(self._clock.now, self.leader))
         stored = {key: value for key, value in self.ledger.items() if key.startswith(records.STATE)}
-        self._controller = Controller(self._fleet, self._new_policy(), stored, self._now)
+        self.controller = Controller(self._fleet, self._new_policy(), stored, self._now)
         self._clock.after(REJOIN_S, self._catch_up)
         for client in list(self._clients.values()):
             client.connected()
@@ -157,10 +157,10 @@ class ControlPlane:
             client.receive(update)
 
     def _commit(self, transaction: Transaction) -> None:
-        assert self._controller
+        assert self.controller
         self._write = None
         outcome = self._apply(transaction)
-        self._perform(self._controller.written(self._now, transaction.id, outcome))
+        self._perform(self.controller.written(self._now, transaction.id, outcome))
 
     def _apply(self, transaction: Transaction) -> Outcome:
         ledger = self.ledger
