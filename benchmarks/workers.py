@@ -7,6 +7,7 @@ eight values, so a step is all protocol. A killed process is replaced at once, b
 import argparse
 import asyncio
 import json
+import os
 import statistics
 import sys
 import tempfile
@@ -25,11 +26,33 @@ from tests.worker.live import Live
 from tests.worker.toy import JOB, Toy, toy_spec
 
 MEASURE_S = 5.0
+CHECKPOINT_EVERY_S = 15.0
 RESTARTS = 3
+SHARD_MB = 16
 
 
-def work(placement):
-    trainer = Toy(placement.rank, placement.workers, steps=sys.maxsize)
+class Heavy(Toy):
+    """Each shard has random bytes after it. Every worker reads them all, as real ones do."""
+
+    def __init__(self, placement, checkpoint_mb):
+        super().__init__(placement.rank, placement.workers, steps=sys.maxsize)
+        self.shards = 1 + checkpoint_mb // SHARD_MB
+        self._padding = 1 + checkpoint_mb * 1_000_000 // self.shards
+
+    async def snapshot(self, shard):
+        return await super().snapshot(shard) + os.urandom(self._padding)
+
+    async def restore(self, fetch, shards):
+        parts = await asyncio.gather(*map(fetch, range(shards))) if fetch else []
+
+        async def unpadded(index):
+            return parts[index][: -self._padding]
+
+        return await super().restore(fetch and unpadded, shards)
+
+
+def work(placement, checkpoint_mb):
+    trainer = Heavy(placement, checkpoint_mb)
     asyncio.run(run_worker(placement, toy_spec(), trainer))
 
 
@@ -63,24 +86,24 @@ async def step_costs(live, workers):
     }
 
 
-async def restart_s(live, placements):
+async def restart_s(live, placements, checkpoint_mb):
     """From the kill to the end of the next generation's first step."""
     generation, killed_at = live.newest.configuration.generation, time.time()
     for placement in placements:
         live.kill(placement.rank)
     for placement in placements:
-        live.start(placement.rank, work, placement)
+        live.start(placement.rank, work, placement, checkpoint_mb)
     steps = await leads_events(
         live, StepMeasured, lambda event: event.measurement.generation > generation
     )
     return round(steps[0].at - killed_at, 3)
 
 
-async def measure(live, workers):
+async def measure(live, workers, checkpoint_mb):
     async with live.running():
-        placements = await live.placements(workers, checkpoint_every=2.0)
+        placements = await live.placements(workers, checkpoint_every=CHECKPOINT_EVERY_S)
         for placement in placements:
-            live.start(placement.rank, work, placement)
+            live.start(placement.rank, work, placement, checkpoint_mb)
         await leads_events(live, CheckpointAcknowledged)
         result = {"workers": workers, **await step_costs(live, workers)}
         for name, lost in {
@@ -88,19 +111,23 @@ async def measure(live, workers):
             "lead": placements[:1],
             "all": placements,
         }.items():
-            result[f"restart_{name}_s"] = [await restart_s(live, lost) for _ in range(RESTARTS)]
+            result[f"restart_{name}_s"] = [
+                await restart_s(live, lost, checkpoint_mb) for _ in range(RESTARTS)
+            ]
     return result | {"violations": len(check(read_history(live.history)).violations)}
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, nargs="+", default=[2, 8, 32, 256])
+    parser.add_argument("--checkpoint-mb", type=int, default=0)
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     results = []
     for workers in options.workers:
         with tempfile.TemporaryDirectory() as folder:
-            results.append(asyncio.run(measure(Live(Path(folder), interval=1.0), workers)))
+            live = Live(Path(folder), interval=1.0)
+            results.append(asyncio.run(measure(live, workers, options.checkpoint_mb)))
     print(json.dumps({"sizes": results}, indent=None if options.json else 2))
 
 

@@ -54,7 +54,9 @@ class Network:
         else:
             self._waiting.append((source, target, callback, *args))
 
-    async def serve(self, address, key_for, handle, dscp=0):
+    async def serve(self, address, key_for, handle, dscp=0, ports=None):
+        if not address.port:
+            address = address._replace(port=len(self._servers))
         self._servers[address] = Server(address, handle)
         return self._servers[address]
 

@@ -67,7 +67,7 @@ class Worker:
             rank=rank,
             workers=len(world.pods),
             pod=world.pods[rank],
-            lead=Address("lead", launch),
+            lead=Address("lead", 1 + launch),
             host="worker",
             history=Path("in memory"),
             checkpoint_every=world.checkpoint_every,
@@ -166,6 +166,8 @@ class World:
         stack = contextlib.ExitStack()
         for name, stand_in in {
             "member.connect": self.network.connect,
+            "relay.connect": self.network.connect,
+            "relay.serve": self.network.serve,
             "job_lead.serve": self.network.serve,
             "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "rounds.Exchange": partial(Exchange, self.network, self.exchanges),

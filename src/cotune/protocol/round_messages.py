@@ -81,12 +81,20 @@ class Hello(Message, frozen=True):
     fingerprint: int
 
 
+class Ports(Struct, frozen=True, array_like=True):
+    """Where a rank listens in one generation."""
+
+    exchange: Address
+    # For ranks that fetch the checkpoint from it; None if the job keeps none.
+    relay: Address | None
+
+
 class Present(Message, frozen=True):
-    """Answers a roll call: this rank is in no generation, and listens at `address`."""
+    """Answers a roll call: this rank is in no generation, and is ready for the next."""
 
     call: int
     pod: int
-    address: Address
+    ports: Ports
     last_generation: int
 
 
@@ -132,6 +140,8 @@ class Start(Message, frozen=True):
     pods: tuple[int, ...]
     # Only of the peers that the receiver dials.
     addresses: dict[int, Address]
+    # The relay that has the checkpoint for the receiver; None for the store.
+    checkpoint_source: Address | None
 
 
 FromLead = RollCall | Start | Finished | Stop

@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 import logging
 import math
-import random
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -24,7 +23,6 @@ from cotune.protocol.round_health import Health
 from cotune.protocol.round_messages import (
     Cut,
     Finished,
-    Hello,
     Objection,
     Present,
     Ready,
@@ -36,33 +34,27 @@ from cotune.protocol.round_roster import Roster
 from cotune.protocol.round_uploads import Uploads
 from cotune.transport import serve
 from cotune.transport.uplink import Uplink
+from cotune.worker.context import Context
 from cotune.worker.gathering import Gathering
-from cotune.worker.placement import Placement
-from cotune.worker.recorder import Recorder
-from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Applied, Trainer, gradient_bytes
+from cotune.worker.relay import source_rank
+from cotune.worker.trainer import Applied, gradient_bytes
+
+# How often a job that cannot go on says what it is waiting for.
+REMINDER_S = 30.0
 
 _log = logging.getLogger(__name__)
 
 
 class JobLead:
-    def __init__(
-        self,
-        placement: Placement,
-        spec: JobSpec,
-        trainer: Trainer,
-        hello: Hello,
-        recorder: Recorder,
-        randomness: random.Random,
-    ) -> None:
-        self._placement, self._spec, self._trainer = placement, spec, trainer
-        self._recorder, self._randomness = recorder, randomness
+    def __init__(self, context: Context, spec: JobSpec, fingerprint: int) -> None:
+        placement, self._trainer, self._recorder, self._tasks, self._randomness = context
+        self._placement, self._spec = placement, spec
         self._clock = asyncio.get_running_loop().time
         ticket = placement.ticket
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
         self._lead = kind(ticket.control_interval)
         self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
-        self._roster = Roster(placement.workers, hello.fingerprint, randomness.getrandbits(62))
+        self._roster = Roster(placement.workers, fingerprint, self._randomness.getrandbits(62))
         self._gathering = Gathering(
             self._roster, placement.workers, self._request_generation, self._on_uploaded
         )
@@ -82,24 +74,25 @@ class JobLead:
         self._trained = self._all_trained = False
 
     @contextlib.asynccontextmanager
-    async def serving(self, tasks: Tasks) -> AsyncIterator[Address]:
+    async def serving(self) -> AsyncIterator[Address]:
         ticket = self._placement.ticket
         keys = {ticket.job: ticket.key}
         server = await serve(
             self._placement.lead, keys.get, self._gathering.attend, dscp=ticket.dscp
         )
         with contextlib.closing(server):
-            tasks.start(self._keep_time())
+            self._tasks.start(self._keep_time())
+            self._tasks.start(self._say_what_is_awaited())
             if ticket.controllers:
-                tasks.start(self._uplink.run())
+                self._tasks.start(self._uplink.run())
             try:
                 yield server.address
             finally:
                 if self._roster.ending:
                     await self._gathering.see_off()
 
-    def fail(self, stop: Stop) -> None:
-        self._gathering.post(self._roster.end_job(stop))
+    def end_job(self, ending: Finished | Stop) -> None:
+        self._gathering.post(self._roster.end_job(ending))
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay
@@ -113,7 +106,7 @@ class JobLead:
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening:
-                self.fail(Stop(why))
+                self.end_job(Stop(why))
             return Objection(vote.stamp, why)
         if self._trained:
             self._all_trained = True
@@ -143,7 +136,7 @@ class JobLead:
                 self._uploads.expect(measurement.step)
         elif why := self._health.diverged(measurement):
             if self._health.hopeless or not self._placement.ticket.controllers:
-                self.fail(Stop(why))
+                self.end_job(Stop(why))
             else:
                 self._gathering.post(self._roster.end_generation("diverged", why))
                 self._perform(self._lead.end_generation(self._clock()))
@@ -165,25 +158,28 @@ class JobLead:
             self._requested_with = None
             self._perform(self._lead.end_generation(self._clock()))
             return
-        configuration = begin.configuration
-        self._enter(configuration.generation, configuration.effective_step - 1)
-        self._health.begin(self._restored_step)
-        _log.info(
-            "generation %d begins after step %d: %s",
-            configuration.generation,
-            self._restored_step,
-            self._roster.why,
+        generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
+        self._enter(generation, step)
+        self._health.begin(step)
+        level = logging.INFO if self._roster.cause == "first" else logging.WARNING
+        _log.log(
+            level, "generation %d resumes after step %d: %s", generation, step, self._roster.why
         )
-        pods = tuple(answer.pod for answer in answers)
-        plan = Plan(pods, gradient_bytes(self._trainer))
-        starts = []
-        for rank in range(len(pods)):
+        self._gathering.post(self._roster.start(list(self._starts(begin, answers))))
+
+    def _starts(self, begin: ledger_side.Begin, answers: list[Present]) -> Iterator[Start]:
+        plan = Plan([answer.pod for answer in answers], gradient_bytes(self._trainer))
+        for rank in range(len(answers)):
             peers = plan.peers(rank, stand_in=self._trainer.stand_in is not None)
-            addresses = {peer: answers[peer].address for peer in peers if peer < rank}
-            starts.append(
-                Start(self._roster.call, configuration, begin.checkpoint, pods, addresses)
+            source = source_rank(plan, rank)
+            yield Start(
+                self._roster.call,
+                begin.configuration,
+                begin.checkpoint,
+                plan.pod_of,
+                {peer: answers[peer].ports.exchange for peer in peers if peer < rank},
+                None if source is None else answers[source].ports.relay,
             )
-        self._gathering.post(self._roster.start(starts))
 
     def _on_uploaded(self, report: Uploaded) -> None:
         self._uploads.add(report)
@@ -215,9 +211,19 @@ class JobLead:
             self._perform(self._lead.tick(self._clock()))
             if self._clock() - self._closed_at > patience:
                 _log.error("no controller acknowledged the last checkpoint in %g s", patience)
-                self._gathering.post(self._roster.end_job(Finished()))
+                self.end_job(Finished())
             elif not self._roster.closed and (away := self._gathering.away_longer_than(patience)):
-                self.fail(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
+                self.end_job(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
+
+    async def _say_what_is_awaited(self) -> None:
+        while True:
+            await asyncio.sleep(REMINDER_S)
+            if self._roster.closed:
+                _log.warning("waiting for a controller to record the job's end")
+            elif away := self._gathering.away_longer_than(REMINDER_S / 2):
+                _log.warning("waiting for ranks %s", away)
+            elif self._roster.gathered():
+                _log.warning("waiting for a controller to let the job start")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:
@@ -236,9 +242,7 @@ class JobLead:
                     )
                 case ledger_side.Stop(reason):
                     well = reason.code == "finished" and self._roster.closed
-                    self._gathering.post(
-                        self._roster.end_job(Finished() if well else Stop(reason.text))
-                    )
+                    self.end_job(Finished() if well else Stop(reason.text))
                 case ledger_side.Alarm(reason):
                     _log.error("refusing the controller's word: %s", reason.text)
 

@@ -2,11 +2,9 @@
 
 import asyncio
 import logging
-import random
 
 import msgspec
 
-from cotune.collective.plan import Plan
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.protocol.round_messages import (
@@ -21,13 +19,9 @@ from cotune.protocol.round_messages import (
     Uploaded,
 )
 from cotune.transport import Channel, ChannelClosed, Refused, connect
-from cotune.worker.job_lead import JobLead
-from cotune.worker.placement import Placement
-from cotune.worker.recorder import Recorder
-from cotune.worker.rounds import Rounds
+from cotune.worker.context import Context
+from cotune.worker.job_lead import REMINDER_S, JobLead
 from cotune.worker.steps import Generation
-from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Trainer, gradient_bytes
 
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -39,26 +33,14 @@ _log = logging.getLogger(__name__)
 class Member:
     """`lead` is given on rank 0 only."""
 
-    def __init__(
-        self,
-        placement: Placement,
-        trainer: Trainer,
-        hello: Hello,
-        recorder: Recorder,
-        tasks: Tasks,
-        lead: JobLead | None,
-        randomness: random.Random,
-    ) -> None:
-        self._placement, self._trainer, self._hello = placement, trainer, hello
-        self._recorder, self._tasks, self._lead = recorder, tasks, lead
-        self._randomness = randomness
+    def __init__(self, context: Context, hello: Hello, lead: JobLead | None) -> None:
+        self._context, self._placement = context, context.placement
+        self._hello, self._lead = hello, lead
         self._channel: Channel | None = None
         self._last_generation = 0
-        # All of these belong to the roll call answered last.
+        # These belong to the roll call answered last.
         self._present: Present | None = None
-        self._rounds: Rounds | None = None
         self._generation: Generation | None = None
-        self._training: asyncio.Task[None] | None = None
         self._uploaded: dict[int, Uploaded] = {}
 
     async def run(self, lead: Address) -> None:
@@ -70,11 +52,12 @@ class Member:
         if isinstance(ending, Stop):
             raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
         self._send(ending)
-        self._tasks.settle()
+        self._context.tasks.settle()
 
     def close(self, failure: Stop | None) -> None:
         """Call once the tasks have stopped."""
-        self._close_generation()
+        if self._generation:
+            self._generation.close()
         if failure:
             self._send(failure)
         if self._channel:
@@ -83,13 +66,17 @@ class Member:
     async def _reach(self, lead: Address) -> Channel | None:
         ticket, clock = self._placement.ticket, asyncio.get_running_loop().time
         deadline, pause = clock() + self._placement.patience, _FIRST_PAUSE_S
+        remind_at = clock() + REMINDER_S
         while clock() < deadline:
             try:
                 return await connect(lead, ticket.job, ticket.key, dscp=ticket.dscp)
             except Refused:
                 raise
-            except OSError:
-                await asyncio.sleep(pause * self._randomness.uniform(0.5, 1.0))
+            except OSError as error:
+                if clock() > remind_at:
+                    _log.warning("waiting for the job's lead at %s: %r", lead, error)
+                    remind_at = clock() + REMINDER_S
+                await asyncio.sleep(pause * self._context.randomness.uniform(0.5, 1.0))
                 pause = min(2 * pause, _LONGEST_PAUSE_S)
         return None
 
@@ -113,41 +100,25 @@ class Member:
 
     async def _answer(self, call: RollCall) -> None:
         if self._present is None or self._present.call != call.call:
-            if self._training:
-                self._training.cancel()
-                await asyncio.wait([self._training])
-            self._close_generation()
-            self._rounds = Rounds(self._placement, self._trainer, self._recorder)
-            address = self._rounds.exchange.address
-            self._present = Present(call.call, self._placement.pod, address, self._last_generation)
+            await self._leave_generation()
+            self._generation = Generation(self._context, self._lead)
+            ports = await self._generation.listen()
+            self._present = Present(call.call, self._placement.pod, ports, self._last_generation)
         self._send(self._present)
 
-    def _start(self, start: Start) -> None:
-        if self._generation:
-            return  # It was sent again after a reconnection.
-        assert self._rounds and self._present and self._present.call == start.call
-        self._last_generation = start.configuration.generation
-        plan = Plan(start.pods, gradient_bytes(self._trainer))
-        self._generation = Generation(
-            self._placement,
-            self._trainer,
-            self._recorder,
-            self._rounds,
-            start,
-            plan,
-            self._lead,
-            self._report,
-            self._tasks,
-        )
-        self._training = self._tasks.start(self._generation.run())
+    async def _leave_generation(self) -> None:
+        if generation := self._generation:
+            if generation.training:
+                generation.training.cancel()
+                await asyncio.wait([generation.training])
+            generation.close()
+        self._generation, self._uploaded = None, {}
 
-    def _close_generation(self) -> None:
-        if self._generation:
-            self._generation.close()
-        if self._rounds:
-            self._rounds.close()
-        self._rounds = self._generation = self._training = None
-        self._uploaded = {}
+    def _start(self, start: Start) -> None:
+        assert self._generation and self._present and self._present.call == start.call
+        if not self._generation.training:  # It comes again after each reconnection.
+            self._last_generation = start.configuration.generation
+            self._generation.start(start, self._report)
 
     def _give_up(self, lead: Address) -> Finished | Stop:
         why = f"the job's lead at {lead} has not answered for {self._placement.patience:g} s"

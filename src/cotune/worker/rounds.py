@@ -1,6 +1,7 @@
 """Carries out one worker's rounds: joins the pure `Round` to the exchange's sockets."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -20,12 +21,12 @@ from cotune.protocol.round_messages import (
     Start,
     TreeMessage,
 )
-from cotune.worker.placement import Placement
-from cotune.worker.recorder import Recorder
-from cotune.worker.trainer import Contribution, Trainer
+from cotune.worker.context import Context
+from cotune.worker.trainer import Contribution
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(TreeMessage).decode
+_log = logging.getLogger(__name__)
 
 
 class Settled(NamedTuple):
@@ -40,11 +41,11 @@ class Rounds:
     from the gradient that the trainer still holds, so the step loop sees only commits.
     """
 
-    def __init__(self, placement: Placement, trainer: Trainer, recorder: Recorder) -> None:
-        self._placement = placement
-        self._tensors = len(trainer.shapes)
-        self._recorder = recorder
-        self.exchange = Exchange(placement.ticket, placement.rank, placement.host, trainer, self)
+    def __init__(self, context: Context) -> None:
+        self._placement = place = context.placement
+        self._recorder, self._tasks = context.recorder, context.tasks
+        self._tensors = len(context.trainer.shapes)
+        self.exchange = Exchange(place.ticket, place.rank, place.host, context.trainer, self)
         self._loop = asyncio.get_running_loop()
         self._closed = False
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
@@ -109,7 +110,10 @@ class Rounds:
         self.exchange.close()
 
     def on_message(self, peer: int, message: bytes) -> None:
-        self._perform(self._round.receive(peer, _decode(message)))
+        try:
+            self._perform(self._round.receive(peer, _decode(message)))
+        except Exception as error:  # The event loop would only log it, and the job would hang.
+            self._tasks.settle(error)
 
     def on_link(self, peer: int) -> None:
         self._perform(self._round.relink(peer))
@@ -120,34 +124,29 @@ class Rounds:
             self._perform(self._round.object_to(stamp, why))
 
     def _start_voter(self) -> None:
-        self._voter = self._loop.create_task(self._vote(self.stamp))
+        assert self._ballot
+        self._voter = self._tasks.start(self._vote(self.stamp, *self._ballot))
 
     def _stop_voter(self) -> None:
         if self._voter:
             self._voter.cancel()
             self._voter = None
 
-    async def _vote(self, stamp: Stamp) -> None:
-        assert self._ballot
-        contribution, digest = self._ballot
-        try:
-            report = await self._attempt.finished()
-            self._voter = None
-            self._foreign_stamps = report.foreign_stamps
-            vote = Ready(
-                stamp,
-                digest,
-                contribution.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-                () if contribution.finite else (self._placement.rank,),
-                report.finite,
-                contribution.compute_s,
-                report.codec_s,
-                (report.transfer,) if report.transfer else (),
-            )
-            self._perform(self._round.ready(vote))
-        except Exception as error:
-            if self._verdict and not self._verdict.done():
-                self._verdict.set_exception(error)
+    async def _vote(self, stamp: Stamp, contribution: Contribution, digest: int) -> None:
+        report = await self._attempt.finished()
+        self._voter = None
+        self._foreign_stamps = report.foreign_stamps
+        vote = Ready(
+            stamp,
+            digest,
+            contribution.tally.astype(TALLY_TYPE, copy=False).tobytes(),
+            () if contribution.finite else (self._placement.rank,),
+            report.finite,
+            contribution.compute_s,
+            report.codec_s,
+            (report.transfer,) if report.transfer else (),
+        )
+        self._perform(self._round.ready(vote))
 
     def _perform(self, work: Work) -> None:
         for item in work:
@@ -173,10 +172,10 @@ class Rounds:
             self._recorder.record(GrantHeard, place.rank, place.pod, obey.version, self._share)
 
     def _commit(self, commit: Committed) -> None:
-        if self._bits is not None:
-            # A skipped step must leave the codec's residuals as they were.
-            sound = commit.result_finite and not commit.non_finite_ranks
-            self.exchange.commit() if sound else self.exchange.abort()
+        if commit.result_finite and not commit.non_finite_ranks:
+            self.exchange.commit()
+        else:  # A skipped step must leave the codecs' residuals as they were.
+            self.exchange.abort()
         self._bits = self._ballot = None
         self._announce(commit)
 
@@ -185,6 +184,8 @@ class Rounds:
         if self._bits is None:
             self._announce(None)
             return
+        if self._placement.rank == 0:
+            _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()
         self._attempt = self.exchange.begin(self.stamp, self._bits)

@@ -9,6 +9,7 @@ import xxhash
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.protocol.round_messages import Hello, Stop
+from cotune.worker.context import Context
 from cotune.worker.job_lead import JobLead
 from cotune.worker.member import Member
 from cotune.worker.placement import Placement
@@ -25,19 +26,16 @@ async def run_worker(placement: Placement, spec: JobSpec, trainer: Trainer) -> N
     wait for a new process to take this rank.
     """
     _check(placement, spec)
-    randomness = random.SystemRandom()  # The global generator is the user's.
-    fingerprint = xxhash.xxh3_64_intdigest(
-        msgspec.msgpack.encode((spec.name, trainer.shapes, trainer.shards, spec.gradient_bytes))
-    )
+    randomness, tasks = random.SystemRandom(), Tasks()
+    agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards)
+    fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
-    tasks = Tasks()
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(placement)))
-        lead, address = None, placement.lead
-        if placement.rank == 0:
-            lead = JobLead(placement, spec, trainer, hello, recorder, randomness)
-            address = await stack.enter_async_context(lead.serving(tasks))
-        member = Member(placement, trainer, hello, recorder, tasks, lead, randomness)
+        context = Context(placement, trainer, recorder, tasks, randomness)
+        lead = None if placement.rank else JobLead(context, spec, fingerprint)
+        address = await stack.enter_async_context(lead.serving()) if lead else placement.lead
+        member = Member(context, hello, lead)
         tasks.start(member.run(address))
         failure = None
         try:
@@ -45,7 +43,7 @@ async def run_worker(placement: Placement, spec: JobSpec, trainer: Trainer) -> N
         except Exception as error:
             failure = Stop(f"rank {placement.rank} failed: {type(error).__name__}: {error}")
             if lead:
-                lead.fail(failure)
+                lead.end_job(failure)
             raise
         finally:
             await tasks.stop()

@@ -6,12 +6,10 @@ from functools import cached_property
 
 from cotune.checkpoints import Pacer, Store, StoreError
 from cotune.collective.plan import Plan
-from cotune.core.entries import Manifest
+from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.protocol.round_messages import Uploaded
-from cotune.worker.placement import Placement
-from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Trainer
+from cotune.worker.context import Context
 
 
 def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
@@ -25,24 +23,14 @@ def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
 
 class Shards:
     def __init__(
-        self,
-        placement: Placement,
-        trainer: Trainer,
-        plan: Plan,
-        pacer: Pacer | None,
-        report: Callable[[Uploaded], None],
-        tasks: Tasks,
+        self, context: Context, plan: Plan, pacer: Pacer | None, report: Callable[[Uploaded], None]
     ) -> None:
-        self._placement, self._trainer = placement, trainer
-        self._pacer, self._report, self._tasks = pacer, report, tasks
+        self._placement, self._trainer = context.placement, context.trainer
+        self._tasks, self._pacer, self._report = context.tasks, pacer, report
         self._uploading: asyncio.Task[None] | None = None
-        access = placement.ticket.store
-        ranks = uploaders(plan, access.pod if access else None)
-        self._mine = [
-            index
-            for index in range(trainer.shards)
-            if ranks[index * len(ranks) // trainer.shards] == placement.rank
-        ]
+        access, count = self._placement.ticket.store, self._trainer.shards
+        ranks, rank = uploaders(plan, access.pod if access else None), self._placement.rank
+        self._mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
 
     @cached_property
     def _store(self) -> Store:
@@ -53,14 +41,8 @@ class Shards:
         pacer = self._pacer if across_spine else None
         return Store(ticket.store, pacer, ticket.dscp, self._placement.patience)
 
-    async def restore(self, checkpoint: Manifest | None) -> int:
-        """Put the trainer back to exactly this checkpoint; return its digest."""
-        if checkpoint is None:
-            return await self._trainer.restore(None, 0)
-        shards = checkpoint.shards
-        return await self._trainer.restore(
-            lambda index: self._store.get(shards[index]), len(shards)
-        )
+    async def download(self, shard: Shard) -> bytes:
+        return await self._store.get(shard)
 
     async def snapshot(self, generation: int, step: int) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""

@@ -7,73 +7,61 @@ import numpy as np
 
 from cotune.collective.plan import Plan
 from cotune.core.configuration import FULL_BITS
+from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.history.events import GenerationEntered, RoundApplied
 from cotune.protocol.round import TALLY_TYPE
-from cotune.protocol.round_messages import Committed, Start, Uploaded
+from cotune.protocol.round_messages import Committed, Ports, Start, Uploaded
+from cotune.worker.context import Context
 from cotune.worker.job_lead import JobLead
-from cotune.worker.placement import Placement
-from cotune.worker.recorder import Recorder
+from cotune.worker.relay import Relay
 from cotune.worker.rounds import Rounds
 from cotune.worker.shards import Shards
-from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Commit, Contribution, SharesWeights, Trainer
+from cotune.worker.trainer import Commit, Contribution, SharesWeights, gradient_bytes
 
 
 class Generation:
-    """`lead` is given on rank 0 only."""
+    """Call `listen`, then `start`, and at last `close`. `lead` is given on rank 0 only."""
 
-    def __init__(
-        self,
-        placement: Placement,
-        trainer: Trainer,
-        recorder: Recorder,
-        rounds: Rounds,
-        start: Start,
-        plan: Plan,
-        lead: JobLead | None,
-        report: Callable[[Uploaded], None],
-        tasks: Tasks,
-    ) -> None:
-        self._placement, self._trainer, self._recorder = placement, trainer, recorder
-        self._rounds, self._start, self._lead = rounds, start, lead
-        rounds.join(start, plan, lead.decide if lead else None)
-        if lead:
-            lead.relay_cuts(rounds.cut)
-        self._shards = Shards(placement, trainer, plan, rounds.exchange.pacer, report, tasks)
+    def __init__(self, context: Context, lead: JobLead | None) -> None:
+        self._context, self._lead = context, lead
+        self._placement, self._trainer = context.placement, context.trainer
+        self._rounds, self._relay = Rounds(context), Relay(context)
+        self._shards: Shards | None = None
         self._clock = asyncio.get_running_loop().time
         self._digest = 0
+        # It ends when training has finished. The last uploads go on until `close`.
+        self.training: asyncio.Task[None] | None = None
         self.finished = False
 
-    async def run(self) -> None:
-        """Returns when training has finished. The last uploads go on until `close`."""
-        await self._open()
-        while not self.finished:
-            await self._step()
-        await self._rounds.compare(self._digest)
+    async def listen(self) -> Ports:
+        relay = await self._relay.listen() if self._placement.keeps_checkpoints else None
+        return Ports(self._rounds.exchange.address, relay)
+
+    def start(self, start: Start, report: Callable[[Uploaded], None]) -> None:
+        plan = Plan(start.pods, gradient_bytes(self._trainer))
+        self._rounds.join(start, plan, self._lead.decide if self._lead else None)
+        if self._lead:
+            self._lead.relay_cuts(self._rounds.cut)
+        self._shards = Shards(self._context, plan, self._rounds.exchange.pacer, report)
+        self._relay.start(start.checkpoint_source, self._shards.download)
+        self.training = self._context.tasks.start(self._train(start.checkpoint, self._shards))
 
     def close(self) -> None:
-        self._shards.cancel()
+        self._rounds.close()
+        self._relay.close()
+        if self._shards:
+            self._shards.cancel()
 
-    async def _open(self) -> None:
-        stamp = self._rounds.stamp
-        self._digest = await self._shards.restore(self._start.checkpoint)
-        if not await self._rounds.compare(self._digest):
-            await self._share_weights()
-        rank = self._placement.rank
-        self._recorder.record(GenerationEntered, rank, stamp.generation, stamp.step, self._digest)
+    async def _train(self, checkpoint: Manifest | None, shards: Shards) -> None:
+        await self._open(checkpoint)
+        while not self.finished:
+            verdict = await self._step()
+            if self._placement.keeps_checkpoints and (verdict.snapshot or self.finished):
+                await shards.snapshot(verdict.stamp.generation, verdict.stamp.step)
+        await self._rounds.compare(self._digest)
 
-    async def _share_weights(self) -> None:
-        """Like DDP, begin from the weights of rank 0."""
-        trainer = self._trainer
-        if self._start.checkpoint or not isinstance(trainer, SharesWeights):
-            raise CotuneError("the workers' weights differ before the first step")
-        await trainer.offer_weights()
-        self._rounds.begin(FULL_BITS)
-        await self._rounds.settle(Contribution(np.empty(0, TALLY_TYPE), True, 0.0), digest=0)
-        self._digest = await trainer.adopt_weights()
-
-    async def _step(self) -> None:
+    async def _step(self) -> Committed:
         rounds, began = self._rounds, self._clock()
         step, configuration = rounds.stamp.step, rounds.configuration
         rounds.begin(configuration.setting.bits)
@@ -83,23 +71,48 @@ class Generation:
         commit = self._as_commit(verdict)
         applied = await self._trainer.apply(commit)
         self._digest, self.finished = applied.digest, applied.finished
-        skipped = bool(commit.non_finite_ranks)
-        self._recorder.record(
+        self._context.recorder.record(
             RoundApplied,
             self._placement.rank,
             verdict.stamp,
             configuration.setting,
             applied.digest,
             foreign_stamps,
-            skipped,
+            skipped=bool(commit.non_finite_ranks),
         )
         if self._lead:
             self._lead.applied(configuration.setting, self._clock() - began, applied)
-        if self._placement.keeps_checkpoints and (verdict.snapshot or applied.finished):
-            await self._shards.snapshot(configuration.generation, step)
+        return verdict
 
     def _as_commit(self, verdict: Committed) -> Commit:
         to_blame = verdict.non_finite_ranks
         if not (to_blame or verdict.result_finite):
             to_blame = tuple(range(self._placement.workers))  # Their sum overflowed.
         return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame)
+
+    async def _open(self, checkpoint: Manifest | None) -> None:
+        stamp = self._rounds.stamp
+        self._digest = await self._restore(checkpoint)
+        if not await self._rounds.compare(self._digest):
+            if checkpoint or not isinstance(self._trainer, SharesWeights):
+                raise CotuneError("the workers' weights differ before the first step")
+            self._digest = await self._share_weights(self._trainer)
+        self._relay.close()
+        self._context.recorder.record(
+            GenerationEntered, self._placement.rank, stamp.generation, stamp.step, self._digest
+        )
+
+    async def _restore(self, checkpoint: Manifest | None) -> int:
+        if checkpoint is None:
+            return await self._trainer.restore(None, 0)
+        shards = checkpoint.shards
+        return await self._trainer.restore(
+            lambda index: self._relay.get(shards[index]), len(shards)
+        )
+
+    async def _share_weights(self, trainer: SharesWeights) -> int:
+        """Like DDP, begin from the weights of rank 0."""
+        await trainer.offer_weights()
+        self._rounds.begin(FULL_BITS)
+        await self._rounds.settle(Contribution(np.empty(0, TALLY_TYPE), True, 0.0), digest=0)
+        return await trainer.adopt_weights()

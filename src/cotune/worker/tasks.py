@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Coroutine
-from typing import Any
+from typing import Any, TypeVar
+
+Result = TypeVar("Result")
 
 
 class Tasks:
@@ -10,25 +12,29 @@ class Tasks:
 
     def __init__(self) -> None:
         self.outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._running: dict[asyncio.Task[None], None] = {}
+        self._running: dict[asyncio.Task[Any], None] = {}
 
-    def start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def start(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         task = asyncio.create_task(work)
         self._running[task] = None
         task.add_done_callback(self._ended)
         return task
 
     def settle(self, error: BaseException | None = None) -> None:
-        if not self.outcome.done():
-            self.outcome.set_exception(error) if error else self.outcome.set_result(None)
+        if self.outcome.done():
+            return
+        if error:
+            self.outcome.set_exception(error)
+        else:
+            self.outcome.set_result(None)
 
     async def stop(self) -> None:
-        for task in self._running:
-            task.cancel()
-        if self._running:
+        while self._running:  # One that is unwinding may start another.
+            for task in self._running:
+                task.cancel()
             await asyncio.wait(self._running)
 
-    def _ended(self, task: asyncio.Task[None]) -> None:
+    def _ended(self, task: asyncio.Task[Any]) -> None:
         del self._running[task]
         if not task.cancelled() and (error := task.exception()):
             self.settle(error)
