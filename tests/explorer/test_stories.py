@@ -105,7 +105,8 @@ def test_a_lost_checkpoint_is_an_error_and_never_an_earlier_step():
     def lose_the_newest():
         assert len({held[0] for held in world.cluster.objects.values()}) > 2
         world.kill(0, 1.0)
-        del world.cluster.objects[world.cluster.entries[-1].checkpoint.shards[0].key]
+        newest, objects = world.cluster.entries[-1].checkpoint, world.cluster.objects
+        del objects[next(key for key in objects if key.startswith(f"1/{newest.step}/"))]
 
     world.at(8, lose_the_newest)
     assert world.run()
