@@ -26,8 +26,8 @@ class Victims(Protocol):
     def candidates(self, target: Target) -> list[Node]:
         """Every node that `target` may come to mean."""
 
-    async def resolve(self, target: Target) -> list[Node]:
-        """The nodes that it means now; none if they are not running."""
+    async def resolve(self, fault: ScheduledFault) -> list[Node]:
+        """The nodes to strike now; none if they are not running."""
 
 
 class Injector:
@@ -66,7 +66,7 @@ class Injector:
                 if node.disk is not None:
                     await node.copy_disk(old_disks / node.name)
         await self._stage.until(fault.at)
-        if not (nodes := await victims.resolve(fault.target)):
+        if not (nodes := await victims.resolve(fault)):
             return
         self._struck += 1
         self._stage.history.write(Fault(time.time(), fault.label, str(fault.target)))

@@ -9,7 +9,7 @@ import msgspec
 
 from cotune.core.tickets import Address, Ticket
 from cotune.history.events import JobSubmitted
-from cotune.scenario.faults import Target
+from cotune.scenario.faults import ScheduledFault, Target
 from cotune.scenario.model import ModelJob, ReplayJob
 from cotune.testbed.fork_server import Order
 from cotune.testbed.layout import Berth, Ranks, berths, machine_for
@@ -55,8 +55,8 @@ class LiveJob:
         node = self._by_rank.get(int(target.which))
         return [node] if node else []
 
-    async def resolve(self, target: Target) -> list[Node]:
-        return self.candidates(target) if self._running else []
+    async def resolve(self, fault: ScheduledFault) -> list[Node]:
+        return self.candidates(fault.target) if self._running else []
 
     async def run(self, ticket: Ticket) -> None:
         job, pods = self._job, tuple(self._job.pod_sizes)

@@ -7,6 +7,7 @@ from functools import partial
 
 from cotune.cluster import model
 from cotune.cluster.admin import issue_ticket, wait_until_ready
+from cotune.cluster.calls import NodeReport, gather_reports
 from cotune.cluster.folder import create_cluster
 from cotune.control.records import ENTRIES, decode_entry
 from cotune.core.errors import CotuneError
@@ -14,7 +15,7 @@ from cotune.core.jobs import FleetSpec
 from cotune.core.tickets import Ticket
 from cotune.history.events import EntrySaved
 from cotune.ledger import Ledger, LedgerUnavailable
-from cotune.scenario.faults import STORE_NODES, Target
+from cotune.scenario.faults import STORE_NODES, ScheduledFault, Target
 from cotune.testbed.network import Network
 from cotune.testbed.nodes import Node
 from cotune.testbed.processes import Process, start_module
@@ -43,7 +44,6 @@ class Services:
             fleet,
             controllers=[host.address for host in hosts["controller"]],
             stores=[host.address for host in hosts["store"]],
-            store_pod=links.store_pod,
             buffer=links.buffer,
             protect_tenants=links.protect_tenants,
             history=stage.out,
@@ -57,6 +57,8 @@ class Services:
         self._ledger: Ledger
         self._ready = False
         self._last_leader = 0
+        # Each node that is without a good disk, and how often it had been started by then.
+        self._lost_disks: dict[Node, int] = {}
         self._seen: set[int] = set()
 
     async def run(self) -> None:
@@ -89,7 +91,34 @@ class Services:
             if kind == target.kind and target.which in (number, "leader", "all")
         ]
 
-    async def resolve(self, target: Target) -> list[Node]:
+    async def resolve(self, fault: ScheduledFault) -> list[Node]:
+        """Nothing survives the loss of every copy, and a saved write is on a majority of disks.
+        So a random fault waits while it would leave a majority lost and not yet caught up.
+        """
+        if not (fault.drawn and fault.do in ("wipe", "rollback")) or fault.target.kind == "monitor":
+            return await self._find(fault.target)
+        kin = {self._nodes[each] for each in self._cluster.nodes if each.kind == fault.target.kind}
+        while True:
+            await self._forget_caught_up()
+            nodes = await self._find(fault.target)
+            if 2 * len(kin & {*self._lost_disks, *nodes}) < len(kin):
+                self._lost_disks |= {node: node.starts for node in nodes}
+                return nodes
+            await asyncio.sleep(_RESTART_AFTER_S)
+
+    async def _forget_caught_up(self) -> None:
+        restarted = [
+            (which, starts)
+            for which, node in self._nodes.items()
+            if (starts := self._lost_disks.get(node, node.starts)) < node.starts
+        ]
+        reports = await gather_reports(self._cluster, [which for which, _ in restarted])
+        for (which, starts), report in zip(restarted, reports, strict=True):
+            serves = isinstance(report, NodeReport) and report.state == "serving"
+            if serves and self._lost_disks.get(self._nodes[which]) == starts:
+                del self._lost_disks[self._nodes[which]]
+
+    async def _find(self, target: Target) -> list[Node]:
         """While the ledger cannot say who leads, the leader is the one that last did."""
         if target.which != "leader":
             return self.candidates(target)
