@@ -83,7 +83,7 @@ class Efficiency:
         batch = np.exp(log_batch + batch_spread * (near @ corrections[: self._penalties]))
         log_gain = np.log((1 + batch / REFERENCE_ACCUMULATION) / (1 + batch / accumulation))
         lag = self._usual_lag[rung] + corrections[self._lags + rung]
-        log_penalty = priors.codec_penalty(self.grid.rungs[rung], points.codec_error)
+        log_penalty = priors.codec_penalty(self.grid.rungs[rung], points.codec_error, points.phase)
         log_penalty += (near * corrections[penalty_columns]).sum(axis=1)
         extra = np.exp(log_penalty + lag * log_gain)
         residual = corrections[self._residuals + points.setting]

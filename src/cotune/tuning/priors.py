@@ -21,8 +21,10 @@ _BROKEN_SHARE = 0.2
 
 # Extra steps, as a share, that each rung typically costs at the reference accumulation.
 _RUNGS = np.log((1 / 64, 0.125, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0))
-_TYPICAL_PENALTIES = np.log((8.0, 1.2, 0.28, 0.13, 0.035, 0.008, 1e-3, 1e-4, 1e-6))
+_TYPICAL_PENALTIES = np.log((8.0, 1.5, 0.35, 0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6))
 PENALTY_SPREAD = 1.1
+# Early gradients have few directions, which suits low rank; a quantiser's noise hurts most then.
+_YOUTH_PHASES, _YOUNG_LOW_RANK, _YOUNG_QUANTISER = (2.8, 5.5), -1.0, 0.9
 # The error that a sound rung reports. With error feedback, 1 bit reads 7 and yet is nearly free.
 _TYPICAL_ERRORS = np.log((4.0, 2.0, 0.8, 7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6))
 _PENALTY_PER_ERROR = 0.7
@@ -49,13 +51,15 @@ def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     return typical + pull * surprise, np.sqrt(variance)
 
 
-def codec_penalty(bits: Reals, codec_error: Reals) -> Reals:
+def codec_penalty(bits: Reals, codec_error: Reals, phase: Reals) -> Reals:
     """The extra steps that each rung costs, as a share: the usual, moved by an unusual error."""
     log_bits = np.log(bits)
     surprise = np.nan_to_num(codec_error - _typical_error(bits))
     # A quantiser without error feedback reports less error and does worse, so less is no comfort.
     surprise = np.where(bits >= 1, np.maximum(surprise, 0.0), surprise)
     shift = _LARGEST_ERROR_SHIFT * np.tanh(_PENALTY_PER_ERROR * surprise / _LARGEST_ERROR_SHIFT)
+    youth = np.interp(phase, _YOUTH_PHASES, (1.0, 0.0))
+    shift += youth * np.where(bits < 1, _YOUNG_LOW_RANK, _YOUNG_QUANTISER)
     return np.asarray(np.interp(log_bits, _RUNGS, _TYPICAL_PENALTIES) + shift)
 
 
