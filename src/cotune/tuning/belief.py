@@ -9,7 +9,7 @@ import numpy as np
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
-from cotune.tuning.arrays import Grid, Reals
+from cotune.tuning.arrays import Grid, Indices, Reals
 from cotune.tuning.efficiency import Points
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
@@ -29,6 +29,8 @@ _LOOK_AHEAD = 0.1
 _USUAL_PROGRESS = 500.0
 _LEAST_SHARE_LEFT = 0.03
 _MAX_FAILURES = 32
+# An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
+_OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
 _UNSAVED_S, _UNSAVED_SHARE = 45.0, 0.1
 _INTERRUPTED_DOUBT = 1.5
 _TRIAL_SPACING = 0.2
@@ -47,7 +49,9 @@ class Belief:
         self._observer = Observer(memory)
         self._bytes = np.array([nominal_bytes(spec, bits) for bits in self.grid.bits.tolist()])
         self._rates: dict[Setting, float] = {}
-        self._revision = -1
+        self._indices: tuple[Grid, Indices] | None = None
+        # What the last outlook took in: the family's failures and fits, and the job's own steps.
+        self._alarms, self._fits, self._unseen = -1, -1, 0.0
         self._stall_check_due = False
         self._next_trial_phase = 0.0
         family.join(spec.name, memory.trace, spec.offered)
@@ -57,9 +61,16 @@ class Belief:
             family.blame(failure)
 
     @property
-    def is_stale(self) -> bool:
-        """Whether there is news since the last outlook."""
-        return self._revision != self.family.revision
+    def staleness(self) -> float:
+        """At 1 or more, the outlook is due to be renewed; if infinite, it must not be used."""
+        if self._alarms != self.family.alarms:
+            return math.inf
+        return self._unseen * (1 if self._fits == self.family.fits else _NEW_FIT_URGENCY)
+
+    @property
+    def is_informed(self) -> bool:
+        """Whether the last outlook took in all that must not be missed."""
+        return not self.family.is_unfitted and self.staleness < math.inf
 
     @property
     def progress(self) -> float:
@@ -81,8 +92,7 @@ class Belief:
         if closed:
             self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
             self._stall_check_due = True
-        if closed or memory.timing.micro_batch_s.count <= 2:
-            self._revision = -1
+        self._unseen += max(_OUTLOOK_STEPS / (step.step + 2), step.step_s / _OUTLOOK_S)
 
     def check_for_stall(self) -> None:
         """Judge the newest blocks. A setting that was left on a flat stretch is held in doubt."""
@@ -133,7 +143,7 @@ class Belief:
         self.memory.trial = None
         self._observer.rewind(step)
         self.memory.setting = None
-        self._revision = -1
+        self._alarms = -1
 
     def wants_checkpoint(self, unsaved_steps: int) -> bool:
         """A divergence undoes all work since the last checkpoint, and any setting may diverge."""
@@ -152,7 +162,7 @@ class Belief:
         self._next_trial_phase = phase_of(self.progress) + _TRIAL_SPACING
         self.memory.trial = None
         self._observer.close_block()
-        self.family.news = math.inf
+        self.family.news = self._unseen = math.inf
 
     def outlook(self, usual_micro_batch_s: float) -> Outlook:
         timing = self.memory.timing
@@ -163,7 +173,7 @@ class Belief:
         seconds_left = progress_left * float((own_s / np.exp(log_rates)).min())
         chance = self._failure_chance()
         hazard = np.log1p(chance * (_FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)))
-        self._revision = self.family.revision
+        self._alarms, self._fits, self._unseen = self.family.alarms, self.family.fits, 0.0
         return Outlook(
             log_steps=hazard - log_rates,
             own_s=own_s,
@@ -198,7 +208,7 @@ class Belief:
         self.family.blame(failure)
 
     def _failure_chance(self) -> Reals:
-        indices = self.family.learner.grid.indices(self.grid.settings)
+        indices = self._family_indices()
         return self.family.suspicion[indices]
 
     def _bars(self, chance: Reals) -> Reals:
@@ -210,13 +220,20 @@ class Belief:
         return bars
 
     def _points(self) -> Points:
-        count = len(self.grid)
+        errors, rungs = self._observer.log_errors(), self.grid.rungs.tolist()
         return Points(
-            self.family.learner.grid.indices(self.grid.settings),
-            np.full(count, phase_of(self.progress) + _LOOK_AHEAD),
-            np.full(count, self._observer.log_noise_scale),
-            self._observer.log_errors(self.grid.rungs)[self.grid.rung_of],
+            self._family_indices(),
+            np.array([phase_of(self.progress) + _LOOK_AHEAD]),
+            np.array([self._observer.log_noise_scale]),
+            np.array([errors.get(bits, math.nan) for bits in rungs])[self.grid.rung_of],
         )
+
+    def _family_indices(self) -> Indices:
+        """Where the job's settings are in its family's grid, which may hold more."""
+        grid = self.family.learner.grid
+        if self._indices is None or self._indices[0] is not grid:
+            self._indices = grid, grid.indices(self.grid.settings)
+        return self._indices[1]
 
     def _predict(self) -> Reals:
         log_rates = self.family.learner.log_rates(self._points())

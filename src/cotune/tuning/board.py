@@ -30,17 +30,13 @@ class Board:
         self.choice = np.zeros(0, dtype=np.intp)
 
     def add(self, name: str, grid: Grid, pods: Sequence[int]) -> None:
-        wider = max(0, len(grid) - self.own_s.shape[1])
-        for column, fill in _TABLES.items():
-            table = np.pad(getattr(self, column), ((0, 1), (0, wider)), constant_values=fill)
-            setattr(self, column, table)
-        for column, fill in _COLUMNS.items():
-            values = getattr(self, column)
-            setattr(
-                self,
-                column,
-                np.concatenate([values, np.full_like(values, fill, shape=(1, *values.shape[1:]))]),
-            )
+        width = max(len(grid), self.own_s.shape[1])
+        for column, fill in {**_TABLES, **_COLUMNS}.items():
+            old = getattr(self, column)
+            row_shape = (width,) if column in _TABLES else old.shape[1:]
+            new = np.full((len(old) + 1, *row_shape), fill, dtype=old.dtype)
+            new[tuple(map(slice, old.shape))] = old
+            setattr(self, column, new)
         self.uses[-1] = [pod in pods for pod in self._pods]
         self.row[name] = len(self.names)
         self.names.append(name)

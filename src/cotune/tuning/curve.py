@@ -5,6 +5,7 @@ between knots. The parameters are the offset and the slope's logarithm at each k
 """
 
 import math
+from functools import cache
 
 import numpy as np
 
@@ -14,7 +15,9 @@ from cotune.tuning.trace import phase_of
 _SPACING = 0.5
 KNOTS = phase_of(0.0) + _SPACING * np.arange(26)
 SIZE = 1 + len(KNOTS)
-_TYPICAL_LOG_SLOPES = math.log(0.22) - 0.25 * np.maximum(KNOTS - 3.5, 0.0)
+# A typical slope, as a share of the drop, and how fast its logarithm falls in later phases.
+_TYPICAL_SLOPE, _SLOPE_DECAY = 0.22, 0.25
+_LATENESS = np.maximum(KNOTS - 3.5, 0.0)
 _OFFSET_SPREAD = 0.3
 _SLOPE_SPREAD = 1.6
 _BEND_LENGTH = 3.5
@@ -26,6 +29,7 @@ _FINAL_PHASE_SPREAD = 1.2
 _FLATTENING = 0.25
 
 
+@cache
 def prior_covariance() -> Reals:
     # Curves bend most during warm-up, so early phases count as further apart.
     warped = 5 * np.log(KNOTS + 1)
@@ -41,7 +45,7 @@ class Curve:
         """`drop` is roughly how far the loss will fall; it sets the scale of the parameters."""
         self._start = first_loss - drop * parameters[0]
         self._drop = drop
-        self._slopes = drop * np.exp(_TYPICAL_LOG_SLOPES + parameters[1:])
+        self._slopes = drop * _TYPICAL_SLOPE * np.exp(parameters[1:] - _SLOPE_DECAY * _LATENESS)
 
     def slope(self, phase: Reals | float) -> Reals:
         """Loss shed per unit of phase."""

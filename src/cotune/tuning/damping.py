@@ -7,14 +7,20 @@ import numpy as np
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
 
-# A move must gain this share of the job's time; one that undoes a recent move, this much more.
+# A move must gain this share of the job's time; one that undoes the last, more, and most at first.
 MIN_GAIN = 0.012
-_REVERSAL_GAIN = 0.10
-_REVERSAL_FORGOTTEN_S = 180.0
+_REVERSAL_GAIN, _FRESH_REVERSAL_GAIN, _REVERSAL_FORGOTTEN_S = 0.015, 0.08, 180.0
+# After a lasting change in load the fleet has this long to react, and then dwells until this long,
+# moving only for this much more gain: what is left is mostly the echo of its own reaction.
+_REACTION_S, _DWELL_S, _DWELL_GAIN = 15.0, 60.0, 0.05
 # The share of a link's jobs that may move the same way in one interval.
 _MOVING_SHARE = 0.1
 # Too few jobs to make a herd.
 _FEW_JOBS = 10
+
+
+def is_dwelling(now: float, news_at: float) -> bool:
+    return _REACTION_S < now - news_at < _DWELL_S
 
 
 class Momentum:
@@ -31,12 +37,13 @@ class Momentum:
 
     def resistance(self, now: float, grid: Grid, current: int, news_at: float) -> Reals:
         """The gain that a move to each setting must show. A move made before the last news
-        about the job's links may be undone freely."""
-        needed = np.full(len(grid), MIN_GAIN)
+        about the job's links may be undone freely, in reaction to it."""
+        needed = np.full(len(grid), MIN_GAIN + _DWELL_GAIN * is_dwelling(now, news_at))
         for (way, at), values in ((self._bits, grid.bits), (self._accumulation, grid.accumulation)):
-            if at >= news_at:
+            if at >= news_at or now - news_at > _REACTION_S:
                 reverses = (values - values[current]) * way < 0
-                needed += reverses * _REVERSAL_GAIN * math.exp((at - now) / _REVERSAL_FORGOTTEN_S)
+                freshness = math.exp((at - now) / _REVERSAL_FORGOTTEN_S)
+                needed += reverses * (_REVERSAL_GAIN + _FRESH_REVERSAL_GAIN * freshness)
         return needed
 
 

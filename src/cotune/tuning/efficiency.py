@@ -26,7 +26,9 @@ _KNOTS = 2.5 + _SPACING * np.arange(6)
 # The share of a correction's variance that lasts for the whole run, and how slowly the rest drifts.
 _LASTING = 0.55
 _DRIFT_LENGTH = 2.5
-_LOW_RANK_LAG, _QUANTISER_LAG, _LAG_SPREAD = 0.6, 0.1, 0.35
+_LAG_SPREAD = 0.35
+# The shares of a penalty's variance that it has with all rungs, with near ones, and alone.
+_ALL_RUNGS, _NEAR_RUNGS, _ONE_RUNG = 0.3, 0.45, 0.25
 # What the formula cannot express: by accumulation, by rung, and by setting.
 _RESIDUAL_SPREADS = (0.06, 0.04, 0.04)
 
@@ -40,6 +42,17 @@ class Points(NamedTuple):
     codec_error: Reals
 
 
+class _Terms(NamedTuple):
+    # Points by knots: the weights that interpolate a correction at each point's phase.
+    near: Reals
+    batch: Reals
+    batch_spread: Reals
+    lag: Reals
+    log_gain: Reals
+    extra: Reals
+    log_rate: Reals
+
+
 class Efficiency:
     def __init__(self, grid: Grid) -> None:
         self.grid = grid
@@ -48,7 +61,7 @@ class Efficiency:
         self._lags = self._penalties + rungs * knots
         self._residuals = self._lags + rungs
         self.size = self._residuals + len(grid)
-        self._usual_lag = np.where(grid.rungs < 1, _LOW_RANK_LAG, _QUANTISER_LAG)
+        self.rungs = priors.Rungs(grid.rungs)
 
     def prior_covariance(self) -> Reals:
         grid = self.grid
@@ -56,7 +69,7 @@ class Efficiency:
         over_phase = _LASTING + (1 - _LASTING) * drift
         # A model that suffers from one rung tends to suffer from its neighbours, and from all.
         apart = np.abs(np.log2(grid.rungs[:, None] / grid.rungs))
-        over_rungs = 0.3 + 0.45 * np.exp(-apart / 1.5) + 0.25 * (apart == 0)
+        over_rungs = _ALL_RUNGS + _NEAR_RUNGS * np.exp(-apart / 1.5) + _ONE_RUNG * (apart == 0)
         same_accumulation = grid.accumulation[:, None] == grid.accumulation
         same_rung = grid.bits[:, None] == grid.bits
         alike = (same_accumulation, same_rung, same_accumulation & same_rung)
@@ -71,34 +84,40 @@ class Efficiency:
             )
         )
 
+    def log_rates(self, corrections: Reals, points: Points) -> Reals:
+        """The logarithm of progress per step at each point."""
+        return self._terms(corrections, points).log_rate
+
     def linearise(self, corrections: Reals, points: Points) -> tuple[Reals, Reals]:
-        """The logarithm of progress per step at each point, and its derivatives."""
-        count, rung = len(points.setting), self.grid.rung_of[points.setting]
+        """`log_rates`, and their derivatives by the corrections."""
+        near, batch, batch_spread, lag, log_gain, extra, log_rate = self._terms(corrections, points)
+        rows, rung = np.arange(len(log_rate)), self.grid.rung_of[points.setting]
         accumulation = self.grid.accumulation[points.setting]
-        phase = np.clip(points.phase, _KNOTS[0], _KNOTS[-1])
-        near = np.maximum(1 - np.abs(phase[:, None] - _KNOTS) / _SPACING, 0.0)
-        penalty_columns = self._penalties + rung[:, None] * len(_KNOTS) + np.arange(len(_KNOTS))
-
-        log_batch, batch_spread = priors.critical_batch(points.noise_scale, points.phase)
-        batch = np.exp(log_batch + batch_spread * (near @ corrections[: self._penalties]))
-        log_gain = np.log((1 + batch / REFERENCE_ACCUMULATION) / (1 + batch / accumulation))
-        lag = self._usual_lag[rung] + corrections[self._lags + rung]
-        log_penalty = priors.codec_penalty(self.grid.rungs[rung], points.codec_error, points.phase)
-        log_penalty += (near * corrections[penalty_columns]).sum(axis=1)
-        extra = np.exp(log_penalty + lag * log_gain)
-        residual = corrections[self._residuals + points.setting]
-
         wasted = extra / (1 + extra)
         gain_per_batch = batch / (REFERENCE_ACCUMULATION + batch) - batch / (accumulation + batch)
-        rows = np.arange(count)
-        derivatives = np.zeros((count, self.size))
-        derivatives[:, : self._penalties] = (
-            near * (batch_spread * gain_per_batch * (1 - wasted * lag))[:, None]
-        )
+        by_batch = batch_spread * gain_per_batch * (1 - wasted * lag)
+        penalty_columns = self._penalties + rung[:, None] * len(_KNOTS) + np.arange(len(_KNOTS))
+        derivatives = np.zeros((len(rows), self.size))
+        derivatives[:, : self._penalties] = near * by_batch[:, None]
         derivatives[rows[:, None], penalty_columns] = -near * wasted[:, None]
         derivatives[rows, self._lags + rung] = -wasted * log_gain
         derivatives[rows, self._residuals + points.setting] = 1.0
-        return log_gain - np.log1p(extra) + residual, derivatives
+        return log_rate, derivatives
+
+    def _terms(self, corrections: Reals, points: Points) -> _Terms:
+        rung = self.grid.rung_of[points.setting]
+        phase = np.minimum(np.maximum(points.phase, _KNOTS[0]), _KNOTS[-1])
+        near = np.maximum(1 - np.abs(phase[:, None] - _KNOTS) / _SPACING, 0.0)
+        log_batch, batch_spread = priors.critical_batch(points.noise_scale, points.phase)
+        batch = np.exp(log_batch + batch_spread * (near @ corrections[: self._penalties]))
+        accumulation = self.grid.accumulation[points.setting]
+        log_gain = np.log((1 + batch / REFERENCE_ACCUMULATION) / (1 + batch / accumulation))
+        lag = (self.rungs.lag + corrections[self._lags : self._residuals])[rung]
+        by_rung = corrections[self._penalties : self._lags].reshape(-1, len(_KNOTS))
+        log_penalty = self.rungs.penalty(rung, points.codec_error, points.phase)
+        extra = np.exp(log_penalty + (near * by_rung[rung]).sum(axis=1) + lag * log_gain)
+        log_rate = log_gain - np.log1p(extra) + corrections[self._residuals + points.setting]
+        return _Terms(near, batch, batch_spread, lag, log_gain, extra, log_rate)
 
 
 @lru_cache(maxsize=64)

@@ -39,20 +39,23 @@ class Family:
         self.tried: set[Setting] = set()
         # Phase that members have advanced since the last fit; infinite if a refit cannot wait.
         self.news = 0.0
-        # Rises with every fit, so that members know when to look again.
-        self.revision = 0
+        # Members look again when these rise: in good time after a fit, at once after an alarm.
+        self.fits = self.alarms = 0
+        # True from when history is loaded until it has been fitted.
+        self.is_unfitted = bool(self.heritage.traces)
 
     @property
     def learner(self) -> Learner:
         if self._learner is None:
             self._learner = Learner(self._settings)
             self.suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
-            self.news = math.inf
         return self._learner
 
     @property
     def urgency(self) -> float:
         """At 1 or more, a refit is due."""
+        if self.is_unfitted:
+            return math.inf
         return self.news / (_REFIT_PHASE * math.pow(len(self.traces) or 1, 0.75))
 
     def join(self, job: str, trace: Trace, offered: Iterable[Setting]) -> None:
@@ -61,9 +64,8 @@ class Family:
         if not settings <= self._settings:
             self._settings |= settings
             self._learner = None
-            self.revision += 1
-        if trace.blocks:
-            self.news = math.inf
+            self.is_unfitted = self.is_unfitted or self.fits > 0
+        self.is_unfitted = self.is_unfitted or bool(trace.blocks)
 
     def leave(self, job: str) -> None:
         traces = [*self.heritage.traces, self.traces.pop(job)]
@@ -82,7 +84,7 @@ class Family:
             self._settings.add(failure.setting)
             self._learner = None
         self.suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
-        self.revision += 1
+        self.alarms += 1
 
     def refit(self) -> int:
         """Returns the number of blocks that it took in."""
@@ -91,8 +93,9 @@ class Family:
         if self.failures:
             self.suspicion = suspicion(learner.grid, self.failures, traces)
         self.tried = {block.setting for trace in traces for block in trace.blocks[:-2]}
-        self.news = 0.0
-        self.revision += 1
+        self.fits += 1
+        self.alarms += self.is_unfitted
+        self.news, self.is_unfitted = 0.0, False
         return min(MAX_ROWS, sum(len(trace.blocks) for trace in traces))
 
     def _all_traces(self) -> list[Trace]:

@@ -59,7 +59,14 @@ class Knowledge:
             self._forget_old_families()
 
     def heritage(self) -> dict[str, Heritage]:
-        return {name: family.heritage for name, family in self._families.items()}
+        """Every family's failures, and the histories of those in which a job ended last."""
+        with_history = [name for name, each in self._families.items() if each.heritage.traces]
+        kept = set(with_history[-_KEPT_HISTORIES:])
+        return {
+            name: Heritage(family.heritage.traces if name in kept else [], family.heritage.failures)
+            for name, family in self._families.items()
+            if name in kept or family.heritage.failures
+        }
 
     def inherit(self, families: dict[str, Heritage]) -> None:
         for name, heritage in families.items():

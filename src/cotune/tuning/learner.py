@@ -24,7 +24,6 @@ _LARGEST_STEP, _SMALL_STEP = 1.0, 0.2
 # How far a job strays from its family's curve: in phase, for good and for a while; and in loss.
 _SPEED_SPREAD, _WANDER_SPREAD, _ORIGIN_SPREAD = 0.03, 0.045, 0.1
 _RIPPLE_SHARE_OF_SLOPE, _RIPPLE_SHARE_OF_DROP = 0.015, 0.001
-_CURVE_COVARIANCE = curve.prior_covariance()
 
 
 class _Rows:
@@ -63,7 +62,7 @@ class Learner:
         self._model, self._covariance = efficiency_for(tuple(sorted(set(settings))))
         self.grid = self._model.grid
         self._parameters = np.zeros(curve.SIZE + self._model.size)
-        self._spreads = np.sqrt(np.r_[np.diag(_CURVE_COVARIANCE), np.diag(self._covariance)])
+        self._spreads = np.sqrt(np.r_[np.diag(curve.prior_covariance()), np.diag(self._covariance)])
         # The posterior covariance of the corrections is the prior's less its Gram matrix.
         self._explained: Reals = np.zeros((0, self._model.size))
         self._scale: tuple[float, float] | None = None
@@ -72,7 +71,7 @@ class Learner:
         self.seen = phase_of(0.0)
 
     def log_rates(self, points: Points) -> Reals:
-        return self._model.linearise(self._parameters[curve.SIZE :], points)[0]
+        return self._model.log_rates(self._parameters[curve.SIZE :], points)
 
     def doubt(self, points: Points, base: int) -> Reals:
         """The standard deviation of each point's log rate less that of point `base`."""
@@ -91,7 +90,7 @@ class Learner:
         if not rows.observed.any():
             return
         if self._scale is None:
-            first = float(rows.loss[rows.observed].max())
+            first = max(trace.first_loss for trace in traces if trace.first_loss is not None)
             drop = first - target if target is not None and target < first else abs(first) / 2
             self._scale = first, drop or 1.0
         progress = np.array([block.progress for block in rows.blocks])
@@ -124,7 +123,10 @@ class Learner:
         misfit = rows.loss - losses
         noise = _noise_covariance(rows, position, slope, drop, misfit)
 
-        with_shape, with_correction = by_shape @ _CURVE_COVARIANCE, by_correction @ self._covariance
+        with_shape, with_correction = (
+            by_shape @ curve.prior_covariance(),
+            by_correction @ self._covariance,
+        )
         total = noise + with_shape @ by_shape.T + with_correction @ by_correction.T
         root = cholesky(total, lower=True, check_finite=False)
         surprise = misfit + by_shape @ shape + by_correction @ corrections

@@ -3,13 +3,12 @@
 import math
 from collections import deque
 
-import numpy as np
 from msgspec import Struct, field
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Signals
 from cotune.tuning import priors
-from cotune.tuning.arrays import Reals, steps_lost
+from cotune.tuning.arrays import steps_lost
 from cotune.tuning.failures import Failure
 from cotune.tuning.timing import Mean, Timing
 from cotune.tuning.trace import Block, Trace
@@ -19,6 +18,8 @@ _BLOCK_SHARE, _BLOCK_S, _MIN_BLOCK_STEPS = 0.12, 15.0, 3
 # Signals are averaged over this share of the steps so far, within these bounds.
 _SIGNAL_SHARE, _SIGNAL_STEPS = 0.08, (3, 200)
 _LOSS_NOISE_STEPS = 100
+# Errors drift slowly, so after the first few probes only some are read.
+_PROBES_IN_FULL, _PROBE_STRIDE = 30, 3
 
 
 class Trial(Struct, array_like=True):
@@ -50,7 +51,7 @@ class Observer:
         self.memory = memory
         self._recent_losses: deque[float] = deque(maxlen=3)
         self._block_s = 0.0
-        self._steps_to_skip = 0
+        self._steps_to_skip = self._probes = 0
 
     def observe(self, step: Measurement, rate: float) -> float:
         """Take in a step that made about `rate` of progress. Returns that of any block it ended."""
@@ -83,9 +84,8 @@ class Observer:
         memory, block = self.memory, self.memory.open_block
         if block is None:
             return 0.0
-        rungs = sorted(memory.codec_errors.keys() | {block.setting.bits})
         block.noise_scale = self.log_noise_scale
-        block.codec_error = float(self.log_errors(np.array(rungs))[rungs.index(block.setting.bits)])
+        block.codec_error = self.log_errors().get(block.setting.bits, math.nan)
         memory.trace.loss_variance = memory.loss_variance.value if memory.loss_variance.count else 1
         memory.trace.append(block)
         memory.open_block, self._block_s = None, 0.0
@@ -101,17 +101,22 @@ class Observer:
     def log_noise_scale(self) -> float:
         return math.log(self.memory.noise_scale.value)
 
-    def log_errors(self, rungs: Reals) -> Reals:
-        """Each rung's calibrated error; NaN where none has been reported."""
-        errors = self.memory.codec_errors
-        means = [errors[bits].value if bits in errors else math.nan for bits in rungs.tolist()]
-        return priors.calibrated_errors(rungs, np.log(means))
+    def log_errors(self) -> dict[float, float]:
+        """The calibrated error of each rung that has been reported."""
+        errors = {bits: math.log(mean.value) for bits, mean in self.memory.codec_errors.items()}
+        bias = priors.error_bias(errors)
+        return {bits: error - bias for bits, error in errors.items()}
 
     def _average_signals(self, signals: Signals, step: int) -> None:
         fewest, most = _SIGNAL_STEPS
         steps = min(max(_SIGNAL_SHARE * step, fewest), most)
         if signals.noise_scale is not None and 0 < signals.noise_scale < math.inf:
             self.memory.noise_scale.add(signals.noise_scale, steps)
+        if not signals.codec_errors:
+            return
+        self._probes += 1
+        if self._probes > _PROBES_IN_FULL and self._probes % _PROBE_STRIDE:
+            return
         errors = self.memory.codec_errors
         for bits, error in signals.codec_errors:
             if 0 < error < math.inf:

@@ -9,7 +9,7 @@ from cotune.tuning.arrays import Reals
 # Senders share a link in proportion to priority, so a power of the index comes nearer to an order.
 _SHARPNESS = 2.5
 # Real senders hold ratios up to about the square of this.
-_HIGHEST = 32.0
+_HIGHEST = 16.0
 # A priority within this factor of its due is left alone.
 _TOLERANCE = 2.0
 

@@ -3,30 +3,36 @@
 Everything here is a logarithm, as a mean and a standard deviation; NaN means no signal.
 """
 
+import math
+from collections.abc import Mapping
+from functools import lru_cache
+
 import numpy as np
 
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Indices, Reals
 
 # The critical batch of a job about which nothing is known: small at first, and growing with phase.
 _BATCH_PHASES = (2.0, 5.5, 9.0)
-_TYPICAL_BATCHES = np.log((1.5, 12.0, 20.0))
+_TYPICAL_BATCHES = (1.5, 12.0, 20.0)
 _BATCH_SPREAD = 1.3
 # The critical batch outgrows a sound noise scale as a run goes on, and has a floor in warm-up.
 _SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.5, 5.5), (0.8, 2.0)
 _WARM_UP_BATCH = 0.6
-_SOUND_SPREAD = 0.6
+_SOUND_SPREAD, _TRUSTED_SPREAD = 0.6, 0.85
 # A broken one may be off by a hundred times.
 _BROKEN_SPREAD = 3.0
 _BROKEN_SHARE = 0.2
 
 # Extra steps, as a share, that each rung typically costs at the reference accumulation.
 _RUNGS = np.log((1 / 64, 0.125, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0))
-_TYPICAL_PENALTIES = np.log((8.0, 1.5, 0.35, 0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6))
+_TYPICAL_PENALTIES = (8.0, 1.5, 0.35, 0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6)
+_LOW_RANK_LAG, _QUANTISER_LAG = 0.6, 0.1
 PENALTY_SPREAD = 1.1
 # Early gradients have few directions, which suits low rank; a quantiser's noise hurts most then.
 _YOUTH_PHASES, _YOUNG_LOW_RANK, _YOUNG_QUANTISER = (2.8, 5.5), -1.0, 0.9
 # The error that a sound rung reports. With error feedback, 1 bit reads 7 and yet is nearly free.
-_TYPICAL_ERRORS = np.log((4.0, 2.0, 0.8, 7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6))
+_QUANTISER_BITS, _QUANTISER_ERRORS = (1, 2, 4, 8, 16), (7.0, 0.48, 0.014, 6e-5, 4e-6)
+_LOW_RANK_ERROR, _LOW_RANK_ERROR_POWER = 0.45, 0.7
 _PENALTY_PER_ERROR = 0.7
 _LARGEST_ERROR_SHIFT = 1.6
 # Theory fixes a quantiser's error to within this, so a larger gap is the signal's fault.
@@ -35,7 +41,7 @@ _QUANTISER_SLACK = 1.0
 
 def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     """The critical batch in micro-batches. The less plausible a signal, the less it counts."""
-    typical = np.interp(phase, _BATCH_PHASES, _TYPICAL_BATCHES)
+    typical = np.interp(phase, _BATCH_PHASES, np.log(_TYPICAL_BATCHES))
     factor = np.interp(phase, _SOUND_PHASES, _BATCH_PER_NOISE_SCALE)
     reading = np.log(factor * np.exp(noise_scale) + _WARM_UP_BATCH)
     absent = np.isnan(reading)
@@ -47,33 +53,39 @@ def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     trust = np.where(absent, 0.0, 1 / (1 + np.exp(np.minimum(log_odds, 50.0))))
     pull = _BATCH_SPREAD**2 * (trust / sound + (1 - trust) / broken)
     between = trust * (1 - trust) * (surprise * _BATCH_SPREAD**2 * (1 / sound - 1 / broken)) ** 2
-    variance = trust * 2 * _SOUND_SPREAD**2 + (1 - trust) * _BATCH_SPREAD**2 + between
+    variance = trust * _TRUSTED_SPREAD**2 + (1 - trust) * _BATCH_SPREAD**2 + between
     return typical + pull * surprise, np.sqrt(variance)
 
 
-def codec_penalty(bits: Reals, codec_error: Reals, phase: Reals) -> Reals:
-    """The extra steps that each rung costs, as a share: the usual, moved by an unusual error."""
-    log_bits = np.log(bits)
-    surprise = np.nan_to_num(codec_error - _typical_error(bits))
-    # A quantiser without error feedback reports less error and does worse, so less is no comfort.
-    surprise = np.where(bits >= 1, np.maximum(surprise, 0.0), surprise)
-    shift = _LARGEST_ERROR_SHIFT * np.tanh(_PENALTY_PER_ERROR * surprise / _LARGEST_ERROR_SHIFT)
-    youth = np.interp(phase, _YOUTH_PHASES, (1.0, 0.0))
-    shift += youth * np.where(bits < 1, _YOUNG_LOW_RANK, _YOUNG_QUANTISER)
-    return np.asarray(np.interp(log_bits, _RUNGS, _TYPICAL_PENALTIES) + shift)
+class Rungs:
+    """What is usual for each of some rungs."""
+
+    def __init__(self, bits: Reals) -> None:
+        self._low_rank = bits < 1
+        self.lag = np.where(self._low_rank, _LOW_RANK_LAG, _QUANTISER_LAG)
+        self._youth = np.where(self._low_rank, _YOUNG_LOW_RANK, _YOUNG_QUANTISER)
+        self._penalty = np.interp(np.log(bits), _RUNGS, np.log(_TYPICAL_PENALTIES))
+        self._error = np.array([_typical_error(each) for each in bits.tolist()])
+
+    def penalty(self, rung: Indices, codec_error: Reals, phase: Reals) -> Reals:
+        """The extra steps that a rung costs, as a share: the usual, moved by an unusual error."""
+        surprise = codec_error - self._error[rung]
+        # A quantiser without error feedback reports less error and does worse: less is no comfort.
+        counts = (surprise > 0) | ((surprise < 0) & self._low_rank[rung])
+        pull = np.where(counts, _PENALTY_PER_ERROR / _LARGEST_ERROR_SHIFT * surprise, 0.0)
+        youth = np.interp(phase, _YOUTH_PHASES, (1.0, 0.0)) * self._youth[rung]
+        return np.asarray(self._penalty[rung] + _LARGEST_ERROR_SHIFT * np.tanh(pull) + youth)
 
 
-def calibrated_errors(bits: Reals, codec_error: Reals) -> Reals:
-    """Errors with the signal's own bias taken out, as the quantisers' known errors reveal it."""
-    known = (bits >= 2) & (bits <= 8) & ~np.isnan(codec_error)
-    if not known.any():
-        return codec_error
-    bias = float(np.mean(codec_error[known] - _typical_error(bits[known])))
-    return codec_error - bias * min(1.0, max(0.0, abs(bias) / _QUANTISER_SLACK - 1))
+def error_bias(codec_errors: Mapping[float, float]) -> float:
+    """How far the signal reads too high, as the quantisers' known errors reveal it."""
+    gaps = [error - _typical_error(bits) for bits, error in codec_errors.items() if 2 <= bits <= 8]
+    bias = sum(gaps) / (len(gaps) or 1)
+    return bias * min(1.0, max(0.0, abs(bias) / _QUANTISER_SLACK - 1))
 
 
-def _typical_error(bits: Reals) -> Reals:
-    low_rank = np.interp(np.log(bits), _RUNGS[:3], _TYPICAL_ERRORS[:3]) - np.log(
-        np.maximum(2 * bits, 1.0)
-    )
-    return np.where(bits < 1, low_rank, np.interp(np.log(bits), _RUNGS, _TYPICAL_ERRORS))
+@lru_cache(maxsize=256)
+def _typical_error(bits: float) -> float:
+    if bits < 1:
+        return math.log(_LOW_RANK_ERROR) - _LOW_RANK_ERROR_POWER * math.log(max(bits, 1 / 16))
+    return float(np.interp(math.log(bits), np.log(_QUANTISER_BITS), np.log(_QUANTISER_ERRORS)))

@@ -14,7 +14,7 @@ from cotune.tuning import priorities
 from cotune.tuning.arrays import Mask, Reals
 from cotune.tuning.belief import Belief
 from cotune.tuning.board import RULED_OUT, Board
-from cotune.tuning.damping import Momentum
+from cotune.tuning.damping import Momentum, is_dwelling
 from cotune.tuning.grants import EqualGrants, is_stale, spine_pods
 from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
 from cotune.tuning.network import Network
@@ -30,7 +30,8 @@ _OPENING_CROWD = 6.0
 _TRYING_SHARE = 0.15
 # A trial is dropped if congestion makes it this much worse than the best setting.
 _HOPELESS_TRIAL = 0.7
-_MOST_REGRANTS = 40
+# These bound the time of a pass; the rest wait for the next.
+_MOST_OUTLOOKS, _MOST_REGRANTS = 32, 32
 
 
 class Levers(Struct, frozen=True):
@@ -88,7 +89,10 @@ class SearchPolicy:
         belief, board, view = self._knowledge.beliefs[job], self._board, jobs.get(job)
         last = belief.memory.setting or (view.current.setting if view else None)
         belief.restart(cause, step, last)
+        if belief.family.is_unfitted and self._levers.learning:
+            belief.family.refit()
         self._refresh(jobs)
+        self._renew(job)
         row, capacity = board.row[job], self._capacity(now)
         planner = Planner(board, capacity, self._levers.prices)
         if belief.memory.timing.step_s.count:
@@ -119,18 +123,19 @@ class SearchPolicy:
             name: view
             for name, view in jobs.items()
             if name in board.row and view.changeable and not _forced(view.spec, view)
+            if beliefs[name].is_informed or not self._levers.learning
         }
         changes = dict(self._continue_trials(planner, tunable))
         free = np.array(
             [name in tunable and not beliefs[name].memory.trial for name in board.names]
         )
         news_at = np.where(board.uses, self._network.changed_at(), -math.inf)
-        for move in planner.improve(
-            now, free, self._momenta, news_at.max(axis=1, initial=-math.inf)
-        ):
+        news_at = news_at.max(axis=1, initial=-math.inf)
+        for move in planner.improve(now, free, self._momenta, news_at):
             changes[board.names[move.row]] = self._explain(now, move)
         if self._levers.trials:
             idle = [name for name in renewed if name in tunable and name not in changes]
+            idle = [name for name in idle if not is_dwelling(now, news_at[board.row[name]])]
             changes.update(self._begin_trials(planner, idle))
         return list(self._decisions(jobs, changes))
 
@@ -178,18 +183,24 @@ class SearchPolicy:
 
     def _refresh(self, jobs: Mapping[str, JobView]) -> list[str]:
         """Bring the board up to date. Returns the jobs whose outlooks have changed."""
-        board, renewed = self._board, []
+        board, beliefs = self._board, self._knowledge.beliefs
+        stale = [(due, name) for name in board.names if (due := beliefs[name].staleness) >= 1]
+        stale.sort(reverse=True)
+        renewed = [name for _, name in stale[:_MOST_OUTLOOKS]]
+        renewed += [name for _, name in stale[_MOST_OUTLOOKS:] if name not in self._outlooks]
+        for name in renewed:
+            self._renew(name)
         for row, name in enumerate(board.names):
-            belief = self._knowledge.beliefs[name]
-            if belief.is_stale:
-                outlook = self._outlooks[name] = self._outlook(belief)
-                board.update(name, outlook, self._held[name])
-                renewed.append(name)
+            belief = beliefs[name]
             if view := jobs.get(name):
                 given = view.pending or view.current
                 board.choice[row] = belief.grid.index.get(given.setting, board.choice[row])
                 board.ceiling[row] = given.grant.ceiling
         return renewed
+
+    def _renew(self, job: str) -> None:
+        self._outlooks[job] = self._outlook(self._knowledge.beliefs[job])
+        self._board.update(job, self._outlooks[job], self._held[job])
 
     def _measure_links(self, now: float, planner: Planner) -> None:
         timings = (self._knowledge.beliefs[name].memory.timing for name in self._board.names)
@@ -273,8 +284,16 @@ class SearchPolicy:
                 regrants += reason is not None
             if reason:
                 yield Decision(name, setting, replace(due, priority=priority), reason, risky)
-            elif self._knowledge.beliefs[name].wants_checkpoint(view.step - view.checkpoint_step):
+            elif self._checkpoint_pays(view):
                 yield Decision(name, held.setting, held.grant, held.reason, held.risky, True)
+
+    def _checkpoint_pays(self, view: JobView) -> bool:
+        """One that must cross the spine costs a hundred steps' bytes, so it is left to its time."""
+        store = self._fleet.store_pod
+        if _forced(view.spec, view) or not (store is None or view.spec.pod_sizes.keys() == {store}):
+            return False
+        belief = self._knowledge.beliefs[view.spec.name]
+        return belief.wants_checkpoint(view.step - view.checkpoint_step)
 
     def _equal_grants(self) -> EqualGrants:
         if self._grants is None:

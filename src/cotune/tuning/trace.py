@@ -12,7 +12,7 @@ from cotune.core.configuration import Setting
 
 # Added to progress before the logarithm, so that the first steps have a finite phase.
 PROGRESS_OFFSET = 3.0
-MAX_BLOCKS = 36
+MAX_BLOCKS = 32
 # A block wider than this in phase would hide the curve's bend.
 _WIDEST_MERGE = 0.45
 
@@ -59,6 +59,7 @@ class Trace(Struct, array_like=True):
     origin: float = 0.0
     # Variance of one step's reported loss at accumulation 1.
     loss_variance: float = 0.0
+    first_loss: float | None = None
 
     @property
     def progress(self) -> float:
@@ -66,6 +67,8 @@ class Trace(Struct, array_like=True):
 
     def append(self, block: Block) -> None:
         self.blocks.append(block)
+        if self.first_loss is None and block.losses:
+            self.first_loss = block.loss
         if len(self.blocks) > MAX_BLOCKS:
             self._shorten()
 
