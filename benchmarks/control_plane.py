@@ -19,6 +19,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 import aiohttp
@@ -52,10 +53,10 @@ class Bench:
         self.nodes, self.hosts = {}, []
         self.context = multiprocessing.get_context("spawn")
         self.events, self.redial_at = self.context.Queue(), self.context.Value("d", 0.0)
-        self.counts, self.version_times = Counter(), []
+        self.counts = Counter()
 
     def start(self, node):
-        with (self.cluster.folder / f"{node.kind}-{node.number}.log").open("a") as log:
+        with self.log(node).open("a") as log:
             command = self.cluster.command(node)
             self.nodes[node] = subprocess.Popen(command, stderr=log, start_new_session=True)
 
@@ -81,10 +82,17 @@ class Bench:
             self.signal(node, signal.SIGKILL)
 
     def read_events(self):
-        for at, kind in iter(self.events.get, None):
+        for kind in iter(self.events.get, None):
             self.counts[kind] += 1
-            if kind == "version":
-                self.version_times.append(at)
+
+    def log(self, node):
+        return self.cluster.folder / f"{node.kind}-{node.number}.log"
+
+    def changes_saved(self):
+        for node in self.replicas:
+            for line in self.log(node).read_text().split("\n")[-5000:-1]:
+                if '"kind": "change"' in line:
+                    yield datetime.fromisoformat(json.loads(line)["time"]).timestamp()
 
     async def fleet(self):
         if not all(process.is_alive() for process in self.hosts):
@@ -105,7 +113,7 @@ class Bench:
         return Node("controller", (await health(self.cluster)).leader)
 
     async def lose(self, nodes, how):
-        """Time from the fault until a lead hears of a new version, and until all are back.
+        """Time from the fault until a new version is saved, and until all are back.
 
         The tuner may have nothing to change just then, so an operator also pins one job.
         """
@@ -121,8 +129,7 @@ class Bench:
         await self.operator.command(Pin(job.name, other))
         all_back_s = await self.until_all_run(lost_at)
         await asyncio.sleep(2)
-        # What was saved just before the fault may be heard just after it.
-        heard_at = min(at for at in self.version_times if at > lost_at + 0.2)
+        saved_at = min(at for at in self.changes_saved() if at > lost_at)
         await self.operator.command(Pin(job.name, None))
         for node in nodes:
             if how == signal.SIGSTOP:
@@ -131,7 +138,7 @@ class Bench:
                 self.start(node)
         await wait_until_ready(self.cluster)
         await asyncio.sleep(5)
-        return {"next_configuration_s": round(heard_at - lost_at, 2), "all_leads_s": all_back_s}
+        return {"next_configuration_s": round(saved_at - lost_at, 2), "all_leads_s": all_back_s}
 
     async def redial(self):
         """Every lead drops its three channels at once, and calls again."""

@@ -162,13 +162,12 @@ async def monitor(cluster, pod):
 
 
 async def host_jobs(folder, slots, monitored_pods, events, redial_at):
-    """Keep one job running in each slot. `events` gets (time, kind); a new `redial_at` makes every
-    lead drop its channels and call again."""
+    """Keep one job running in each slot. `events` gets words to count. A new `redial_at` makes
+    every lead drop its channels and call again."""
     cluster, recording = find_cluster(folder), read_recording(RECORDING)
     jobs, issuing = {}, asyncio.Lock()
 
-    def tell(kind):
-        events.put((time.time(), kind))
+    tell = events.put
 
     async def make_bucket(name):
         async with issuing:

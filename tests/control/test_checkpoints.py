@@ -2,7 +2,7 @@
 
 import pytest
 
-from cotune.control import controller, records
+from cotune.control import controller, records, retention
 from cotune.control.work import Collect, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
@@ -124,7 +124,7 @@ def test_a_forked_job_begins_from_its_seed(world):
 
 
 def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
-    monkeypatch.setattr(controller, "KEPT_ENDED_JOBS", 3)
+    monkeypatch.setattr(retention, "KEPT_ENDED_JOBS", 3)
     stayer = world.start("stayer")
     sizes = []
     for index in range(120):
@@ -138,4 +138,29 @@ def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
     assert sizes[-1] == sizes[-40]
     assert set(world.controller.jobs) == {"stayer", "job/117", "job/118", "job/119"}
     assert set(world.policy.seen) == {"stayer"}
-    assert sum(not collect.keep for collect in world.collected) == 117
+    assert len({collect.job for collect in world.collected if not collect.keep}) == 117
+
+
+def test_a_forgotten_name_is_free_only_once_its_objects_are_deleted(world, monkeypatch):
+    monkeypatch.setattr(retention, "KEPT_ENDED_JOBS", 1)
+    for name in ("old", "newer"):
+        job = world.start(name)
+        job.finish()
+        world.settle()
+        world.kill(job)
+
+    def collections_by_a_new_leader():
+        world.collected.clear()
+        world.elect()
+        world.tick()
+        world.settle()
+        return world.collected
+
+    again = world.submit("old")
+    assert collections_by_a_new_leader() == [Collect("old", ())]
+    assert again.configuration is None
+    world.controller.emptied("old")
+    again.do(again.lead.tick(world.now + 1))
+    world.settle()
+    assert again.configuration.generation == 1
+    assert collections_by_a_new_leader() == []

@@ -149,8 +149,9 @@ def _table(columns: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
         table.add_row(*map(Text, row))
     if not console.is_terminal:
         console.width = _UNBOUNDED_WIDTH
-    console.print()
-    console.print(table)
+    with console.capture() as drawn:
+        console.print(table)
+    console.file.write("".join(f"\n{line.rstrip()}" for line in drawn.get().splitlines()) + "\n")
 
 
 def _say(text: str) -> None:

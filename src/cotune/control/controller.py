@@ -5,6 +5,7 @@ All that is owed goes out in one transaction at a time, and no lead hears of it 
 """
 
 from collections.abc import Mapping
+from math import inf
 
 from msgspec.structs import replace
 
@@ -15,12 +16,14 @@ from cotune.control.batch import Batch
 from cotune.control.commands import apply_command, unknown_job
 from cotune.control.job import Job
 from cotune.control.records import FleetRecord, JobRecord
+from cotune.control.retention import KEPT_ENDED_JOBS, Retention
 from cotune.control.rules import Links
 from cotune.control.shelf import load_jobs
 from cotune.control.tuner import Tuner
 from cotune.control.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
 from cotune.control.writer import Writer
 from cotune.core.configuration import Reason
+from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.core.transactions import Outcome
@@ -29,8 +32,6 @@ from cotune.tuning.policy import Policy
 
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
-# Older jobs that have ended are forgotten, and their checkpoints deleted.
-KEPT_ENDED_JOBS = 200
 
 
 class Controller:
@@ -47,6 +48,7 @@ class Controller:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
         self._author = Author(self.links, self.jobs, self.tuner.open_generation)
+        self._retention = Retention(shared.uncollected)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
@@ -110,7 +112,16 @@ class Controller:
                 job.must_save = True
             if job.decision or job.must_save or job.request:
                 self._owing[job] = None
+        if not self._writer.busy:
+            work += self._retention.retries(now)
         return work + self._write(now)
+
+    def emptied(self, name: str) -> None:
+        """A `Collect` that keeps nothing has been done."""
+        if name in self._retention.uncollected:
+            self._retention.uncollected.remove(name)
+            # Saved no later than the first entry of any new job of this name.
+            self._fleet_due_at = -inf
 
     def command(self, now: float, command_id: int, command: Command) -> list[Work]:
         """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed."""
@@ -120,6 +131,8 @@ class Controller:
             return self._write(now)
         if command.job not in self.jobs and not isinstance(command, Seed):
             raise unknown_job(command.job, self.jobs)
+        if command.job in self._retention.uncollected:
+            raise InputError(f"an old job named {command.job!r} is still being deleted")
         job = self.jobs.get(command.job) or self._blank(now, command.job)
         apply_command(job, command)
         self.jobs[job.name] = job
@@ -161,7 +174,8 @@ class Controller:
             return Reason("refused", lost)
         if job.cancelled or request.after < job.generation or request.token == job.latest.token:
             return None
-        if job.request and job.request.token == request.token:
+        repeated = job.request and job.request.token == request.token
+        if repeated or job.name in self._retention.uncollected:
             return None
         fault = spec_fault(job.name, request.spec, self.links.specs)
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + KEPT_ENDED_JOBS:
@@ -180,10 +194,12 @@ class Controller:
             del self._owing[job]
             self._stage(now, job, batch)
         if any(not job.live for job in batch.jobs):
-            self._forget_oldest(batch)
-        periodic = now >= self._fleet_due_at and self.tuner.has_jobs
-        if periodic or self.tuner.has_lesson or self._fleet_commands:
-            batch.put_fleet(self.tuner.fleet_record())
+            for name in self._retention.expire(self.jobs, busy=self._owing):
+                batch.forget(name)
+        periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
+        if periodic or self.tuner.has_lesson or self._fleet_commands or batch.forgotten:
+            uncollected = tuple(self._retention.uncollected)
+            batch.put_fleet(replace(self.tuner.fleet_record(), uncollected=uncollected))
             batch.commands += self._fleet_commands
             self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
         if not batch.put:
@@ -215,18 +231,6 @@ class Controller:
         if due:
             batch.put_trace(job)
             job.trace_due_at = now + SAVE_EVERY_S
-
-    def _forget_oldest(self, batch: Batch) -> None:
-        ended = [
-            job
-            for job in self.jobs.values()
-            if (job.latest.entry or job.cancelled) and not job.live
-        ]
-        ended.sort(key=lambda job: job.latest.serial)
-        for job in ended[:-KEPT_ENDED_JOBS]:
-            if not (job.request or job.behind or job in self._owing or job.saved is not job.latest):
-                del self.jobs[job.name]
-                batch.forget(job.name)
 
     def _announce(self, now: float) -> list[Work]:
         """The batch is saved, so the world may hear of it."""

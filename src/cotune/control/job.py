@@ -118,7 +118,7 @@ class Job:
     def step(self) -> int:
         """The newest step that is known to have committed."""
         announced = self.progress.announced
-        return announced - 1 if announced else self.observed[1]
+        return announced - 1 if announced else max(self.observed[1], self.checkpoint_step)
 
     @property
     def checkpoint(self) -> Manifest | None:

@@ -45,6 +45,8 @@ class FleetRecord(Struct, frozen=True):
     # No other policy is given the memory.
     policy: str = ""
     memory: bytes = b""
+    # Jobs that are forgotten, but may still have objects in the store.
+    uncollected: tuple[str, ...] = ()
 
 
 class Memory(Struct, frozen=True):

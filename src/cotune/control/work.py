@@ -49,7 +49,10 @@ class Send(Struct, frozen=True):
 
 
 class Collect(Struct, frozen=True):
-    """Delete the job's checkpoints that are older than all of `keep`; with none kept, all."""
+    """Delete the job's checkpoints that are older than all of `keep`.
+
+    With none kept, delete all, and then call `emptied`.
+    """
 
     job: str
     keep: tuple[Manifest, ...]

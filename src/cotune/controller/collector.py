@@ -13,15 +13,19 @@ from cotune.core.tickets import StoreAccess
 
 StoreFinder: TypeAlias = Callable[[str], StoreAccess | None]
 
-_PATIENCE_S = 10.0
 _log = structlog.get_logger()
 
 
 class Collector:
-    """One job at a time. A collection that fails is made good by that job's next."""
+    """One job at a time, and one try each: the controller asks again."""
 
-    def __init__(self, store_for: StoreFinder, on_error: Callable[[], None]) -> None:
-        self._store_for, self._on_error = store_for, on_error
+    def __init__(
+        self,
+        store_for: StoreFinder,
+        on_emptied: Callable[[str], None],
+        on_error: Callable[[], None],
+    ) -> None:
+        self._store_for, self._on_emptied, self._on_error = store_for, on_emptied, on_error
         self._due: dict[str, Collect] = {}
         self._work = asyncio.Event()
 
@@ -39,7 +43,12 @@ class Collector:
     async def _collect(self, collect: Collect) -> None:
         try:
             if access := self._store_for(collect.job):
-                await Store(access, patience=_PATIENCE_S).collect(collect.keep)
+                await Store(access, patience=0).collect(collect.keep)
         except CotuneError as error:
             self._on_error()
             _log.warning("collection_failed", job=collect.job, why=str(error))
+        else:
+            if not collect.keep:
+                # A retry that was queued meanwhile must not outlive the hold on the name.
+                self._due.pop(collect.job, None)
+                self._on_emptied(collect.job)

@@ -104,6 +104,9 @@ class PrometheusCounters:
             rate = float(reply.data.result[0].value[1])
             if not isfinite(rate) or rate < 0:
                 raise ValueError(f"it gives {rate}")
+        except msgspec.ValidationError:
+            why = "it does not give an instant vector"
+            raise CountersUnavailable(f"Prometheus query {query!r} failed: {why}") from None
         except (aiohttp.ClientError, TimeoutError, ValueError, msgspec.DecodeError) as error:
             why = str(error) or "it timed out"
             raise CountersUnavailable(f"Prometheus query {query!r} failed: {why}") from None

@@ -11,6 +11,7 @@ import structlog
 from cotune.control import records, status
 from cotune.control.controller import Controller
 from cotune.control.work import Collect, Done, Send, StepDown, Work
+from cotune.controller.collector import Collector, StoreFinder
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
@@ -48,13 +49,15 @@ class Leader:
         fleet: FleetSpec,
         metrics: Metrics,
         send: Callable[[Send], None],
-        collect: Callable[[Collect], None],
+        store_for: StoreFinder,
     ) -> None:
         self.term = term
-        self._metrics, self._send, self._collect = metrics, send, collect
+        self._metrics, self._send = metrics, send
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
         self.controller = Controller(fleet, policy, term.values, now())
+        on_error = metrics.errors.labels("collection").inc
+        self._collector = Collector(store_for, self.controller.emptied, on_error)
         self._recent = Recent(now())
         self._command_ids = itertools.count()
         self._commands: dict[int, asyncio.Future[bool]] = {}
@@ -62,11 +65,12 @@ class Leader:
 
     async def run(self) -> str:
         """Lead until the term ends, and say why it did."""
-        ticking = asyncio.create_task(self._tick())
+        tasks = [asyncio.create_task(self._tick()), asyncio.create_task(self._collector.run())]
         try:
             return await self.term.ended()
         finally:
-            ticking.cancel()
+            for task in tasks:
+                task.cancel()
             self._resign()
             for saved in self._commands.values():
                 saved.set_result(False)
@@ -145,7 +149,7 @@ class Leader:
                 outcome = self.term.commit(work)
                 outcome.add_done_callback(partial(self._written, work, now()))
             case Collect():
-                self._collect(work)
+                self._collector.add(work)
             case Done(command_id):
                 self._commands.pop(command_id).set_result(True)
             case StepDown(why):

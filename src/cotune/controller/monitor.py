@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import structlog
@@ -26,17 +27,27 @@ class MonitorPlan:
 
 async def run_monitor(plan: MonitorPlan, counters: CounterSource) -> None:
     """Until cancelled. While the counters cannot be read it says nothing, and so goes stale."""
-    uplink = Uplink(plan.controllers, f"{MONITOR}{plan.pod}", plan.key)
-    reading = asyncio.create_task(_read(plan, counters, uplink))
-    calling = asyncio.create_task(uplink.run())
+    latest: Reading | None = None
+
+    def send_latest() -> None:
+        if latest and time.monotonic() - latest.taken_at <= plan.control_interval:
+            uplink.send(latest)
+
+    async def keep_reading() -> None:
+        nonlocal latest
+        async for latest in _readings(plan, counters):
+            uplink.send(latest)
+
+    uplink = Uplink(plan.controllers, f"{MONITOR}{plan.pod}", plan.key, on_leader=send_latest)
+    tasks = [asyncio.create_task(keep_reading()), asyncio.create_task(uplink.run())]
     try:
-        await asyncio.gather(reading, calling)
+        await asyncio.gather(*tasks)
     finally:
-        reading.cancel()
-        calling.cancel()
+        for task in tasks:
+            task.cancel()
 
 
-async def _read(plan: MonitorPlan, counters: CounterSource, uplink: Uplink) -> None:
+async def _readings(plan: MonitorPlan, counters: CounterSource) -> AsyncIterator[Reading]:
     before: Counters | None = None
     before_at, trouble = 0.0, None
     while True:
@@ -50,7 +61,7 @@ async def _read(plan: MonitorPlan, counters: CounterSource, uplink: Uplink) -> N
         else:
             at = time.monotonic()
             if before and (sample := difference(plan.pod, at - before_at, before, after)):
-                uplink.send(Reading(at, sample))
+                yield Reading(at, sample)
             before, before_at, trouble = after, at, None
         await asyncio.sleep(due - time.monotonic())
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import structlog
 
 from cotune.control.status import FleetStatus, fleet_status
-from cotune.controller.collector import Collector, StoreFinder
+from cotune.controller.collector import StoreFinder
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
@@ -44,7 +45,10 @@ class ReplicaPlan:
 
 async def run_replica(plan: ReplicaPlan) -> None:
     """Until cancelled."""
-    await _Replica(plan).run()
+    replica = _Replica(plan)
+    # Imported modules live for ever, and walking them would be most of each full collection.
+    gc.freeze()
+    await replica.run()
 
 
 class _Replica:
@@ -54,9 +58,7 @@ class _Replica:
         self._plan = plan
         self._server: Server | None = None
         self._metrics = Metrics(self._status, lambda: self._server.refused if self._server else 0)
-        errors = self._metrics.errors
-        self._switchboard = Switchboard(plan.fleet, errors.labels("message").inc)
-        self._collector = Collector(plan.store_for, errors.labels("collection").inc)
+        self._switchboard = Switchboard(plan.fleet, self._metrics.errors.labels("message").inc)
 
     async def run(self) -> None:
         plan = self._plan
@@ -72,14 +74,13 @@ class _Replica:
             _log.info("standing_by", listen=str(plan.listen))
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._switchboard.run())
-                tasks.create_task(self._collector.run())
                 while True:
                     await self._lead(await ledger.campaign(plan.replica))
 
     async def _lead(self, term: Term) -> None:
         plan, switchboard = self._plan, self._switchboard
         try:
-            leader = Leader(term, plan.fleet, self._metrics, switchboard.send, self._collector.add)
+            leader = Leader(term, plan.fleet, self._metrics, switchboard.send, plan.store_for)
             switchboard.lead(leader)
             self._note_election(leader)
             _log.warning("term_ended", term=term.number, why=await leader.run())
