@@ -15,6 +15,7 @@ import os
 import random
 import sys
 import tempfile
+import traceback
 from collections import defaultdict
 from multiprocessing import get_context
 from pathlib import Path
@@ -31,6 +32,8 @@ RECORDINGS = sorted((Path(__file__).parents[1] / "scenarios" / "recordings").glo
 # A constant is multiplied or divided by this; a phase is a logarithm already, so by less.
 FACTOR, PHASE_FACTOR = 1.5, 1.12
 MOVED_SHARE = 0.4
+# Units, limits set from outside, and what other constants were derived from on import.
+NOT_FREE = {"FULL_BITS", "PROGRESS_OFFSET", "RULED_OUT", "_MOVING_SHARE", "_SPACING"}
 # A few runs go badly wrong whatever the constants, and must not drown the rest.
 LARGEST_EFFECT = 0.12
 
@@ -41,7 +44,7 @@ def constants(modules: list[str]) -> list[str]:
     for module in modules:
         for name, value in vars(importlib.import_module(f"cotune.tuning.{module}")).items():
             values = value if isinstance(value, tuple) else (value,)
-            if name.isupper() and all(isinstance(each, float) for each in values):
+            if name.isupper() and name not in NOT_FREE and {*map(type, values)} == {float}:
                 names += [f"{module}.{name}:{place}" for place in range(len(values))]
     return names
 
@@ -109,7 +112,10 @@ def main() -> None:
         paths = pool.starmap(generate, [(seed, RECORDINGS, Path(folder)) for seed in seeds])
         cases = list(zip(seeds, paths, strict=True)) * options.repeats
         for result in [pool.apply_async(run, (*case, names)) for case in cases]:
-            print(json.dumps(result.get()), file=log, flush=True)
+            try:
+                print(json.dumps(result.get()), file=log, flush=True)
+            except Exception:
+                traceback.print_exc()
 
     runs = [json.loads(line) for line in options.log.read_text().splitlines()]
     if options.only:

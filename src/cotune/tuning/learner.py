@@ -90,7 +90,8 @@ class Learner:
         if not rows.observed.any():
             return
         if self._scale is None:
-            first = max(trace.first_loss for trace in traces if trace.first_loss is not None)
+            firsts = [trace.first_loss for trace in traces if trace.first_loss is not None]
+            first = max([*firsts, float(rows.loss[rows.observed].max())])
             drop = first - target if target is not None and target < first else abs(first) / 2
             self._scale = first, drop or 1.0
         progress = np.array([block.progress for block in rows.blocks])
