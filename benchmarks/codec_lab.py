@@ -9,6 +9,7 @@ from math import prod
 import numpy as np
 import torch
 
+from cotune.codecs import factored, ladder
 from cotune.core.configuration import Setting
 from cotune.workloads.catalogue import find
 from cotune.workloads.emulation import EmulatedJob
@@ -17,7 +18,7 @@ OPTIONS = dict(
     model="wide-lm", a=2, steps=480, seed=0, bits=0.0625, fb=2, shared=0, norm=0.0, source="owed",
     decay=1.0, gain=1.0, iters=1, warm=1, vb=2, alloc=0.0, lead=0.0, real=0, late=0.0, hist=0,
     mom=0.0, lr=1.0, beta=0.0, core=0.0, oracle=0, kmax=128, forget=0.98, every=8, mix="2", ilead=0.0,
-    graded=0, comp=0.0, each=0, clip=0, memory=0.97, exact="", gamma=0.0, keep=0.9, floor=1e-3, small=0,
+    graded=0, ahead=0.0, passes=4, delay=0, comp=0.0, each=0, clip=0, memory=0.97, exact="", gamma=0.0, keep=0.9, floor=1e-3, small=0,
 )  # fmt: skip
 for argument in sys.argv[1:]:
     key, value = argument.split("=")
@@ -258,7 +259,28 @@ def compensate(job):
     job._update = update
 
 
+def look_ahead(job):
+    """Keeps the weights `ahead` updates further on, and perhaps applies each gradient a step late."""
+    parameters, step = list(job.model.parameters()), job.optimizer.step
+    moves, held = ([torch.zeros_like(p) for p in parameters] for _ in range(2))
+
+    @torch.no_grad()
+    def stepped():
+        for p, move, late in zip(parameters, moves, held, strict=True):
+            move.copy_(p.sub_(move, alpha=o.ahead))
+            if o.delay:
+                fresh = p.grad.clone()
+                p.grad.copy_(late)
+                late.copy_(fresh)
+        step()
+        for p, move in zip(parameters, moves, strict=True):
+            p.add_(torch.sub(p, move, out=move), alpha=o.ahead)
+
+    job.optimizer.step = stepped
+
+
 def main():
+    factored.FACTOR_BITS, factored.PASSES = o.fb, o.passes
     workload = find(o.model)
     object.__setattr__(workload, "learning_rate", workload.learning_rate * o.lr)
     job = EmulatedJob(workload, Setting(o.bits if o.real else 32, o.a), o.seed)
@@ -269,6 +291,7 @@ def main():
     job.inflation = 1.0
     if o.comp or o.clip:
         compensate(job)
+    look_ahead(job)
     losses = []
     while job.steps < o.steps:
         job.step()
@@ -277,7 +300,7 @@ def main():
     means = [f"{np.mean(part):.3f}" for part in np.array_split(losses, 4)]
     print(
         *sys.argv[1:],
-        f"| sent {getattr(job.spine, 'bits', o.bits):.4f} | x{job.inflation:.2f} |",
+        f"| sent {getattr(job.spine, 'bits', ladder.wire_bits(o.bits, job.shapes)):.4f} | x{job.inflation:.2f} |",
         *means,
     )
 

@@ -1,7 +1,9 @@
 """What every rung of the ladder provides."""
 
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from enum import IntEnum
-from typing import Protocol, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,26 +21,38 @@ class Into(IntEnum):
     ADD = 1
 
 
-class Codec(Protocol):
-    """Turns one chunk's values into `size` bytes and back. It keeps no state between calls.
+class Codec(ABC):
+    """Turns one chunk's values into `size` bytes and back.
 
     Decoding gives the same bits on every processor. A value that is not finite decodes as not
     finite, and may take others in its chunk with it.
     """
 
     size: int
-    # The share of its error that is added to the next step's values.
-    feedback: float
+    # Whether a sender adds what one step's payload left out to the next step's values.
+    feedback = False
 
-    def encode(self, values: Floats, seed: int, previous: Bytes | None) -> Bytes:
-        """`previous` is this sender's payload in the last applied step, as a place to start."""
+    @abstractmethod
+    def encode(self, values: Floats, seed: int) -> Bytes: ...
 
+    @abstractmethod
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None: ...
 
+    def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
+        for index, payload in enumerate(payloads):
+            self.decode(payload, out, Into.ADD if index else Into.REPLACE)
 
-def deliver(values: NDArray[np.generic], out: Floats, into: Into) -> None:
-    with np.errstate(invalid="ignore", over="ignore"):
-        if into is Into.REPLACE:
-            np.copyto(out, values)
-        else:
-            (np.add if into is Into.ADD else np.subtract)(out, values, out=out)
+    def deliver(self, payloads: Sequence[Bytes], out: Floats) -> None:
+        """Write what the optimizer is to see of a round's final payloads."""
+        self.add_up(payloads, out)
+
+    def advance(self) -> None:  # noqa: B027
+        """The last delivery was applied. Only here may state change, and alike in every pod."""
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def write(values: NDArray[np.generic], out: Floats, into: Into) -> None:
+    if into is Into.REPLACE:
+        np.copyto(out, values)
+    else:
+        (np.add if into is Into.ADD else np.subtract)(out, values, out=out)

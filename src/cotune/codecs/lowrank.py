@@ -1,81 +1,80 @@
-"""The rungs below 1 bit: each matrix as a product of two thin, coarsely rounded factors."""
+"""The rungs below 1 bit: matrices go as thin factors, and what is too small for that in 2 bits."""
 
+from collections.abc import Iterator, Sequence
+from itertools import groupby
 from math import prod
+from typing import NamedTuple
 
 import numpy as np
 
-from cotune.codecs.codec import Bytes, Into, deliver
+from cotune.codecs.codec import Bytes, Codec, Into
+from cotune.codecs import factored
+from cotune.codecs.factored import Factored, payload_size
 from cotune.codecs.rotated import Rotated
 from cotune.core.gradients import Floats, Shapes
 
-FACTOR_BITS = 4
-TOP = 2**FACTOR_BITS - 1
-# Products of codes then add up exactly in fp32, in whatever order a BLAS takes them.
-LARGEST_RANK = 2**24 // TOP**2
+VECTOR_BITS = 2
+# Coding time grows with the rank, and by here it nears that of a forward pass.
+LARGEST_RANK = 256
+SMALLEST_RANK = 2
 
 
-class Factored:
-    def __init__(self, rows: int, columns: int, rank: int) -> None:
-        self._rows, self._columns, self._rank = rows, columns, rank
-        self.size = (rows + columns) * rank // 2 + 4
-
-    def _factors(self, payload: Bytes) -> tuple[Floats, Floats]:
-        codes = np.concatenate([payload[4:] & TOP, payload[4:] >> 4])
-        levels = (codes.astype(np.float32) * 2 - TOP).reshape(-1, self._rank)
-        return levels[: self._rows], levels[self._rows :]
-
-    @np.errstate(all="ignore")
-    def encode(self, values: Floats, seed: int, previous: Bytes | None) -> Bytes:
-        payload = np.zeros(self.size, np.uint8)
-        matrix = values.reshape(self._rows, self._columns)
-        right = np.random.default_rng(seed).standard_normal((self._columns, self._rank), np.float32)
-        if previous is not None:
-            right += self._factors(previous)[1]
-        left = matrix @ right
-        if not np.isfinite(left).all():
-            payload[:4].view("<f4")[0] = np.nan
-            return payload
-        left = np.linalg.qr(left)[0]
-        right = matrix.T @ left
-        steps = [np.abs(factor).max() / TOP + 1e-30 for factor in (left, right)]
-        codes = np.rint((np.concatenate([left / steps[0], right / steps[1]]) + TOP) / 2)
-        low, high = codes.astype(np.uint8).reshape(2, -1)
-        payload[:4].view("<f4")[0] = steps[0] * steps[1]
-        payload[4:] = low | high << 4
-        return payload
-
-    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
-        left, right = self._factors(payload)
-        deliver((left @ right.T).ravel() * payload[:4].view("<f4")[0], out, into)
+def rank_for(bits: float, shape: tuple[int, ...]) -> int | None:
+    """The rank that spends `bits` a value on a tensor, or None if it is not worth factoring."""
+    if len(shape) != 2:
+        return None
+    rows, columns = shape
+    rank = round(bits * rows * columns / (factored.FACTOR_BITS * (rows + columns)))
+    rank = min(max(rank, SMALLEST_RANK), LARGEST_RANK)
+    return rank if 8 * payload_size(rows, columns, rank) < rows * columns else None
 
 
-class LowRank:
-    feedback = 1.0
+class _Part(NamedTuple):
+    codec: Codec
+    values: slice
+    payload: slice
+
+
+class LowRank(Codec):
+    """The payload is that of each part, end to end."""
+
+    feedback = True
 
     def __init__(self, shapes: Shapes, bits: float) -> None:
-        self._parts: list[tuple[slice, slice, Factored | Rotated]] = []
+        self._parts: list[_Part] = []
         start = self.size = 0
-        for shape in shapes:
-            count = prod(shape)
-            part: Factored | Rotated = Rotated(count, 1)
-            if len(shape) == 2:
-                rank = 2 * max(1, round(bits * count / (2 * FACTOR_BITS * sum(shape))))
-                factored = Factored(shape[0], shape[1], rank)
-                if factored.size < part.size and rank <= min(shape):
-                    part = factored
-            self._parts.append(
-                (slice(start, start + count), slice(self.size, self.size + part.size), part)
-            )
-            start, self.size = start + count, self.size + part.size
+        for count, codec in _codecs(shapes, bits):
+            stop, end = start + count, self.size + codec.size
+            self._parts.append(_Part(codec, slice(start, stop), slice(self.size, end)))
+            start, self.size = stop, end
 
-    def encode(self, values: Floats, seed: int, previous: Bytes | None) -> Bytes:
+    def encode(self, values: Floats, seed: int) -> Bytes:
         return np.concatenate(
-            [
-                part.encode(values[where], seed, None if previous is None else previous[span])
-                for where, span, part in self._parts
-            ]
+            [part.codec.encode(values[part.values], seed) for part in self._parts]
         )
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
-        for where, span, part in self._parts:
-            part.decode(payload[span], out[where], into)
+        for codec, values, span in self._parts:
+            codec.decode(payload[span], out[values], into)
+
+    def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
+        for codec, values, span in self._parts:
+            codec.add_up([payload[span] for payload in payloads], out[values])
+
+    def deliver(self, payloads: Sequence[Bytes], out: Floats) -> None:
+        for codec, values, span in self._parts:
+            codec.deliver([payload[span] for payload in payloads], out[values])
+
+    def advance(self) -> None:
+        for part in self._parts:
+            part.codec.advance()
+
+
+def _codecs(shapes: Shapes, bits: float) -> Iterator[tuple[int, Codec]]:
+    """Neighbouring small tensors share a codec, and so its padding."""
+    for rank, alike in groupby(shapes, lambda shape: rank_for(bits, shape)):
+        if rank is None:
+            count = sum(map(prod, alike))
+            yield count, Rotated(count, VECTOR_BITS)
+        else:
+            yield from ((rows * columns, Factored(rows, columns, rank)) for rows, columns in alike)

@@ -26,7 +26,7 @@ def probe(
 def _coding_error(sample: Floats, bits: float, step: int) -> float:
     rung = codec(bits, (sample.shape,))
     error = sample.copy()
-    rung.decode(rung.encode(sample, step, None), error, Into.SUBTRACT)
+    rung.decode(rung.encode(sample, step), error, Into.SUBTRACT)
     return _energy(error) / _energy(sample)
 
 

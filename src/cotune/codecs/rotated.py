@@ -5,7 +5,7 @@ from math import ceil
 import numpy as np
 
 from cotune.codecs import reference
-from cotune.codecs.codec import Bytes, Into
+from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.core.gradients import Floats
 
 try:
@@ -19,16 +19,16 @@ SEED_BYTES = 4
 MOST_BITS_WITH_FEEDBACK = 2
 
 
-class Rotated:
+class Rotated(Codec):
     """The payload is the rotation's seed, and then the blocks that `reference` describes."""
 
     def __init__(self, count: int, bits: int) -> None:
         self._bits = bits
         blocks = ceil(count / reference.BLOCK)
         self.size = SEED_BYTES + blocks * reference.block_layout(bits).itemsize
-        self.feedback = float(bits <= MOST_BITS_WITH_FEEDBACK)
+        self.feedback = bits <= MOST_BITS_WITH_FEEDBACK
 
-    def encode(self, values: Floats, seed: int, previous: Bytes | None) -> Bytes:
+    def encode(self, values: Floats, seed: int) -> Bytes:
         payload = np.empty(self.size, np.uint8)
         payload[:SEED_BYTES].view("<u4")[0] = seed
         encode(values, payload[SEED_BYTES:], self._bits, seed)

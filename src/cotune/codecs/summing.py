@@ -18,36 +18,31 @@ class Sender:
         self._codec = codec
         self._identity = identity
         self.residual: Floats | None = None
-        self._previous: Bytes | None = None
-        # The values and payload of the round in progress.
-        self._pending: tuple[Floats, Bytes] | None = None
-        self._spare: Floats | None = None
+        # The round in progress works in a second buffer, so that an abort loses nothing.
+        self._owed: Floats | None = None
+        self._payload: Bytes | None = None
 
     def encode(self, values: Floats, step: int) -> Bytes:
         words = (*self._identity, step)
         seed = xxh32_intdigest(struct.pack(f"<{len(words)}q", *words))
         if not self._codec.feedback:
-            return self._codec.encode(values, seed, None)
+            return self._codec.encode(values, seed)
         with np.errstate(invalid="ignore", over="ignore"):
-            owed = np.add(values, 0 if self.residual is None else self.residual, out=self._spare)
-        self._spare = owed
-        payload = self._codec.encode(owed, seed, self._previous)
-        self._pending = owed, payload
-        return payload
+            self._owed = np.add(values, 0 if self.residual is None else self.residual, self._owed)
+        self._payload = self._codec.encode(self._owed, seed)
+        return self._payload
+
+    def settle(self) -> None:
+        """Take what was sent from what was owed."""
+        if self._payload is not None and self._owed is not None:
+            self._codec.decode(self._payload, self._owed, Into.SUBTRACT)
 
     def abandon(self) -> None:
-        self._pending = None
+        self._payload = None
 
     def commit(self) -> None:
-        if self._pending is None:
-            return
-        (owed, payload), self._pending = self._pending, None
-        self._codec.decode(payload, owed, Into.SUBTRACT)
-        if self._codec.feedback < 1:
-            owed *= self._codec.feedback
-        # A step that was not finite is skipped, and must not poison the ones after it.
-        if np.isfinite(owed).all():
-            self.residual, self._spare, self._previous = owed, self.residual, payload
+        if self._payload is not None:
+            self.residual, self._owed, self._payload = self._owed, self.residual, None
 
 
 class SummingCoder:
@@ -57,42 +52,46 @@ class SummingCoder:
 
     def __init__(self, codec: Codec, pod_index: int, seed: int) -> None:
         self._codec = codec
-        self._own = Sender(codec, (seed, pod_index, 0))
-        self._merged = Sender(codec, (seed, pod_index, 1))
+        self.own = Sender(codec, (seed, pod_index, 0))
+        self.merged = Sender(codec, (seed, pod_index, 1))
         self._pod_sum: Floats = np.empty(0, np.float32)
         self._step = 0
-        self._absorbed: Sequence[Payload] = ()
+        self._absorbed: Sequence[Bytes] = ()
 
     def size(self, phase: int) -> int:
         return self._codec.size
 
     def begin(self, pod_sum: Floats, step: int) -> None:
         self._pod_sum, self._step, self._absorbed = pod_sum, step, ()
-        self._own.abandon()
-        self._merged.abandon()
+        self.own.abandon()
+        self.merged.abandon()
 
     def encode(self, phase: int) -> Payload:
-        return self._own.encode(self._pod_sum, self._step).data
+        return self.own.encode(self._pod_sum, self._step).data
 
     def merge(self, phase: int, payloads: Sequence[Payload]) -> Payload:
         total = np.empty_like(self._pod_sum)
-        self._add(payloads, total)
-        return self._merged.encode(total, self._step).data
+        self._codec.add_up(self._checked(payloads), total)
+        return self.merged.encode(total, self._step).data
 
     def absorb(self, phase: int, payloads: Sequence[Payload]) -> None:
-        self._absorbed = payloads
+        self._absorbed = self._checked(payloads)
 
     def finish(self, out: Floats) -> None:
-        self._add(self._absorbed, out)
+        self._codec.deliver(self._absorbed, out)
         self._absorbed = ()
+        # Here and not in `commit`, as most chunks finish while the backward pass still runs.
+        self.own.settle()
+        self.merged.settle()
 
     def commit(self) -> None:
-        self._own.commit()
-        self._merged.commit()
+        self.own.commit()
+        self.merged.commit()
+        self._codec.advance()
 
-    def _add(self, payloads: Sequence[Payload], out: Floats) -> None:
-        for index, payload in enumerate(payloads):
-            data = np.frombuffer(payload, np.uint8)
-            if len(data) != self._codec.size:
-                raise ValueError(f"a payload has {len(data)} bytes, not {self._codec.size}")
-            self._codec.decode(data, out, Into.ADD if index else Into.REPLACE)
+    def _checked(self, payloads: Sequence[Payload]) -> list[Bytes]:
+        arrays = [np.frombuffer(payload, np.uint8) for payload in payloads]
+        for array in arrays:
+            if len(array) != self._codec.size:
+                raise ValueError(f"a payload has {len(array)} bytes, not {self._codec.size}")
+        return arrays
