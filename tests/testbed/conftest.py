@@ -16,6 +16,8 @@ except sandbox.NoNamespaces as why:
 
 @pytest.fixture(scope="session")
 def namespaces():
-    probe = subprocess.run([sys.executable, "-c", PROBE], capture_output=True, text=True, check=True)
+    probe = subprocess.run(
+        [sys.executable, "-c", PROBE], capture_output=True, text=True, check=True
+    )
     if probe.stdout:
         pytest.skip(probe.stdout.strip())

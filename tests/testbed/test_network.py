@@ -46,7 +46,9 @@ def only_traffic_between_pods_crosses_the_spine():
     assert hosts[0].spine_bytes() == 0
     assert arrives(sender, remote)
     crossed = network.taps[0].read()["up"], network.taps[1].read()["down"]
-    assert {hosts[0].spine_bytes(), *(each.fleet_bytes for each in crossed)} == {1000 + HEADER_BYTES}
+    assert {hosts[0].spine_bytes(), *(each.fleet_bytes for each in crossed)} == {
+        1000 + HEADER_BYTES
+    }
 
 
 def a_partition_can_be_one_way():

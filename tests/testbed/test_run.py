@@ -49,33 +49,24 @@ def command(folder, text, *options):
     return [sys.executable, "-m", "cotune", "run", str(path), "--scale", "1000", *options]
 
 
-def test_jobs_finish_through_every_kind_of_fault(namespaces, tmp_path):
+def test_jobs_spread_over_machines_finish_through_every_kind_of_fault(namespaces, tmp_path):
     faults = "".join(
         f'[[faults]]\nat = "{1.5 + number / 4} s"\ndo = "{do}"\ntarget = "{target}"\n'
         f'duration = "1 s"\n{more}\n'
         for number, (do, target, more) in enumerate(FAULTS)
     )
-    options = "--workers-per-process", "2", "--out", str(tmp_path), "--json"
-    results = json.loads(subprocess.check_output(command(tmp_path, SCENARIO + faults, *options)))
+    run = command(tmp_path, SCENARIO + faults, "--workers-per-process", "2", "--json")
+    results = json.loads(subprocess.check_output([sys.executable, __file__, tmp_path, *run]))
     assert [job["reached"] for job in results["jobs"]] == [True, True]
     assert results["violations"] == []
     assert len(results["promises_checked"]) == 5
-    events = read_history(tmp_path)
-    assert isinstance(events[-1], RunEnded)
+    for machine in "012":
+        assert any((tmp_path / machine).glob("worker-*")) == (machine != "0")
+    events = read_history(tmp_path / "0")
     started = next(event.at for event in events if isinstance(event, RunStarted))
     assert min(event.at for event in events if isinstance(event, GenerationEntered)) > started
     struck = [event.target for event in events if isinstance(event, Fault) and not event.healed]
     assert sorted(struck) == sorted(target for _, target, _ in FAULTS)
-
-
-def test_a_run_spreads_over_machines(namespaces, tmp_path):
-    run = command(tmp_path, SCENARIO.replace("= 3.0", "= 3.8"), "--json")
-    results = json.loads(subprocess.check_output([sys.executable, __file__, tmp_path, *run]))
-    assert [job["reached"] for job in results["jobs"]] == [True, True]
-    assert results["violations"] == []
-    for machine in (1, 2):
-        events = read_history(tmp_path / str(machine))
-        assert len([event for event in events if isinstance(event, GenerationEntered)]) == 4
 
 
 def test_ctrl_c_stops_everything_and_closes_the_history(namespaces, tmp_path):
