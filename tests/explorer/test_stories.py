@@ -1,5 +1,6 @@
 """One fault at a time, and exactly what it may cost."""
 
+import re
 from itertools import pairwise
 
 import pytest
@@ -81,7 +82,8 @@ def test_a_worker_that_is_cut_off_is_named_and_costs_no_restart_and_no_sample(ra
     world = calm()
     cut_off(world, rank, 2.1, 30)
     finish(world)
-    assert any(f"rank {rank}" in abort.why for abort in world.of(RoundAborted))
+    why = world.of(RoundAborted)[0].why
+    assert str(rank) in re.match(r"rank (.) was \w+ and had trouble with rank (.)", why).groups()
     assert entered(world) == [0]
     assert all(worker.model.accumulated == list(range(1, 31)) for worker in world.workers)
 
@@ -97,6 +99,16 @@ def test_a_kill_at_any_moment_of_a_save_restores_the_newest_acknowledged_checkpo
         assert entered(world) == [0, max(each.step for each in saved if each.generation == 1)]
         restored.add(entered(world)[1])
     assert len(restored) == 2
+
+
+def test_steps_are_ordered_as_numbers_whatever_the_controllers_clocks_say():
+    world = calm(steps=160, step_s=0.1, checkpoint_every=0.1)
+    for moment in range(1, 11):
+        world.at(moment, world.cluster.fail_over, 0.1)  # Each replica's clock is off by hours.
+    world.at(17, world.kill, 0, 0.5)
+    finish(world)
+    before = [event.step for event in world.of(CheckpointAcknowledged) if event.generation == 1]
+    assert before[0] < 10 < 100 <= before[-1] <= entered(world)[1]
 
 
 def test_a_lost_checkpoint_is_an_error_and_never_an_earlier_step():
@@ -146,8 +158,8 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
         max(step for generation, step in world.cluster.uploaded if generation == 1)
         > entered(world)[1]
     )
-    later = [entry.checkpoint for entry in entries if entry.number > begun.number]
-    assert all(each == begun.checkpoint or each.generation == 2 for each in later)
+    later = [entry for entry in entries if entry.number > begun.number]
+    assert {entry.checkpoint.generation for entry in later if entry.kind == "checkpoint"} == {2}
 
 
 @pytest.mark.parametrize("lag", [0, 2])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address, Ticket
+from cotune.exchange import Exchange
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, StepMeasured
 from cotune.history.files import read_history
@@ -130,6 +131,36 @@ def test_a_restarted_process_brings_all_into_one_new_generation(lost, tmp_path):
     entered = [event.generation for event in events if isinstance(event, GenerationEntered)]
     assert entered == [1, 1, 1, 2, 2, 2]
     assert check(events).violations == []
+
+
+def test_a_peer_of_the_old_generation_is_refused_by_the_new(monkeypatch):
+    addresses = []
+    join = Exchange.join
+
+    def note_address(exchange, generation, plan, peers):
+        addresses.extend(peers.values())
+        join(exchange, generation, plan, peers)
+
+    monkeypatch.setattr(Exchange, "join", note_address)
+
+    async def main():
+        placements, trainers = places([0, 0]), [Toy(0, 2, 5), Held(1, 2, 5)]
+        lead, lost = map(launch, placements, trainers)
+        await trainers[1].arrived.wait()
+        lost.cancel()
+        successor = Held(1, 2, 5)
+        job = asyncio.gather(lead, launch(placements[1], successor))
+        await successor.arrived.wait()
+        with pytest.raises(ConnectionRefusedError):
+            await connect(addresses[0], "generation 1, rank 1 to 0", TICKET.key)
+        old_peer = await connect(addresses[1], "generation 1, rank 1 to 0", TICKET.key)
+        with pytest.raises(ConnectionError, match="hung up"):
+            await old_peer.receive()
+        successor.go.set()
+        await job
+        assert not trainers[0].wrong
+
+    asyncio.run(main())
 
 
 def test_strangers_are_turned_away_and_the_job_goes_on():

@@ -119,7 +119,8 @@ class Rounds:
         self._perform(self._round.relink(peer))
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
-        why = f"rank {self._placement.rank}, about rank {peer}: {why}"
+        phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
+        why = f"rank {self._placement.rank} was {phase} and had trouble with rank {peer}: {why}"
         if not self._closed:
             self._perform(self._round.object_to(stamp, why))
 
