@@ -1,5 +1,7 @@
 """Shows a live run as it goes, by following its history."""
 
+import os
+import re
 import threading
 import time
 from collections.abc import Iterator
@@ -16,13 +18,13 @@ from cotune.core.configuration import Configuration
 from cotune.core.entries import Entry
 from cotune.history import events
 
-_POLL_S = 0.25
+_POLL_S = 0.5
 # Where the table cannot be redrawn in place, it is printed this often.
 _PRINT_EVERY_S = 20.0
 _MOST_ROWS = 12
 _LOSS_SMOOTHING = 0.1
 # The run itself, the controllers, and each job's rank 0.
-_FOLLOWED = ("run", "recordings", "controller-*", "target-*", "worker-*-0")
+_FOLLOWED = re.compile(r"(run|recordings|controller-.*|target-.*|worker-.*-0)\.jsonl")
 
 _decoder = msgspec.json.Decoder(events.AnyEvent)
 
@@ -42,7 +44,8 @@ class _Tail:
         self._offsets: dict[Path, int] = {}
 
     def news(self) -> list[events.AnyEvent]:
-        paths = [path for name in _FOLLOWED for path in self._folder.glob(f"{name}.jsonl")]
+        names = os.listdir(self._folder) if self._folder.is_dir() else []
+        paths = [self._folder / name for name in filter(_FOLLOWED.fullmatch, names)]
         return sorted((event for path in paths for event in self._read(path)), key=lambda e: e.at)
 
     def _read(self, path: Path) -> list[events.AnyEvent]:
@@ -118,14 +121,14 @@ class Story:
         return (
             f"{configuration.job}{' restarts' if restarts else ''} "
             f"from step {configuration.effective_step}: {self._describe(configuration)}. "
-            f"{configuration.reason.text}"
+            f"Why: {configuration.reason.text}."
         )
 
     def _describe(self, configuration: Configuration) -> str:
         """Rates are shown at the scenario's own size."""
         megabits = configuration.grant.ceiling * self._scale * 8 / 1e6
         rate = f"{megabits:.3g} Mb/s" if megabits < 1000 else f"{megabits / 1000:.3g} Gb/s"
-        return f"{configuration.setting}, up to {rate}"
+        return f"{configuration.setting}, up to {rate}, priority {configuration.grant.priority:.2g}"
 
 
 @contextmanager

@@ -49,9 +49,6 @@ class QueueCounters:
                     counts[self._name(device)] = Count(sent, dropped)
         return counts
 
-    def close(self) -> None:
-        self._socket.close()
-
     def _name(self, device: int) -> str:
         if device not in self._devices:
             with self._namespace.entered():

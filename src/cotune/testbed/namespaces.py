@@ -83,9 +83,6 @@ class Namespace:
     def tc(self, *commands: str) -> None:
         self._batch("tc", commands)
 
-    def close(self) -> None:
-        os.close(self._descriptor)
-
     def _batch(self, tool: str, commands: tuple[str, ...]) -> None:
         with self.entered():
             done = subprocess.run(

@@ -51,10 +51,6 @@ class Host:
         """All that it has sent towards the spine, with headers and retransmissions."""
         return self._counters.read()["spine0"].sent_bytes
 
-    def close(self) -> None:
-        self._counters.close()
-        self.namespace.close()
-
 
 class LinkCount(NamedTuple):
     """Running totals of what one direction of a link delivered and dropped."""
