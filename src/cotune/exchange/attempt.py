@@ -124,11 +124,12 @@ class Attempt:
     async def _exchange(self, duty: Duty) -> None:
         rank, span = self._seat.rank, slice(duty.chunk.start, duty.chunk.stop)
         total, out = self._seat.buffers.gradient[span], self._seat.buffers.result[span]
+        sums_all = duty.parent is None and len(self._seat.plan.pods) == 1
         for child in duty.children:
             arrived = await self._receive(Label(Kind.PARTIAL, child, rank, duty.number))
             part = np.frombuffer(arrived, np.float32)
             with np.errstate(invalid="ignore", over="ignore"):
-                total = np.add(total, part, out=part)
+                total = np.add(total, part, out=out if sums_all else part)
         result = Label(Kind.RESULT, duty.owner, duty.owner, duty.number)
         if duty.parent is None:
             await self._sum_pods(duty, total, out)
@@ -142,7 +143,7 @@ class Attempt:
 
     async def _sum_pods(self, duty: Duty, pod_sum: Floats, out: Floats) -> None:
         if len(self._seat.plan.pods) == 1:
-            out[:] = pod_sum
+            out[:] = pod_sum  # Free where the sum was made in place.
             return
         coder = self._coders[duty.number]
         coder.begin(pod_sum, self.stamp.step)

@@ -64,6 +64,9 @@ _MOST_CHANGE = 0.7
 _LONGEST_PAUSE_S = 0.5
 # A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
 _QUANTUM_SCALE = 12_800
+# On a fast link, each write costs more than its burst does, so a window has few.
+_MOST_WRITES = 4
+_LARGEST_WINDOW = 1 << 24
 # Timers are coarser than this, so a write that is due so soon goes now.
 _TIMER_SLACK_S = 0.0005
 _LOSS_MEMORY_S = 10.0
@@ -95,7 +98,8 @@ class YieldingWindow:
     @property
     def quantum(self) -> int:
         """Bytes in one write. Pairs of segments are acknowledged without delay."""
-        return self._pair * max(1, int(sqrt(_QUANTUM_SCALE * self._bytes) / self._pair))
+        size = max(sqrt(_QUANTUM_SCALE * self._bytes), self._bytes / _MOST_WRITES)
+        return self._pair * max(1, int(size / self._pair))
 
     def restart(self) -> None:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
@@ -121,7 +125,7 @@ class YieldingWindow:
         change = max(-_MOST_CHANGE, min(wanted, _MOST_CHANGE if held_back else 0.0))
         self._bytes *= exp(change * min(1.0, size / self._bytes))
         least_rate = max(self.floor, self._pair / _LONGEST_PAUSE_S)
-        self._bytes = max(self._bytes, least_rate * rtt)
+        self._bytes = max(min(self._bytes, _LARGEST_WINDOW), least_rate * rtt)
 
     def lost(self, now: float) -> None:
         """A loss shows that a queue is full, even to a sender that has never seen it empty."""

@@ -16,6 +16,9 @@ from cotune.transport.pacer import Pacer, wire_bytes
 _AUDIT_S = 0.01
 # The kernel drops acknowledgement stamps when the receive buffer is full, and some have none.
 _STAMP_PATIENCE_S = 0.02
+# The kernel's smoothed round trip is fresh after so large a write. Unlike ours, it leaves out time
+# spent waiting for a busy receiver, which is no queue on the link.
+_MANY_BYTES = 1 << 16
 _JUMBO_SEGMENT = 8948
 _LEAST_RTT = 1e-5
 _OFFSET_RANGE = 1 << 32
@@ -113,7 +116,7 @@ class Throttle:
             return inf
         # A single packet, such as a vote, has no effect on the queue worth waiting for.
         opens_at = self._window.opens_at(in_flight) if waiting > self._segment else now
-        if opens_at > now:
+        if opens_at > now or self._window.quantum < min(waiting, self._pacer.quantum):
             self._held_back_at = now
         return opens_at
 
@@ -157,7 +160,10 @@ class Throttle:
         # The peer may delay the acknowledgement of a lone packet, so that says little.
         if last is None or size <= min(self._segment, self._pacer.quantum // 2):
             return
-        rtt = tcp.info(self._socket).rtt if stamped_at is None else stamped_at - last.unix_time
+        if stamped_at is None or size >= _MANY_BYTES:
+            rtt = tcp.info(self._socket).rtt
+        else:
+            rtt = stamped_at - last.unix_time
         if not 0 < rtt <= now - last.at:
             rtt = now - last.at  # Someone has set the clock.
         self._window.floor = self._pacer.floor
