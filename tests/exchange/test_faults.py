@@ -107,7 +107,7 @@ def test_data_waits_for_a_worker_that_has_not_begun():
 @pytest.mark.parametrize("bits", [32.0, 1.0, 0.25])
 def test_aborts_at_any_moment_leave_no_trace(bits):
     async def results(aborts):
-        async with crew([0, 0, 1, 1, 2], ((600, 500), (500, 600))) as members:
+        async with crew([0, 0, 1, 1, 2], ((900, 500), (500, 900))) as members:
             for step in (1, 2):
                 for attempt in range(aborts):
                     members.begin(Stamp(1, step, attempt, 1), bits)

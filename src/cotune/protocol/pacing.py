@@ -61,6 +61,7 @@ _TARGET_PER_E_FOLD = 0.05
 _LEAST_TARGET, _MOST_TARGET = 0.1, 1.0
 # The most that a window grows or shrinks in a round trip, in e-folds: about twofold.
 _MOST_CHANGE = 0.7
+_RESTART_SHARE = 1 / 16
 _LONGEST_PAUSE_S = 0.5
 # A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
 _QUANTUM_SCALE = 12_800
@@ -103,7 +104,7 @@ class YieldingWindow:
 
     def restart(self) -> None:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
-        self._bytes = min(self._bytes, self._pair)
+        self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
         self._starting = True
 
     def opens_at(self, in_flight: int) -> float:

@@ -1,13 +1,28 @@
 """Moves records over one socket, on the event loop, with no buffer of its own."""
 
 import asyncio
+import contextlib
+import os
 import socket
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cache
 
 from cotune.transport import tcp
 from cotune.transport.frames import BadFrame, Outbox, Reader
 from cotune.transport.pacer import LARGEST_WRITE, Pacer
 from cotune.transport.throttle import Throttle
+
+# A write this large is copied into the kernel by a second thread, while the loop receives and adds.
+_HANDED_OVER_BYTES = 1 << 19
+
+
+@cache
+def _sender() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(1, "cotune-sender")
+
+
+os.register_at_fork(after_in_child=_sender.cache_clear)
 
 
 class Connection:
@@ -31,9 +46,10 @@ class Connection:
         self._pacer, self._on_drained, self._on_broken = pacer, on_drained, on_broken
         tcp.tune(sock)
         self._throttle = Throttle(sock, pacer, self.flush) if pacer else None
-        # The end of a write that the kernel had no room for.
+        # The write in progress, less what the kernel has had room for.
         self._unsent: list[bytes | memoryview] = []
-        self._flush_due = self._closed = False
+        self._sending: Future[int | OSError] | None = None
+        self._flush_due = self._watching = self._closed = False
         # Set by traffic, and cleared by whoever watches for silence.
         self.heard = self.spoke = False
         self._loop.add_reader(sock.fileno(), self._read)
@@ -53,14 +69,14 @@ class Connection:
             return
         if self._throttle:
             self._throttle.wrote(sum(map(len, pieces)), of_frames)
-        self._write(pieces)
-        if self._unsent:
-            self._loop.add_writer(self._socket.fileno(), self._write_unsent)
+        self._unsent = pieces
+        self._write()
         if of_frames and not self._outbox.frame_bytes:
             self._on_drained()
 
     def release_memory(self) -> None:
         """Stop reading from payloads, which may now change."""
+        self._take_back(self._sending)
         self._unsent = [bytes(piece) for piece in self._unsent]
 
     def heed_cut(self) -> None:
@@ -76,8 +92,9 @@ class Connection:
         self._closed = True
         if self._socket.fileno() < 0:
             return
+        self._take_back(self._sending)
+        self._watch_for_room(False)
         self._loop.remove_reader(self._socket.fileno())
-        self._loop.remove_writer(self._socket.fileno())
         if self._throttle:
             self._throttle.close()
         if discard:
@@ -91,29 +108,54 @@ class Connection:
         if self._throttle.unacknowledged_before(offset) > 2 * self._pacer.burst_bytes:
             self._fail("the connection held more bytes than the new grant allows")
 
-    def _write(self, pieces: list[bytes | memoryview]) -> None:
-        try:
-            sent = self._socket.sendmsg(pieces)
-        except BlockingIOError:
-            sent = 0
-        except OSError as error:
-            self._unsent = []
-            self._fail(f"the connection failed: {error.strerror}")
+    def _write(self) -> None:
+        if sum(map(len, self._unsent)) < _HANDED_OVER_BYTES:
+            self._wrote(self._send(self._unsent))
             return
+        self._watch_for_room(False)
+        self._sending = _sender().submit(self._send, self._unsent)
+        self._sending.add_done_callback(self._hand_back)
+
+    def _hand_back(self, sending: Future[int | OSError]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has been closed meanwhile.
+            self._loop.call_soon_threadsafe(self._take_back, sending)
+
+    def _send(self, pieces: list[bytes | memoryview]) -> int | OSError:
+        """Never blocks, and may run on another thread."""
+        try:
+            return self._socket.sendmsg(pieces)
+        except BlockingIOError:
+            return 0
+        except OSError as error:
+            return error
+
+    def _take_back(self, sending: Future[int | OSError] | None) -> None:
+        """Finish a write that was handed over, waiting for its one system call if need be."""
+        if sending is not None and sending is self._sending:
+            self._sending = None
+            self._wrote(sending.result())
+
+    def _wrote(self, sent: int | OSError) -> None:
+        if isinstance(sent, OSError):
+            self._fail(f"the connection failed: {sent.strerror}")
+            sent = sum(map(len, self._unsent))
         self.spoke = True
-        self._unsent = _after(pieces, sent)
+        self._unsent = _after(self._unsent, sent)
+        self._watch_for_room(bool(self._unsent))
         if not self._unsent and len(self._outbox) and not self._flush_due:
             self._flush_due = True
             self._loop.call_soon(self._flush_again)
 
+    def _watch_for_room(self, wanted: bool) -> None:
+        if wanted and not self._watching:
+            self._loop.add_writer(self._socket.fileno(), self._write)
+        elif self._watching and not wanted:
+            self._loop.remove_writer(self._socket.fileno())
+        self._watching = wanted
+
     def _flush_again(self) -> None:
         self._flush_due = False
         self.flush()
-
-    def _write_unsent(self) -> None:
-        self._write(self._unsent)
-        if not self._unsent:
-            self._loop.remove_writer(self._socket.fileno())
 
     def _read(self) -> None:
         try:
