@@ -22,19 +22,21 @@ from cotune.tuning.per_job import Congestion, PerJobPolicy, shunned_after_diverg
 
 Reals = NDArray[np.float64]
 
-OPENING = Setting(2.0, 2)
+OPENING = Setting(2.0, 4)
 # An arm is played for at least this many steps.
 PULL_STEPS = 10
 # Samples are drawn this much closer to the mean than the posterior says, since runs are short.
-DARING = 0.3
+DARING = 0.1
+# Another arm must be drawn this much better, since a switch can cost steps.
+LOYALTY = 1.03
 # Before any evidence, a step of a micro-batches is worth a / (a + this) of a perfect one.
 EXPECTED_CRITICAL_BATCH = 8.0
 # The loss falls about linearly in log(progress + this), by the whole way over PHASE_SPAN.
 PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 # Prior mean and deviation of each effect on the fall per step, as shares of the fall.
-BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.15), (-0.15, 0.1), (0.0, 0.08)
+BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.12, 0.03), (0.0, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
-FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.05
+FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
 # What is known of step times fades by this factor with each pull.
 TIME_MEMORY = 0.9
 TIME_NOISE = 0.1
@@ -150,7 +152,10 @@ class _Bandit:
         # A jump in accumulation costs steps, so it goes one offered value at a time.
         ranks = np.searchsorted(np.unique(self._batch), [*self._batch, current.accumulation])
         near = allowed & (abs(ranks[:-1] - ranks[-1]) <= 1)
-        return np.where(near if near.any() else allowed, fall / step_s, -np.inf)
+        rewards = fall / step_s
+        held = self._spec.offered.index(current)
+        rewards[held] += (LOYALTY - 1) * abs(rewards[held])
+        return np.where(near if near.any() else allowed, rewards, -np.inf)
 
     def _time_features(self) -> Reals:
         congestion = self._bits / self._congestion.free(self._spec)
