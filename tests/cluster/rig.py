@@ -100,11 +100,11 @@ class Rig:
         for process in self.processes:
             process.kill()
 
-    async def start(self):
-        """Start every node that is not running, and wait until all serve."""
+    async def start(self, numbers=None):
+        """Start these nodes, or else all, and wait until those that run serve."""
         await ensure_programs()
         for process in self.processes:
-            if not process.running:
+            if not process.running and (numbers is None or process.node.number in numbers):
                 process.start()
         await self.settle()
 

@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer(rich_help_panel="Run a cluster")
 
+_READY_S = 60.0
+
 ClusterOption = Annotated[
     Path | None,
     typer.Option(
@@ -36,6 +38,7 @@ def up(
     import asyncio
 
     from cotune.cluster import launcher
+    from cotune.cluster.admin import NotReady
     from cotune.cluster.folder import find_or_create_cluster, found_ledger
     from cotune.cluster.tasks import race, until_told_to_stop
 
@@ -47,7 +50,10 @@ def up(
     _say(f"Starting {', '.join(map(str, nodes))} from {cluster.folder}")
 
     async def announce_and_stay() -> None:
-        await _announce(cluster, nodes)
+        try:
+            await _announce(cluster, nodes)
+        except NotReady as error:
+            _say(str(error))
         _say("Ctrl-C or `cotune down` stops it.")
         await asyncio.Future()
 
@@ -173,7 +179,7 @@ def restore(
 async def _announce(cluster: "Cluster", nodes: "list[Node]") -> None:
     from cotune.cluster import admin, health
 
-    settled = await admin.await_settled(cluster, nodes)
+    settled = await admin.wait_until_ready(cluster, _READY_S, started=nodes)
     for line in (await health(cluster)).lines():
         console.print(line, soft_wrap=True)
     _say("The cluster is ready." if settled else "Started; `cotune status` shows when it is ready.")

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Collection
 
-from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, call
+from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
 from cotune.cluster.model import Cluster, Node, S3Key
 from cotune.cluster.status import health, supervised_reports
 from cotune.core.errors import CotuneError, InputError
@@ -17,23 +17,25 @@ _POLL_S = 0.2
 _ADMIT_TIMEOUT_S = 10.0
 
 
-async def wait_until_ready(cluster: Cluster, timeout: float = READY_TIMEOUT_S) -> None:
-    """Return once every controller and store node serves."""
+class NotReady(CotuneError):
+    """The message says how each node is."""
+
+
+async def wait_until_ready(
+    cluster: Cluster, timeout: float = READY_TIMEOUT_S, started: Collection[Node] | None = None
+) -> bool:
+    """Return True once every controller and store node serves.
+
+    If only some were `started` here, return False once those answer and others do not.
+    """
     deadline = time.monotonic() + timeout
-    while not all(map(_is_ready, (await supervised_reports(cluster)).values())):
+    while not all(map(_is_ready, (reports := await supervised_reports(cluster)).values())):
+        silent = {node for node, report in reports.items() if isinstance(report, Unreachable)}
+        if started is not None and silent and silent.isdisjoint(started):
+            return False
         if time.monotonic() > deadline:
             lines = (await health(cluster)).lines()
-            raise CotuneError("\n".join([f"the cluster is not ready after {timeout:g} s:", *lines]))
-        await asyncio.sleep(_POLL_S)
-
-
-async def await_settled(cluster: Cluster, started: Collection[Node]) -> bool:
-    """Whether the cluster became ready. It is not waited for while other hosts are down."""
-    deadline = time.monotonic() + READY_TIMEOUT_S
-    while not all(map(_is_ready, (reports := await supervised_reports(cluster)).values())):
-        silent = {node for node, report in reports.items() if not isinstance(report, NodeReport)}
-        if (silent and silent.isdisjoint(started)) or time.monotonic() > deadline:
-            return False
+            raise NotReady("\n".join([f"the cluster is not ready after {timeout:g} s:", *lines]))
         await asyncio.sleep(_POLL_S)
     return True
 

@@ -33,10 +33,10 @@ async def back_up(cluster: Cluster, path: Path) -> int:
     try:
         # The member that answers this has applied all that was saved before.
         await asyncio.wait_for(read_seat(members), _QUORUM_TIMEOUT_S)
-        maintenance = members.preferred.maintenance
+        snapshot = members.preferred.maintenance.Snapshot
         draft.touch(PRIVATE_FILE)
         with draft.open("wb") as file:
-            async for part in maintenance.Snapshot(rpc.SnapshotRequest(), _SNAPSHOT_TIMEOUT_S):
+            async for part in snapshot(rpc.SnapshotRequest(), timeout=_SNAPSHOT_TIMEOUT_S):
                 file.write(part.blob)
         _verify(draft)
         publish(draft, path)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import sys
+from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
@@ -17,23 +18,30 @@ from cotune.core.errors import CotuneError
 _GRACE_S = 2.0
 _LOG_BYTES = 8 << 20
 _LINE_BYTES = 1 << 20
+_LAST_LINES, _LAST_CHARACTERS = 3, 500
 
 
 class ProgramFailed(CotuneError):
     """A child process ended; the message has its last words."""
+
+    def __init__(self, name: str, status: int, last_words: str) -> None:
+        # Otherwise it gave up by itself.
+        self.killed = status < 0
+        how = f"was killed by signal {-status}" if self.killed else f"ended with status {status}"
+        super().__init__(f"{name} {how}: {last_words[-_LAST_CHARACTERS:]}")
 
 
 class Child:
     def __init__(self, name: str, process: asyncio.subprocess.Process, log: Path) -> None:
         self.pid = process.pid
         self._name, self._process, self._log = name, process, log
-        self._last_words = ""
+        self._last_lines: deque[str] = deque(maxlen=_LAST_LINES)
         self._logging = asyncio.create_task(self._copy_output())
 
     async def ended(self) -> ProgramFailed:
         await asyncio.wait([self._logging])
         status = await self._process.wait()
-        return ProgramFailed(f"{self._name} ended with status {status}: {self._last_words}")
+        return ProgramFailed(self._name, status, " ".join(self._last_lines))
 
     async def raise_when_ended(self) -> None:
         raise await self.ended()
@@ -53,7 +61,7 @@ class Child:
         with contextlib.closing(_Log(self._log, maxBytes=_LOG_BYTES, backupCount=1)) as log:
             async for line in self._process.stdout:
                 if text := line.decode(errors="replace").rstrip():
-                    self._last_words = text
+                    self._last_lines.append(text)
                     log.emit(logging.makeLogRecord({"msg": text}))
 
 
@@ -96,7 +104,7 @@ async def output_of(*command: str) -> bytes:
         await process.wait()
         raise
     if process.returncode:
-        raise ProgramFailed(f"{Path(command[0]).name} failed: {errors.decode().strip()[-400:]}")
+        raise ProgramFailed(Path(command[0]).name, process.returncode, errors.decode().strip())
     return output
 
 

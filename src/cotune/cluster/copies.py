@@ -62,6 +62,8 @@ class Copies:
         try:
             return Position(seal.epoch, 0 if seal.blank else await revision_of(_database(folder)))
         except ProgramFailed as error:
+            if error.killed:
+                raise
             _log.warning("copy_damaged", why=str(error))
             return None
 

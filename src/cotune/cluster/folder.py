@@ -15,7 +15,6 @@ from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, Fle
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.scenario.files import read_toml
-from cotune.tuning.policies import make_policy
 
 FOLDER_VARIABLE = "COTUNE_CLUSTER"
 FILE_NAME = "cluster.toml"
@@ -61,6 +60,8 @@ def find_or_create_cluster(given: Path | None) -> Cluster:
 
 def check_file(path: Path) -> ClusterFile:
     """Read a cluster file, with the checks that are too slow for every command."""
+    from cotune.tuning.policies import make_policy
+
     file = read_toml(path, ClusterFile)
     fleet = Cluster(path.parent, file, secret=b"").fleet
     try:
@@ -101,7 +102,7 @@ def create_cluster(
             {"history": history and history.absolute()},
         ),
         _section("[fleet]", _fleet_keys(fleet, buffer, protect_tenants)),
-        _section("[checkpoints]", {"pod": store_pod}),
+        _section("[checkpoints]", {"pod": fleet.store_pod if store_pod is None else store_pod}),
         *(_section("[[controllers]]", {"host": host, "port": next(ports)}) for host in controllers),
         *(_section("[[stores]]", {"host": host, "port": next(ports)}) for host in stores),
         *(_section("[[pods]]", _pod_keys(link)) for link in fleet.links),

@@ -21,6 +21,8 @@ from cotune.core.errors import CotuneError, InputError
 
 _LAUNCHER_LOCK = "up.pid"
 _RESTART_S = 1.0
+# A node that fails this soon after `cotune up` would only fail again.
+_START_S = 30.0
 _GRACE_S = 5.0
 _POLL_S = 0.05
 
@@ -62,7 +64,8 @@ async def run_detached(cluster: Cluster) -> None:
         )
     while launcher.poll() is None:
         await asyncio.sleep(_POLL_S)
-    raise CotuneError(f"the cluster did not start: {log.read_text().strip()}")
+    why = log.read_text().rpartition("cotune: ")[2].strip()
+    raise CotuneError(f"the cluster did not start: {why}")
 
 
 def stop_all(folder: Path) -> bool:
@@ -79,11 +82,15 @@ def stop_all(folder: Path) -> bool:
 async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], None]) -> None:
     make_folder(cluster.home(node))
     command, log = cluster.command(node), cluster.home(node) / "node.log"
+    began = time.monotonic()
     while True:
         # In a session of its own, so that Ctrl-C reaches only the launcher.
         start = running(str(node), command, log, os.environ, _GRACE_S, start_new_session=True)
         async with start as child:
-            say(f"{await child.ended()}\nStarting it again; its log is {log}")
+            failure = await child.ended()
+        if not failure.killed and time.monotonic() < began + _START_S:
+            raise CotuneError(f"{failure}\nIts log is {log}")
+        say(f"{failure}\nStarting it again; its log is {log}")
         await asyncio.sleep(_RESTART_S)
 
 

@@ -102,8 +102,10 @@ class Cluster:
             LinkSpec(number, pod.spine, pod.min_share, pod.fleet_cap, pod.monitor is not None)
             for number, pod in enumerate(self.file.pods)
         )
-        fleet = self.file.fleet
-        return FleetSpec(links, fleet.control_interval, fleet.policy, fleet.seed)
+        fleet, store_pod = self.file.fleet, self.file.checkpoints.pod
+        return FleetSpec(
+            links, fleet.control_interval, fleet.policy, fleet.seed, store_pod=store_pod
+        )
 
     def key(self, identity: str) -> bytes:
         """The key of "operator", "monitor:POD" or "job:NAME"."""

@@ -1,0 +1,65 @@
+import pytest
+
+from cotune.protocol import rejoin
+from cotune.protocol.rejoin import Join, Phase, Position, Promise, Report, Seed, Stop, Wait
+from tests.cluster.rejoin_model import Budget, Disk, Model, Violation
+
+SMALL = {"replicas": 3, "budget": Budget(1, 1, 1), "last_epoch": 6, "slow_readers": 0}
+
+
+def stopped(epoch, revision):
+    return Report(Phase.STOPPED, epoch, Position(1, revision))
+
+
+def test_no_interleaving_loses_a_saved_write_or_gets_stuck():
+    assert Model(**SMALL).explore() > 10_000
+
+
+class MajorityIsEnough(Model):
+    def decide(self, number, reports, claim):
+        silent = [n for n, report in enumerate(reports) if report is None]
+        return rejoin.decide(number, reports, claim, excused=silent[:1])
+
+
+class DiscardsItsCopyFirst(Model):
+    def disk_while_joining(self, disk):
+        return Disk(disk.promised)
+
+
+class TrustsEtcdsMajority(Model):
+    def holders_needed(self, etcd):
+        return len(etcd.voters) // 2 + 1
+
+
+@pytest.mark.parametrize("broken", [MajorityIsEnough, DiscardsItsCopyFirst, TrustsEtcdsMajority])
+def test_each_rule_is_needed(broken):
+    with pytest.raises(Violation, match="a saved write is lost"):
+        broken(**SMALL).explore(check_recovery=False)
+
+
+def test_the_freshest_seeds_only_once_all_have_promised():
+    reports = [stopped(1, 5), stopped(1, 9), stopped(1, 7)]
+    assert rejoin.decide(1, reports, None) == Promise(4, claim=True)
+    reports[:2] = stopped(4, 5), stopped(4, 9)
+    assert rejoin.decide(1, reports, 4) == Wait("others", (2,))
+    assert rejoin.decide(2, reports, None) == Promise(4)
+    reports[2] = stopped(4, 7)
+    assert rejoin.decide(1, reports, 4) == Seed()
+
+
+def test_an_override_starts_an_epoch_that_the_excused_replica_must_join():
+    reports = [stopped(1, 5), stopped(1, 4), None]
+    assert rejoin.decide(0, reports, None) == Wait("missing", (2,))
+    assert rejoin.decide(0, reports, None, [2], lowest_epoch=1000) == Promise(1002, claim=True)
+    reports = [Report(Phase.SERVING, 1002), None, stopped(8, 99)]
+    assert rejoin.decide(2, reports, None) == Join(1002, through=0)
+
+
+def test_a_stranded_member_stops_only_if_a_cold_restart_can_finish():
+    stranded = Report(Phase.STRANDED, 1)
+    assert rejoin.decide(0, [stranded, stopped(1, 5), None], None) == Wait("nothing-to-do")
+    assert rejoin.decide(0, [stranded, stopped(1, 5), stranded], None) == Stop()
+
+
+def test_empty_disks_never_start_an_empty_ledger():
+    assert rejoin.decide(0, [Report(Phase.STOPPED, 0)] * 3, None) == Wait("empty")

@@ -1,0 +1,141 @@
+"""The ledger client against real etcd members."""
+
+import asyncio
+import contextlib
+import itertools
+
+import msgspec
+import pytest
+from aetcd import rpc
+
+from cotune.cluster.certificates import issue_certificates
+from cotune.core.transactions import Outcome, Transaction
+from cotune.ledger import Ledger, LedgerUnavailable, members, seat, term
+from tests.cluster.rig import Rig
+
+numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    with Rig(tmp_path_factory.mktemp("ledger"), "controller", scribes=False) as rig:
+        asyncio.run(rig.start())
+        yield rig
+
+
+@pytest.fixture(autouse=True)
+def patient_leaders(monkeypatch):
+    """So that a loaded machine deposes nobody."""
+    monkeypatch.setattr(term, "STEP_DOWN_S", 60.0)
+
+
+def run(rig, test, access=None):
+    async def with_ledger():
+        async with contextlib.AsyncExitStack() as stack:
+            ledger = Ledger(access or rig.cluster.ledger)
+            stack.push_async_callback(ledger.close)
+            await test(ledger)
+
+    asyncio.run(with_ledger())
+
+
+def write(put, expect=None, delete=()):
+    return Transaction(next(numbers), expect or {}, put, delete)
+
+
+def test_transactions_apply_whole_and_in_order(rig):
+    async def test(ledger):
+        leader = await ledger.campaign(0)
+        outcomes = await asyncio.gather(
+            leader.commit(write({"a/1": b"x", "a/2": b"y", "ab": b""}, {"a/1": None})),
+            leader.commit(write({"a/3": b"never"}, {"a/1": None})),
+            leader.commit(write({"a/2": b"z"}, {"a/1": b"x", "ab": b""}, delete=("a/",))),
+        )
+        assert outcomes == [Outcome.SAVED, Outcome.CONFLICT, Outcome.SAVED]
+        assert await ledger.read("a") == {"a/2": b"z", "ab": b""}
+        assert await ledger.read() == leader.values
+
+    run(rig, test)
+
+
+def test_a_deposed_leader_writes_nothing(rig):
+    async def test(ledger):
+        old = await ledger.campaign(0)
+        assert await old.commit(write({"fence": b"old"})) == Outcome.SAVED
+        new = await ledger.campaign(0)
+        assert await old.commit(write({"fence": b"late"})) in (Outcome.DEPOSED, Outcome.UNKNOWN)
+        assert await old.ended() == "another replica took over"
+        assert new.number > old.number
+        assert new.values["fence"] == (await ledger.read())["fence"] == b"old"
+
+    run(rig, test)
+
+
+def test_a_write_that_is_sent_twice_is_applied_once(rig, monkeypatch):
+    async def twice(connections, old, new, changes):
+        await seat.move_seat(connections, old, new, changes)
+        return await seat.move_seat(connections, old, new, changes)
+
+    async def test(ledger):
+        leader = await ledger.campaign(0)
+        assert await leader.commit(write({"once": b"1"}, {"once": None})) == Outcome.SAVED
+        assert (await ledger._members.range(key=b"data/once")).kvs[0].version == 1
+
+    monkeypatch.setattr(term, "move_seat", twice)
+    run(rig, test)
+
+
+def test_a_watch_sees_every_value_across_a_frozen_member(rig, monkeypatch):
+    async def test(ledger):
+        leader, watch = await ledger.campaign(0), ledger.watch("w/")
+        await leader.commit(write({f"w/{number}": b"first" for number in range(5)}))
+        assert len({await anext(watch) for _ in range(5)}) == 5
+        rig[0].pause()
+        try:
+            values = [b"%d" % number for number in range(20)]
+            await asyncio.gather(*(leader.commit(write({"w/0": value})) for value in values))
+            assert [(await anext(watch))[1] for _ in values] == values
+        finally:
+            rig[0].resume()
+            await watch.aclose()
+
+    monkeypatch.setattr(members, "_PAGE_KEYS", 2)
+    run(rig, test)
+
+
+def test_another_clusters_certificate_is_refused(rig):
+    async def test(ledger):
+        with pytest.raises(LedgerUnavailable):
+            await ledger.read(timeout=1)
+
+    _, certificate, key = issue_certificates(bytes(range(1, 33)), None)
+    run(
+        rig,
+        test,
+        msgspec.structs.replace(rig.cluster.ledger, certificate=certificate, private_key=key),
+    )
+
+
+def test_etcds_own_majority_does_not_save_a_write(rig, monkeypatch):
+    """As when two replicas rejoin at once. This leaves the ledger broken, so it comes last."""
+
+    async def test(ledger):
+        connections = ledger._members.all
+        ids = [(await member.status(60)).header.member_id for member in connections]
+        while (await connections[0].status(60)).leader != ids[0]:
+            for member in connections:
+                with contextlib.suppress(rpc.RpcError):
+                    await member.maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=ids[0]))
+        leader = await ledger.campaign(0)
+        for number in (2, 1):
+            rig[number].family[0].suspend()  # Its supervisor, which would rejoin.
+            await connections[0].cluster.MemberRemove(rpc.MemberRemoveRequest(ID=ids[number]))
+        monkeypatch.setattr(term, "STEP_DOWN_S", 1.0)
+        await connections[0].kv.Put(rpc.PutRequest(key=b"etcd-still-acknowledges"))
+        outcome = leader.commit(write({"alone": b"1"}))
+        await asyncio.wait([outcome], timeout=2)
+        assert not outcome.done() or outcome.result() != Outcome.SAVED
+        with pytest.raises(LedgerUnavailable):
+            await ledger.read(timeout=1)
+
+    run(rig, test)
