@@ -2,6 +2,7 @@
 
     python benchmarks/suite.py --seeds 0:10 --policies best-fixed     # quick
     python benchmarks/suite.py --seeds 1000:1030 --json               # all rivals, fresh seeds
+    python benchmarks/suite.py FILE.toml ...                          # these scenarios instead
 
 A result is reused until a source file that it depends on changes. Scenarios are kept in the cache
 folder, so any one can be run again with `cotune simulate`.
@@ -13,7 +14,8 @@ import math
 import os
 import tempfile
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from statistics import geometric_mean
 from typing import NamedTuple
@@ -22,8 +24,9 @@ import msgspec
 
 import cotune
 from cotune.history.results import Results
-from cotune.scenario.generator import generate, kind_of
+from cotune.scenario.generator import generate
 from cotune.scenario.loading import load
+from cotune.scenario.model import Scenario
 from cotune.simulator.comparison import POLICIES, run_policy
 
 SOURCE = Path(cotune.__file__).parent
@@ -32,7 +35,7 @@ RECORDINGS = [
     for name in ("lm", "mlp", "wide-lm")
 ]
 SHARED_SOURCES = (
-    *("scenario/**/*.py", "simulator/*.py", "history/results/*.py", "collective/costs.py"),
+    *("scenario/*.py", "simulator/*.py", "history/results/*.py", "collective/costs.py"),
     *("protocol/pacing.py", "tuning/fixed.py", "tuning/grants.py"),
 )
 OWN_SOURCES = {
@@ -45,7 +48,15 @@ TUNER_SOURCES = ("tuning/*.py", "control/*.py", "protocol/lead.py")
 # A ratio counts only if joint leaves other tenants at most this much less than the rival does.
 TENANTS_MARGIN = 0.01
 
+CONGESTED = (0.695, 0.955)
+LOADS_JUDGED_S = 3600
+
 Runs = dict[str, Results]
+
+
+class Case(NamedTuple):
+    scenario: Scenario
+    runs: Runs
 
 
 class Target(NamedTuple):
@@ -57,8 +68,27 @@ class Target(NamedTuple):
     needs: tuple[str, ...] = ()
     # Judged on the geometric mean over scenarios; else on the worst one.
     averaged: bool = False
-    applies: Callable[[int], bool] = lambda seed: True
-    higher_is_better: bool = False
+    applies: Callable[[Scenario], bool] = lambda scenario: True
+
+    def figure(self, case: Case) -> float | None:
+        judged = set(self.needs) <= set(case.runs) and self.applies(case.scenario)
+        return self.measure(case.runs) if judged else None
+
+    def shortfall(self, figure: float, bar: float) -> float:
+        return bar - figure if self.goal > self.floor else figure - bar
+
+
+def loads(scenario: Scenario) -> set[float]:
+    curves = map(scenario.load_curve, range(scenario.network.pods))
+    return {load for curve in curves for lasts, load in curve.segments(0, LOADS_JUDGED_S) if lasts}
+
+
+def congested(scenario: Scenario) -> bool:
+    return all(CONGESTED[0] <= load <= CONGESTED[1] for load in loads(scenario))
+
+
+def steady(scenario: Scenario) -> bool:
+    return len(loads(scenario)) == 1
 
 
 def time_of(results: Results) -> float:
@@ -86,25 +116,13 @@ def worst_job(runs: Runs) -> float | None:
 
 
 def ratio(what: str, floor: float, goal: float, *rivals: str) -> Target:
-    def congested(seed: int) -> bool:
-        return kind_of(seed).congested
-
-    return Target(
-        f"{what} over joint", floor, goal, lead_over(*rivals), rivals, True, congested, True
-    )
+    return Target(f"{what} over joint", floor, goal, lead_over(*rivals), rivals, True, congested)
 
 
 def own(
     what: str, floor: float, goal: float, figure: Callable[[Results], float | None], **rest: object
 ) -> Target:
-    higher = goal > floor
-    return Target(
-        what, floor, goal, lambda runs: figure(runs["joint"]), higher_is_better=higher, **rest
-    )
-
-
-def steady(seed: int) -> bool:
-    return kind_of(seed).holds is None
+    return Target(what, floor, goal, lambda runs: figure(runs["joint"]), **rest)
 
 
 FIXED = ("best-fixed",)
@@ -141,42 +159,39 @@ def fingerprint(policy: str) -> str:
     return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
 
 
-def run(path: Path, policy: str, saved: Path) -> Results:
+def run(scenario: Scenario, policy: str, sources: str, cache: Path) -> Results:
+    content = hashlib.sha256(msgspec.msgpack.encode(scenario)).hexdigest()[:12]
+    saved = cache / f"{content}-{policy}-{sources}.json"
     if not saved.exists():
-        saved.write_bytes(msgspec.json.encode(run_policy(load(path), policy)))
+        saved.write_bytes(msgspec.json.encode(run_policy(scenario, policy)))
     return msgspec.json.decode(saved.read_bytes(), type=Results)
 
 
-def run_all(seeds: range, policies: list[str], cache: Path, processes: int) -> dict[int, Runs]:
-    prints = {policy: fingerprint(policy) for policy in policies}
-    with ProcessPoolExecutor(processes) as pool:
-        paths = {seed: pool.submit(generate, seed, RECORDINGS, cache) for seed in seeds}
-        # The search for the best fixed setting takes longest, so it goes first.
-        futures = {
-            (seed, policy): pool.submit(
-                run, path.result(), policy, cache / f"{seed}-{policy}-{prints[policy]}.json"
-            )
-            for policy in sorted(policies, key=lambda policy: policy != "best-fixed")
-            for seed, path in paths.items()
-        }
-        return {seed: {each: futures[seed, each].result() for each in policies} for seed in seeds}
+def run_all(pool: Executor, paths: list[Path], policies: list[str], cache: Path) -> list[Case]:
+    scenarios = list(pool.map(load, paths))
+    sources = {policy: fingerprint(policy) for policy in policies}
+    # The search for the best fixed setting takes longest, so it goes first.
+    futures = {
+        (index, policy): pool.submit(run, scenario, policy, sources[policy], cache)
+        for policy in sorted(policies, key=lambda policy: policy != "best-fixed")
+        for index, scenario in enumerate(scenarios)
+    }
+    return [
+        Case(scenario, {policy: futures[index, policy].result() for policy in policies})
+        for index, scenario in enumerate(scenarios)
+    ]
 
 
-def judge(suite: dict[int, Runs], policies: list[str]) -> Iterator[dict[str, object]]:
+def judge(cases: list[Case]) -> Iterator[dict[str, object]]:
     for target in TARGETS:
-        if not set(target.needs) <= set(policies):
-            continue
-        figures = {
-            runs["joint"].scenario: figure
-            for seed, runs in suite.items()
-            if target.applies(seed) and (figure := target.measure(runs)) is not None
-        }
+        measured = ((case.scenario.name, target.figure(case)) for case in cases)
+        figures = {name: figure for name, figure in measured if figure is not None}
         if not figures:
             continue
-        sign = 1 if target.higher_is_better else -1
-        worst = min(figures, key=lambda name: sign * figures[name])
+        worst = max(figures, key=lambda name: target.shortfall(figures[name], target.floor))
         value = geometric_mean(figures.values()) if target.averaged else figures[worst]
-        met = [name for name in ("goal", "floor") if sign * value >= sign * getattr(target, name)]
+        bars = {"goal": target.goal, "floor": target.floor}
+        met = [name for name, bar in bars.items() if target.shortfall(value, bar) <= 0]
         yield {
             "what": target.what,
             "value": value,
@@ -189,17 +204,25 @@ def judge(suite: dict[int, Runs], policies: list[str]) -> Iterator[dict[str, obj
         }
 
 
-def print_tables(suite: dict[int, Runs], verdicts: list[dict[str, object]]) -> None:
-    rivals = list(next(iter(suite.values())))[1:]
-    print(f"{'scenario':26}jobs  joint, s", *(f"{name[:12]:>12}" for name in rivals), " best fixed")
-    for runs in suite.values():
-        joint = runs["joint"]
-        ratios = (f"{time_of(runs[name]) / time_of(joint):12.3f}" for name in rivals)
-        fixed = runs["best-fixed"].policy if "best-fixed" in runs else ""
-        print(f"{joint.scenario:26}{len(joint.jobs):4}{time_of(joint):10.1f}", *ratios, "", fixed)
+def misses(case: Case) -> Iterator[str]:
+    """The floors that every scenario must meet by itself, and this one does not."""
+    for target in TARGETS:
+        figure = None if target.averaged else target.figure(case)
+        if figure is not None and target.shortfall(figure, target.floor) > 0:
+            yield f"{target.what} {figure:.3g}"
+
+
+def print_tables(cases: list[Case]) -> None:
+    rivals = list(cases[0].runs)[1:]
+    print(f"{'scenario':26}jobs  joint, s", *(f"{name[:10]:>10}" for name in rivals))
+    for case in cases:
+        joint, fixed = case.runs["joint"], case.runs.get("best-fixed")
+        ratios = (f"{time_of(case.runs[name]) / time_of(joint):10.3f}" for name in rivals)
+        remarks = f" {fixed.policy if fixed else '':14}{'; '.join(misses(case))}".rstrip()
+        print(f"{joint.scenario:26}{len(joint.jobs):4}{time_of(joint):10.1f}", *ratios, remarks)
     print(f"\n{'':36}  value  floor   goal  met      worst")
     row = "{what:36}{value:7.3f}{floor:7.3g}{goal:7.3g}  {met:7}{worst:7.3f} in {worst_scenario}"
-    for verdict in verdicts:
+    for verdict in judge(cases):
         print(row.format(**verdict))
 
 
@@ -208,6 +231,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     rivals = [policy for policy in POLICIES if any(policy in each.needs for each in TARGETS)]
+    parser.add_argument("scenarios", nargs="*", type=Path)
     parser.add_argument("--seeds", default="0:30", help="FIRST:END[:STEP], without END itself")
     parser.add_argument("--policies", nargs="*", default=rivals, help="rivals to run beside joint")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
@@ -216,16 +240,19 @@ def main() -> None:
     options = parser.parse_args()
     seeds = range(*map(int, options.seeds.split(":")))
     policies = list(dict.fromkeys(["joint", *options.policies]))
-    suite = run_all(seeds, policies, options.cache, options.processes)
-    verdicts = list(judge(suite, policies))
+    options.cache.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(options.processes) as pool:
+        make = partial(generate, recordings=RECORDINGS, folder=options.cache)
+        paths = options.scenarios or list(pool.map(make, seeds))
+        cases = run_all(pool, paths, policies, options.cache)
     if options.json:
         times = {
-            runs["joint"].scenario: {name: results.geomean_s for name, results in runs.items()}
-            for runs in suite.values()
+            scenario.name: {policy: results.geomean_s for policy, results in runs.items()}
+            for scenario, runs in cases
         }
-        print(msgspec.json.encode({"targets": verdicts, "geomean_s": times}).decode())
+        print(msgspec.json.encode({"targets": list(judge(cases)), "geomean_s": times}).decode())
     else:
-        print_tables(suite, verdicts)
+        print_tables(cases)
 
 
 if __name__ == "__main__":

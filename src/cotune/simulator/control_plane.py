@@ -6,7 +6,7 @@ from typing import Protocol
 
 from cotune.control import records
 from cotune.control.controller import Controller
-from cotune.control.work import Send, StepDown, Work
+from cotune.control.work import Collect, Send, StepDown, Work
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.core.transactions import Outcome, Transaction
@@ -149,6 +149,8 @@ class ControlPlane:
                 self._clock.after(MESSAGE_S, self._deliver, item.job, item.update)
             elif isinstance(item, Transaction):
                 self._write = item, self._clock.after(COMMIT_S, self._commit, item)
+            elif isinstance(item, Collect) and not item.keep and self.controller:
+                self.controller.emptied(item.job)
             elif isinstance(item, StepDown):
                 self._depose()
 

@@ -2,7 +2,7 @@
 
 import json
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
@@ -11,21 +11,15 @@ from cotune.scenario.recording_csv import read_recording, write_recording
 
 Table: TypeAlias = dict[str, Any]
 
-CONGESTED = (0.70, 0.95)
-
 
 class Kind(NamedTuple):
     name: str
     # Other tenants' load stays within these shares of the spine, ...
-    loads: tuple[float, float] = CONGESTED
+    loads: tuple[float, float] = (0.70, 0.95)
     # ... and holds each value for this many seconds. None: it never changes.
     holds: tuple[float, float] | None = (30, 240)
     misleading: bool = False
     pods: tuple[int, ...] = (2,)
-
-    @property
-    def congested(self) -> bool:
-        return self.loads == CONGESTED
 
 
 # Seeds take these in turn, so any ten seeds in a row cover them all.
@@ -44,13 +38,9 @@ KINDS = (
 LOAD_POINTS = 16
 
 
-def kind_of(seed: int) -> Kind:
-    return KINDS[seed % len(KINDS)]
-
-
 def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
     """Write a scenario, and the recordings that it makes from the real ones; return its path."""
-    draws, kind = random.Random(f"scenario/{seed}"), kind_of(seed)
+    draws, kind = random.Random(f"scenario/{seed}"), KINDS[seed % len(KINDS)]
     folder.mkdir(parents=True, exist_ok=True)
     name = f"{kind.name}-{seed}"
     pods = draws.choice(kind.pods)
@@ -72,8 +62,13 @@ def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
         *(("[[jobs]]", table) for table in _jobs(draws, models, pods)),
     ]
     path = folder / f"{name}.toml"
-    path.write_text("\n".join(_toml(*table) for table in tables).lstrip())
+    write_toml(path, tables)
     return path
+
+
+def write_toml(path: Path, tables: Iterable[tuple[str, Table]]) -> None:
+    """Each table comes with its heading, which is empty for the top level."""
+    path.write_text("\n".join(_toml(*table) for table in tables).lstrip())
 
 
 def _toml(heading: str, table: Table) -> str:
