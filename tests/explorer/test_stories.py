@@ -13,10 +13,12 @@ from cotune.history.events import (
     RoundAborted,
     RoundApplied,
 )
+from cotune.protocol.round_health import REPEAT_LIMIT
 from tests.explorer.cluster import Restless
 from tests.explorer.network import CONTROLLER
 from tests.explorer.schedule import judge
 from tests.explorer.world import World
+from tests.worker.toy import toy_spec
 
 
 def calm(steps=30, seed=0, **options):
@@ -174,7 +176,7 @@ def test_a_job_that_diverges_whatever_is_tried_ends_with_an_error():
     world = calm()
     world.poison = {(generation, 2): 0 for generation in range(100)}
     assert world.run()
-    assert 2 <= len(entered(world)) <= 6
+    assert REPEAT_LIMIT <= len(entered(world)) <= REPEAT_LIMIT * len(toy_spec().offered)
     assert all("diverged" in str(worker.error) for worker in world.workers)
 
 

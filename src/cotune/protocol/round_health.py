@@ -9,8 +9,9 @@ from cotune.core.measurements import Measurement
 NON_FINITE_LIMIT = 4
 # The same for skips with a finite loss. A loss scaler halves 2^16 once a skip until it fits.
 SKIP_LIMIT = 25
-# Divergences from one checkpoint under one setting after which another try is pointless.
-REPEAT_LIMIT = 2
+# Divergences from one checkpoint under one setting after which another try is pointless. Not two:
+# a pending version may rerun a bad setting once, and the harm may first show under a good one.
+REPEAT_LIMIT = 4
 
 
 class Health:
@@ -18,7 +19,9 @@ class Health:
         self._restored_step = 0
         self._skipped = 0
         self._non_finite = 0
-        self._diverged_under: list[Setting] = []
+        # The setting of the first of the present run of bad steps.
+        self._suspect: Setting | None = None
+        self._diverged_under: list[Setting | None] = []
 
     def begin(self, restored_step: int) -> None:
         if restored_step != self._restored_step:
@@ -28,6 +31,8 @@ class Health:
 
     def diverged(self, measurement: Measurement) -> str | None:
         """Call for each step. Says why the generation must end, if it must."""
+        if not (self._non_finite or self._skipped):
+            self._suspect = measurement.setting
         loss = measurement.signals.loss
         finite = not measurement.skipped if loss is None else math.isfinite(loss)
         self._non_finite = 0 if finite else self._non_finite + 1
@@ -38,10 +43,10 @@ class Health:
             sign = f"{self._skipped} steps in a row were skipped"
         else:
             return None
-        self._diverged_under.append(measurement.setting)
-        return f"training diverged by step {measurement.step}, at {measurement.setting}: {sign}"
+        self._diverged_under.append(self._suspect)
+        return f"training diverged by step {measurement.step}, at {self._suspect}: {sign}"
 
     @property
     def hopeless(self) -> bool:
-        """The last divergence repeated an earlier one."""
+        """The last divergence has happened too often to try again."""
         return self._diverged_under.count(self._diverged_under[-1]) >= REPEAT_LIMIT
