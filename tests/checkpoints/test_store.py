@@ -69,6 +69,10 @@ def run(test):
     asyncio.run(with_endpoints())
 
 
+def names(*shards):
+    return {shard.key + suffix for shard in shards for suffix in ("", ".synced")}
+
+
 def set_moods(endpoints, *moods):
     for endpoint, mood in zip(endpoints, moods, strict=True):
         endpoint.mood, endpoint.requests = mood, 0
@@ -135,7 +139,7 @@ def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
         client = store(pacer=pacer)
         shard = await client.put(1, 10, DATA)
         assert pacer.spent >= len(DATA)
-        assert sum(endpoint.requests for endpoint in endpoints) == 1
+        assert sum(endpoint.requests for endpoint in endpoints) == 2
         await client.get(shard)
         assert pacer.spent >= 2 * len(DATA)
 
@@ -151,10 +155,10 @@ def test_collection_deletes_only_what_is_older_than_all_that_is_kept():
             await mine.put(generation, step, DATA)
             for generation, step in [(1, 9), (1, 10), (1, 30), (2, 20), (2, 100)]
         ]
-        assert await mine.collect([Manifest(2, 20, (newest,)), Manifest(1, 10, (kept,))]) == 1
+        await mine.collect([Manifest(2, 20, (newest,)), Manifest(1, 10, (kept,))])
         assert old.key not in objects
-        assert set(objects) == {each.key for each in (theirs, kept, abandoned, newest, uploading)}
+        assert set(objects) == names(theirs, kept, abandoned, newest, uploading)
         await mine.collect([])
-        assert set(objects) == {theirs.key}
+        assert set(objects) == names(theirs)
 
     run(test)

@@ -21,7 +21,8 @@ PATIENCE_S = 120.0
 _FIRST_PAUSE_S = 0.1
 _LONGEST_PAUSE_S = 2.0
 _FOLDER = "checkpoints-v1"
-_NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[0-9a-f]+$")
+_NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[^/]+$")
+_SYNCED = ".synced"
 
 T = TypeVar("T")
 
@@ -49,7 +50,14 @@ class Store:
         """Return once the store has acknowledged it."""
         digest = await _digest(data)
         shard = Shard(f"{self._folder}/{generation}/{step}/{digest}", len(data), digest)
-        await self._anywhere(f"save {shard.key}", lambda bucket: bucket.put(shard.key, data))
+
+        async def put_durably(bucket: Bucket) -> None:
+            await bucket.put(shard.key, data)
+            # Garage's database syncs a commit's last page only with the next commit, so a power cut
+            # could undo the newest write of all. Let that be one that nobody needs.
+            await bucket.put(shard.key + _SYNCED, b"")
+
+        await self._anywhere(f"save {shard.key}", put_durably)
         return shard
 
     async def get(self, shard: Shard) -> bytes:
@@ -63,8 +71,8 @@ class Store:
 
         return await self._anywhere(f"read {shard.key}", get_verified)
 
-    async def collect(self, keep: Iterable[Manifest]) -> int:
-        """Delete what is older than all of `keep`, or everything if it is empty; count objects.
+    async def collect(self, keep: Iterable[Manifest]) -> None:
+        """Delete what is older than all of `keep`, or everything if it is empty.
 
         Anything newer may be an upload that is about to be acknowledged.
         """
@@ -74,7 +82,6 @@ class Store:
         old = tuple(name.string for name in names if (int(name[1]), int(name[2])) < horizon)
         if old:
             await self._anywhere("delete old checkpoints", lambda bucket: bucket.delete(old))
-        return len(old)
 
     async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
         """Copy another job's checkpoint into this job's bucket, one shard at a time."""
