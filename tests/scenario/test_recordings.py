@@ -117,8 +117,9 @@ def test_a_run_that_diverged_first_leaves_nan_until_a_checkpoint_is_restored(tmp
     replay = replay_of(tmp_path)
     loss = step(replay, PLAIN, 60)
     checkpoint = replay.cursor
-    assert math.isnan(step(replay, DIVERGES)) and math.isnan(step(replay, PLAIN, 5))
-    assert replay.failure == "diverged" and math.isnan(replay.signals().loss)
+    assert math.isnan(step(replay, DIVERGES)) and replay.failure == "diverged"
+    assert math.isnan(step(replay, PLAIN, 5))
+    assert replay.failure is None and math.isnan(replay.signals().loss)
     replay.cursor = checkpoint
     assert step(replay, PLAIN) == pytest.approx(loss - 0.02)
 

@@ -11,6 +11,7 @@ from cotune.core.errors import InputError
 from cotune.history import events as ev
 from cotune.history.results import results
 from cotune.protocol.lead import Lead
+from cotune.protocol.round_health import REPEAT_LIMIT
 from cotune.scenario.loading import load
 from cotune.simulator import hindsight
 from cotune.simulator.comparison import POLICIES, run_policy
@@ -145,7 +146,7 @@ def test_a_job_that_cannot_finish_ends_early_with_the_cause(tmp_path, parts, pol
 
 
 def test_restarting_in_a_setting_that_diverged_is_a_repeated_bad_trial(tmp_path):
-    assert run_policy(sample(tmp_path), "fixed:0.5:1").repeated_bad_trials == 1
+    assert run_policy(sample(tmp_path), "fixed:0.5:1").repeated_bad_trials == REPEAT_LIMIT - 1
 
 
 @pytest.mark.parametrize("seed", range(4))

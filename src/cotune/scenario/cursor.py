@@ -17,6 +17,7 @@ Failure = Literal["stalled", "diverged"]
 class Cursor(Struct, frozen=True, array_like=True, gc=False):
     """All of a replayed job's state. MessagePack can hold it; JSON cannot hold its NaN."""
 
+    # That of the last step; once the loss is NaN, that of the step which made it so.
     setting: Setting | None = None
     # Steps along the run of `setting`. Infinite where that run never reached `best_loss`.
     position: float = 0.0
@@ -31,7 +32,7 @@ def advance(cursor: Cursor, recording: Recording, setting: Setting) -> Cursor:
     run = recording.by_setting[setting]
     position, loss, best, idle = cursor.position, cursor.loss, cursor.best_loss, cursor.idle_steps
     if math.isnan(loss):
-        return Cursor(setting, position, loss, best, idle)
+        return cursor
     if cursor.setting is not None and setting != cursor.setting:
         position, loss = run.step_reaching(best), best
         idle += _jump_cost(cursor.setting.accumulation, setting.accumulation)

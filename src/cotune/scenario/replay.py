@@ -46,6 +46,7 @@ class Replay:
     def __init__(self, job: ReplayJob, seed: int) -> None:
         self.cursor = Cursor()
         self.job = job
+        self._last_setting: Setting | None = None
         self._precisions = sorted({setting.bits for setting in job.offered}, reverse=True)
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.
@@ -60,12 +61,17 @@ class Replay:
 
     @property
     def failure(self) -> Failure | None:
-        """What the recording says of the current setting, whatever the tuner can see."""
-        if self.cursor.setting is None or self.reached:
+        """What the recording says of the last step's setting, whatever the tuner can see.
+
+        A setting is not blamed for a loss that was already NaN when the job entered it.
+        """
+        setting = self.cursor.setting
+        if setting is None or setting != self._last_setting or self.reached:
             return None
-        return failure(self.cursor, self.job.recording.by_setting[self.cursor.setting])
+        return failure(self.cursor, self.job.recording.by_setting[setting])
 
     def advance(self, setting: Setting) -> None:
+        self._last_setting = setting
         self.cursor = advance(self.cursor, self.job.recording, setting)
 
     def signals(self) -> Signals:
