@@ -46,9 +46,10 @@ class Job(NamedTuple):
 class Gateway:
     shapes = ((1,),)
 
-    def __init__(self, ticket, rank, host, job):
+    def __init__(self, ticket, rank, host, size):
         self.gradient, self.result = np.ones(1, np.float32), np.zeros(1, np.float32)
-        self.stand_in = StandIn(job.size, worker_link=inf, codec_speed=inf)
+        self.stand_in = StandIn(size, worker_link=inf, codec_speed=inf)
+        self.trouble = asyncio.Event()
         self.exchange = Exchange(ticket, rank, host, self, self)
 
     def on_message(self, peer, message):
@@ -58,7 +59,18 @@ class Gateway:
         pass
 
     def on_trouble(self, stamp, peer, why):
-        raise RuntimeError(why)
+        self.trouble.set()
+
+
+def connect_pair(ticket, hosts, size):
+    """Rank 0 listens on one host. This process moves to the other, from which rank 1 calls."""
+    with hosts[0].namespace.entered():
+        gateways = [Gateway(ticket, 0, hosts[0].address, size)]
+    hosts[1].namespace.move_in()
+    gateways.append(Gateway(ticket, 1, hosts[1].address, size))
+    for gateway in gateways:
+        gateway.exchange.join(1, Plan([0, 1], size), {0: gateways[0].exchange.address})
+    return gateways
 
 
 async def run_job(job, hosts, options, ends_at):
@@ -69,13 +81,8 @@ async def run_job(job, hosts, options, ends_at):
         spine_buffer=options.buffer,
         tenants_protected=options.protect,
     )
-    with hosts[0].namespace.entered():
-        gateways = [Gateway(ticket, 0, hosts[0].address, job)]
-    hosts[1].namespace.move_in()
-    gateways.append(Gateway(ticket, 1, hosts[1].address, job))
-    exchanges = [gateway.exchange for gateway in gateways]
+    exchanges = [gateway.exchange for gateway in connect_pair(ticket, hosts, job.size)]
     for exchange in exchanges:
-        exchange.join(1, Plan([0, 1], job.size), {0: exchanges[0].address})
         exchange.obey(job.grant)
     chance, transfers = random.Random(options.seed * 1000 + job.index), []
     await asyncio.sleep(1.0 + chance.random() * job.compute_s)
