@@ -11,31 +11,25 @@ Payload = bytes | bytearray | memoryview
 class Coder(Protocol):
     """Sums one chunk of the gradient across pods. Each pod has one, and it keeps that pod's state.
 
-    A round calls `begin`; for each phase `encode` and then `absorb`; then `finish`; and `commit`
-    if the round is applied. State that outlives a round, such as a residual, changes only in
-    `commit`, so `begin` after an abort starts clean.
+    A round calls `encode`, then `finish`, and `commit` if the round is applied. State that outlives
+    a round, such as a residual, changes only in `commit`, so a round after an abort starts clean.
+    All pods must make their coders in the same step, and commit the same rounds.
 
-    With two pods, each absorbs both pods' payloads. With more, the chunk's owner passes all of them
-    to `merge`, and every pod absorbs that one result. Pods that absorb the same payloads in the same
-    order finish with the same bits, on any processor.
+    With two pods, each finishes with both pods' payloads. With more, the chunk's owner passes all
+    of them to `merge`, and every pod finishes with that one result. Pods that finish with the same
+    payloads in the same order write the same bits, on any processor.
     """
 
-    phases: int
+    # Bytes in any payload.
+    size: int
 
-    def size(self, phase: int) -> int:
-        """Bytes in any payload of this phase."""
+    def encode(self, pod_sum: Floats, step: int) -> Payload:
+        """`pod_sum` is only read, and must stay as it is until the payload has been used."""
 
-    def begin(self, pod_sum: Floats, step: int) -> None:
-        """Start a round. `pod_sum` is only read, and stays as it is until `finish`."""
-
-    def encode(self, phase: int) -> Payload: ...
-
-    def merge(self, phase: int, payloads: Sequence[Payload]) -> Payload:
+    def merge(self, payloads: Sequence[Payload]) -> Payload:
         """Decode, add and encode again."""
 
-    def absorb(self, phase: int, payloads: Sequence[Payload]) -> None: ...
-
-    def finish(self, out: Floats) -> None:
+    def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
         """Write the sum over pods."""
 
     def commit(self) -> None: ...

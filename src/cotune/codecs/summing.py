@@ -48,38 +48,25 @@ class Sender:
 class SummingCoder:
     """The `Coder` of every rung: each pod sends one payload, and the decoded payloads are added."""
 
-    phases = 1
-
     def __init__(self, codec: Codec, pod_index: int, seed: int) -> None:
-        self._codec = codec
+        self.size = codec.size
         self.own = Sender(codec, (seed, pod_index, 0))
         self.merged = Sender(codec, (seed, pod_index, 1))
-        self._pod_sum: Floats = np.empty(0, np.float32)
-        self._step = 0
-        self._absorbed: Sequence[Bytes] = ()
+        self._codec = codec
+        self._count = self._step = 0
 
-    def size(self, phase: int) -> int:
-        return self._codec.size
-
-    def begin(self, pod_sum: Floats, step: int) -> None:
-        self._pod_sum, self._step, self._absorbed = pod_sum, step, ()
-        self.own.abandon()
+    def encode(self, pod_sum: Floats, step: int) -> Payload:
+        self._count, self._step = len(pod_sum), step
         self.merged.abandon()
+        return self.own.encode(pod_sum, step).data
 
-    def encode(self, phase: int) -> Payload:
-        return self.own.encode(self._pod_sum, self._step).data
-
-    def merge(self, phase: int, payloads: Sequence[Payload]) -> Payload:
-        total = np.empty_like(self._pod_sum)
+    def merge(self, payloads: Sequence[Payload]) -> Payload:
+        total = np.empty(self._count, np.float32)
         self._codec.add_up(self._checked(payloads), total)
         return self.merged.encode(total, self._step).data
 
-    def absorb(self, phase: int, payloads: Sequence[Payload]) -> None:
-        self._absorbed = self._checked(payloads)
-
-    def finish(self, out: Floats) -> None:
-        self._codec.deliver(self._absorbed, out)
-        self._absorbed = ()
+    def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
+        self._codec.deliver(self._checked(payloads), out)
         # Here and not in `commit`, as most chunks finish while the backward pass still runs.
         self.own.settle()
         self.merged.settle()
@@ -92,6 +79,6 @@ class SummingCoder:
     def _checked(self, payloads: Sequence[Payload]) -> list[Bytes]:
         arrays = [np.frombuffer(payload, np.uint8) for payload in payloads]
         for array in arrays:
-            if len(array) != self._codec.size:
-                raise ValueError(f"a payload has {len(array)} bytes, not {self._codec.size}")
+            if len(array) != self.size:
+                raise ValueError(f"a payload has {len(array)} bytes, not {self.size}")
         return arrays

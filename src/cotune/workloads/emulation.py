@@ -37,14 +37,10 @@ class EmulatedSpine:
 
     def add(self, pod_sums: Floats, step: int, out: Floats) -> None:
         for chunk, coders in zip(self._chunks, self._coders, strict=True):
-            for coder, pod_sum in zip(coders, pod_sums, strict=True):
-                coder.begin(pod_sum[chunk.start : chunk.stop], step)
-            for phase in range(coders[0].phases):
-                payloads = [coder.encode(phase) for coder in coders]
-                for coder in coders:
-                    coder.absorb(phase, payloads)
+            span = slice(chunk.start, chunk.stop)
+            payloads = [coder.encode(pod_sums[pod, span], step) for pod, coder in enumerate(coders)]
             for coder in coders:
-                coder.finish(out[chunk.start : chunk.stop])
+                coder.finish(payloads, out[span])
                 coder.commit()
 
 

@@ -1,0 +1,33 @@
+from itertools import accumulate
+from math import prod
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from cotune.codecs.chunks import LARGEST_MATRIX_VALUES, split
+
+sides = st.sampled_from([0, 1, 3, 64, 700, 5000])
+tensors = st.lists(sides, max_size=2).map(tuple) | st.sampled_from([(64, 32, 3, 3), (2, 9_000_000)])
+
+
+@settings(derandomize=True, max_examples=100, deadline=None)
+@given(st.lists(tensors, max_size=10).map(tuple))
+def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes):
+    ends, position = [0, *accumulate(map(prod, shapes))], 0
+    for chunk in split(shapes):
+        assert chunk.start == position < chunk.stop
+        assert (
+            chunk.stop - chunk.start == sum(map(prod, chunk.shapes)) < 1.1 * LARGEST_MATRIX_VALUES
+        )
+        assert ends[chunk.tensors - 1] < chunk.stop <= ends[chunk.tensors]
+        position = chunk.stop
+    assert position == ends[-1]
+
+
+def test_matrices_stay_whole_and_small_vectors_ride_along():
+    chunks = split(((512,), (512, 2048), (2048,), (2048, 128, 2, 2)))
+    assert [chunk.shapes for chunk in chunks] == [((512,), (512, 2048), (2048,)), ((2048, 512),)]
+
+
+def test_a_huge_matrix_is_cut_into_blocks_of_rows():
+    assert [chunk.shapes for chunk in split(((4096, 2048),))] == [((2048, 2048),)] * 2
