@@ -84,7 +84,9 @@ class Run:
                 self.cut_off = True
                 await asyncio.sleep(chance.uniform(0, 0.2))
             between = LOWEST * (HIGHEST / LOWEST) ** chance.random()
-            self.grant(chance.choice([LOWEST, between] if self.ceiling > 1e6 else [HIGHEST, between]))
+            self.grant(
+                chance.choice([LOWEST, between] if self.ceiling > 1e6 else [HIGHEST, between])
+            )
             if side:
                 await asyncio.sleep(chance.choice([0.1, 0.4, 1.5, 3, 13]))
                 self.network.mend(self.hosts[1], side)
@@ -106,15 +108,20 @@ async def all_finished(attempts):
 
 
 def judge(samples):
-    """Stricter than `cotune check`: a cut counts from the moment that it is given."""
+    """How far, in seconds of its grant, a gateway ran ahead; and for how long by over a bucket.
+
+    A cut has one interval to take hold.
+    """
+    interval, times = TICKET.control_interval, samples[:, 0]
+    oldest = np.searchsorted(times, times - interval)
+    ceilings = [samples[first : last + 1, 1].max() for last, first in enumerate(oldest)]
     furthest = longest = 0.0
     for pod in (0, 1):
         ahead, since = 0.0, None
-        for before, (now, ceiling, _, *sent) in itertools.pairwise(samples):
-            seconds = now - before[0]
-            # Bytes that were ahead of an earlier grant keep their worth in time.
-            ahead = max(0.0, ahead + (sent[pod] - before[3 + pod]) / ceiling - seconds)
-            since = (since or now) if ahead > BURST_INTERVALS * TICKET.control_interval else None
+        gains = np.diff(samples[:, 3 + pod]) / ceilings[1:] - np.diff(times)
+        for now, gain in zip(times[1:], gains, strict=True):
+            ahead = max(0.0, ahead + gain)
+            since = (since or now) if ahead > BURST_INTERVALS * interval else None
             furthest, longest = max(furthest, ahead), max(longest, now - (since or now))
     seconds = samples[::100]
     granted = np.cumsum(np.diff(samples[:, 0], prepend=samples[0, 0]) * samples[:, 1])[::100]

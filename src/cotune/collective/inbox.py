@@ -20,13 +20,12 @@ class Kind(IntEnum):
 
 
 class Label(NamedTuple):
-    """Names a piece of data within an attempt."""
+    """Names a piece of data within an attempt: the phase that it is for, its sender and chunk."""
 
     kind: Kind
     origin: int
     target: int
     chunk: int = 0
-    phase: int = 0
 
 
 class Ruling(Enum):

@@ -146,18 +146,15 @@ class Attempt:
             out[:] = pod_sum  # Free where the sum was made in place.
             return
         coder = self._coders[duty.number]
-        coder.begin(pod_sum, self.stamp.step)
-        for phase in range(coder.phases):
-            payload = await self._code(coder.encode, phase)
-            coder.absorb(phase, await self._swap(duty.number, phase, payload))
-        await self._code(coder.finish, out)
+        payload = await self._code(coder.encode, pod_sum, self.stamp.step)
+        await self._code(coder.finish, await self._swap(duty.number, payload), out)
 
-    async def _swap(self, chunk: int, phase: int, payload: Payload) -> Sequence[Payload]:
+    async def _swap(self, chunk: int, payload: Payload) -> Sequence[Payload]:
         """The payloads whose sum is the result: the same ones, in the same order, in every pod."""
         rank, owners = self._seat.rank, self._seat.plan.owners(chunk)
 
         def label(origin: int, target: int) -> Label:
-            return Label(Kind.ENCODED, origin, target, chunk, phase)
+            return Label(Kind.ENCODED, origin, target, chunk)
 
         async def gather() -> list[Payload]:
             return [
@@ -173,7 +170,7 @@ class Attempt:
         if rank != merger:
             self._send(label(rank, merger), payload)
             return [await self._receive(label(merger, rank))]
-        merged = await self._code(self._coders[chunk].merge, phase, await gather())
+        merged = await self._code(self._coders[chunk].merge, await gather())
         for other in others:
             self._send(label(rank, other), merged)
         return [merged]

@@ -21,8 +21,8 @@ MAX_MESSAGE_BYTES = 1 << 20
 # A record's type in the top two bits, and its length in the rest.
 _PREFIX = struct.Struct("!I")
 _TYPE_SHIFT = 30
-# Format; generation, step, attempt, version; kind, origin, target, chunk, phase; size, checksum.
-_HEADER = struct.Struct("!B IQII BHHIB IQ")
+# Format; generation, step, attempt, version; kind, origin, target, chunk; size, checksum.
+_HEADER = struct.Struct("!B IQII BHHI IQ")
 _SEAL = struct.Struct("!I")
 _FRAME_OVERHEAD = 2 * _PREFIX.size + _HEADER.size + _SEAL.size
 # Well under the kernel's limit on the buffers of one write.

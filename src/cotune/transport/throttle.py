@@ -57,7 +57,9 @@ class Throttle:
         """How many of `waiting` bytes to write now; then call `wrote`."""
         now = time.monotonic()
         self._waiting_since = self._waiting_since or now
-        if self._paid is None:
+        if self._paid is None or self._paid[0] > self._pacer.quantum:
+            # What was paid for under a grant that has since been cut is forfeit.
+            self._paid = None
             opens_at = self._opens_at(waiting, now)
             if opens_at > now:
                 return self._wait(min(opens_at - now, self._patience(now)))
