@@ -1,133 +1,136 @@
-"""How much each of the tuner's constants matters, over generated scenarios (simulated).
+"""How much each constant of the tuner matters, by changing many at random (simulated).
 
-    python benchmarks/sensitivity.py --seeds 100:300 --repeats 10 priors trials damping
+    python benchmarks/sensitivity.py run --seeds 200:300 --runs 4000 > runs.jsonl
+    python benchmarks/sensitivity.py fit runs.jsonl
 
-Every run raises some of the named modules' constants and lowers others, at random. A regression
-then gives the change in time to loss for raising, and for lowering, each one. Runs are appended to
-a log, so several machines' logs can be joined and read with --repeats 0.
+Each run lowers, keeps or raises every constant. A regression with one level for each scenario then
+gives each change's own effect. Use seeds that no reported result uses.
 """
 
-import argparse
-import importlib
 import json
 import math
-import os
+import multiprocessing
 import random
+import signal
 import sys
 import tempfile
-import traceback
-from collections import defaultdict
-from multiprocessing import get_context
+from functools import partial
 from pathlib import Path
-from statistics import fmean, median
 
 import numpy as np
+import typer
+from suite import RECORDINGS
 
-from cotune.history.events import TargetReached
-from cotune.scenario.generator import generate, kind_of
+from cotune.scenario.generator import generate
 from cotune.scenario.loading import load
-from cotune.simulator.simulation import Simulation
+from cotune.simulator.comparison import run_policy
 
-RECORDINGS = sorted((Path(__file__).parents[1] / "scenarios" / "recordings").glob("*.csv"))
-# A constant is multiplied or divided by this; a phase is a logarithm already, so by less.
-FACTOR, PHASE_FACTOR = 1.5, 1.12
-MOVED_SHARE = 0.4
-# Units, limits set from outside, and what other constants were derived from on import.
-NOT_FREE = {"FULL_BITS", "PROGRESS_OFFSET", "RULED_OUT", "_MOVING_SHARE", "_SPACING"}
-# A few runs go badly wrong whatever the constants, and must not drown the rest.
-LARGEST_EFFECT = 0.12
+# A constant is multiplied or divided by this; one between 0 and 1 has its odds changed instead.
+FACTOR = 1.7
+CHANGED_SHARE = 0.4
+NOT_OF_JOINT = ("bandit", "independent", "per_job", "oracle", "fixed")
+LONGEST_RUN_S = 90
+# A run's distance from its scenario's median is cut off here, as one stall can double a time.
+OUTLIER = {"time": 0.3, "hours": 0.4, "reversals": 0.5, "settling": 30, "repeats": 2}
 
-
-def constants(modules: list[str]) -> list[str]:
-    """Names such as `priors.PENALTY_SPREAD:0`; the number is a place in a tuple."""
-    names = []
-    for module in modules:
-        for name, value in vars(importlib.import_module(f"cotune.tuning.{module}")).items():
-            values = value if isinstance(value, tuple) else (value,)
-            if name.isupper() and name not in NOT_FREE and {*map(type, values)} == {float}:
-                names += [f"{module}.{name}:{place}" for place in range(len(values))]
-    return names
+app = typer.Typer(add_completion=False)
 
 
-def move(constant: str, way: int) -> None:
-    module, name, place = constant.replace(":", ".").split(".")
-    old = getattr(sys.modules[f"cotune.tuning.{module}"], name)
-    values = list(old) if isinstance(old, tuple) else [old]
-    values[int(place)] *= (PHASE_FACTOR if "PHASES" in name else FACTOR) ** way
-    new = tuple(values) if isinstance(old, tuple) else values[0]
-    for each in [each for key, each in sys.modules.items() if key.startswith("cotune.tuning.")]:
-        if getattr(each, name, None) is old:
-            setattr(each, name, new)
+def tuner_modules():
+    names = [name for name in sys.modules if name.startswith("cotune.tuning.")]
+    return [sys.modules[name] for name in sorted(names) if not name.endswith(NOT_OF_JOINT)]
 
 
-def run(seed: int, path: Path, names: list[str]) -> dict[str, object]:
-    """In a process of its own, as it changes the modules for good."""
-    draws = random.SystemRandom()
-    ways = {name: draws.choice((-1, 1)) for name in names if draws.random() < MOVED_SHARE}
-    for name, way in ways.items():
-        move(name, way)
-    scenario, ends = load(path), {}
-
-    def record(event: object) -> None:
-        if isinstance(event, TargetReached):
-            ends[event.job] = event.at
-
-    Simulation(scenario, "joint", record).run()
-    times = [ends.get(job.name, scenario.deadline) - job.start for job in scenario.jobs]
-    return {"seed": seed, "ways": ways, "log_time": fmean(map(math.log, times))}
+def constants():
+    """Each number of the tuner, by the module that defines it."""
+    found = {}
+    for module in tuner_modules():
+        source = Path(module.__file__).read_text().splitlines()
+        assigned = " ".join(line.partition("=")[0] for line in source if " = " in line)
+        for name, value in vars(module).items():
+            if name.isupper() and type(value) is float and 0 < value < 1e4 and name in assigned:
+                found[f"{module.__name__.rpartition('.')[2]}.{name}"] = value
+    return found
 
 
-def effects(runs: list[dict]) -> dict[str, tuple[float, float, float]]:
-    """For each constant: the effects of lowering and of raising it, and their standard error."""
-    by_seed = defaultdict(list)
-    for each in runs:
-        by_seed[each["seed"]].append(each["log_time"])
-    usual = {seed: median(times) for seed, times in by_seed.items()}
-    change = np.array([each["log_time"] - usual[each["seed"]] for each in runs])
-    change = np.clip(change, -LARGEST_EFFECT, LARGEST_EFFECT)
-    names = sorted({name for each in runs for name in each["ways"]})
-    ways = np.array([[each["ways"].get(name, 0) for name in names] for each in runs])
-    design = np.c_[ways < 0, ways > 0, np.ones(len(runs))]
-    fitted, *_ = np.linalg.lstsq(design, change)
-    error = float((change - design @ fitted).std() / math.sqrt(len(runs) * MOVED_SHARE / 2.7))
-    return {name: (fitted[i], fitted[len(names) + i], error) for i, name in enumerate(names)}
+def changed(value, way):
+    factor = FACTOR**way
+    return value * factor / (1 - value + value * factor) if value < 1 else value * factor
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
-    )
-    parser.add_argument("modules", nargs="*", help="modules of cotune.tuning")
-    parser.add_argument("--seeds", default="100:200", help="FIRST:END, without END itself")
-    parser.add_argument("--repeats", type=int, default=10)
-    parser.add_argument("--only", choices=("honest", "misleading"), help="read only these runs")
-    parser.add_argument("--log", type=Path, default=Path("sensitivity.jsonl"))
-    parser.add_argument("--json", action="store_true")
-    options = parser.parse_args()
+def set_constant(key, old, new):
+    home, name = key.split(".")
+    for module in tuner_modules():
+        imports_it = not name.startswith("_") and getattr(module, name, None) == old
+        if module.__name__.endswith(f".{home}") or imports_it:
+            setattr(module, name, new)
 
-    seeds = range(*map(int, options.seeds.split(":"))) if options.repeats else ()
-    names = constants(options.modules)
-    pool = get_context("fork").Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1)
-    with tempfile.TemporaryDirectory() as folder, pool, options.log.open("a") as log:
-        paths = pool.starmap(generate, [(seed, RECORDINGS, Path(folder)) for seed in seeds])
-        cases = list(zip(seeds, paths, strict=True)) * options.repeats
-        for result in [pool.apply_async(run, (*case, names)) for case in cases]:
-            try:
-                print(json.dumps(result.get()), file=log, flush=True)
-            except Exception:
-                traceback.print_exc()
 
-    runs = [json.loads(line) for line in options.log.read_text().splitlines()]
-    if options.only:
-        runs = [r for r in runs if kind_of(r["seed"]).misleading == (options.only == "misleading")]
-    found = effects(runs)
-    if options.json:
-        print(json.dumps(found))
-        return
-    print(f"{len(runs)} runs\n{'':44} lowered   raised    error")
-    for name, values in sorted(found.items(), key=lambda item: min(item[1][:2])):
-        print(f"{name:44}", *(f"{value:+8.2%}" for value in values))
+def run_once(path):
+    """Runs in a process of its own, so that no change or cache outlives it."""
+    values, draws = constants(), random.SystemRandom()
+    ways = {key: draws.choice((-1, 1)) for key in values if draws.random() < CHANGED_SHARE}
+    for key, way in ways.items():
+        set_constant(key, values[key], changed(values[key], way))
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.alarm(LONGEST_RUN_S)
+    try:
+        results = run_policy(load(path), "joint")
+    except (KeyboardInterrupt, ArithmeticError, ValueError, np.linalg.LinAlgError):
+        return {"scenario": path.stem, "ways": ways}
+    return {
+        "scenario": path.stem,
+        "ways": ways,
+        "time": math.log(results.geomean_s or math.inf),
+        "hours": math.log(results.worker_hours),
+        "reversals": results.herding.reversals_per_job_minute,
+        "settling": results.settling.settings_s or 0.0,
+        "repeats": results.repeated_bad_trials,
+    }
+
+
+@app.command()
+def run(seeds: str = "200:300", runs: int = 1000):
+    print(json.dumps({"constants": constants()}), flush=True)
+    context = multiprocessing.get_context("fork")
+    with tempfile.TemporaryDirectory() as folder, context.Pool(maxtasksperchild=1) as pool:
+        make = partial(generate, recordings=RECORDINGS, folder=Path(folder))
+        paths = pool.map(make, range(*map(int, seeds.split(":"))))
+        for outcome in pool.imap_unordered(run_once, random.choices(paths, k=runs)):
+            print(json.dumps(outcome), flush=True)
+
+
+def effects(runs, columns, measure):
+    """Each column's effect on a measure, and its standard error."""
+    scenarios = np.array([run["scenario"] for run in runs])
+    y = np.array([run.get(measure, math.inf) for run in runs], float)
+    x = np.array([[run["ways"].get(key) == way for key, way in columns] for run in runs], float)
+    for scenario in set(scenarios):
+        rows = scenarios == scenario
+        offset = np.nan_to_num(y[rows] - np.median(y[rows]))
+        y[rows] = np.clip(offset, -OUTLIER[measure], OUTLIER[measure])
+        y[rows] -= y[rows].mean()
+        x[rows] -= x[rows].mean(axis=0)
+    slopes = np.linalg.lstsq(x, y, rcond=None)[0]
+    return slopes, np.std(y - x @ slopes) * np.sqrt(np.diag(np.linalg.pinv(x.T @ x)))
+
+
+@app.command()
+def fit(files: list[Path], least_z: float = 2.0):
+    lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+    values, runs = lines[0]["constants"], [line for line in lines if "ways" in line]
+    columns = [(key, way) for key in values for way in (-1, 1)]
+    fits = {measure: effects(runs, columns, measure) for measure in OUTLIER}
+    slopes, errors = fits["time"]
+    failed = sum("time" not in run for run in runs)
+    print(f"{len(runs)} runs, {failed} failed; time is known to {np.median(errors):.2%}")
+    print(f"{'':52}", *(f"{measure:>9}" for measure in OUTLIER))
+    for index in np.argsort(slopes):
+        if abs(slopes[index]) >= least_z * errors[index]:
+            key, way = columns[index]
+            change = f"{key} {values[key]:.3g} -> {changed(values[key], way):.3g}"
+            print(f"{change:52}", *(f"{fits[measure][0][index]:+9.4f}" for measure in OUTLIER))
 
 
 if __name__ == "__main__":
-    main()
+    app()
