@@ -14,11 +14,11 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.configuration import FULL_BITS, Configuration, Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.fixed import nearest
-from cotune.tuning.per_job import Congestion, PerJobPolicy, shunned_after_divergence
+from cotune.tuning.per_job import Congestion, PerJobPolicy, shunned_after
 
 Reals = NDArray[np.float64]
 
@@ -37,6 +37,9 @@ PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.12, 0.03), (0.0, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
+# Past the first steps, an arm whose fall is surely below this share of the usual one is dropped.
+WARM_UP_PROGRESS, USELESS_FALL, SURENESS = 6.0, 0.2, 1.0
+MOST_FAILURES = 16
 # What is known of step times fades by this factor with each pull.
 TIME_MEMORY = 0.9
 TIME_NOISE = 0.1
@@ -74,7 +77,8 @@ class _Belief:
 
 class _State(Struct):
     setting: Setting
-    diverged: list[Setting] = []
+    # Arms that diverged or taught nothing.
+    failed: list[Setting] = []
     progress: float = 0.0
     # The unit of loss: the fall expected in one unit of phase. 0 until a loss has been seen.
     unit: float = 0.0
@@ -98,8 +102,8 @@ class _Bandit:
         means, deviations = np.array([(0.0, 100.0), (1.0, 0.5), *priors]).T
         self._fall = _Belief(means, np.diag(deviations**2))
         self._drift = np.diag([0.0, FALL_DRIFT, *[EFFECT_DRIFT] * len(priors)]) ** 2
-        self._time_prior = np.diag([0.3, 0.3, 0.1]) ** 2
-        self._time = _Belief(np.array([0.2, 0.3, 0.03]), self._time_prior)
+        self._time_prior = np.diag([0.3, 0.3, 0.1, 0.3]) ** 2
+        self._time = _Belief(np.array([0.2, 0.3, 0.03, 0.02]), self._time_prior)
         self._pull: list[Measurement] = []
         self._may_choose = self._just_diverged = False
         self._state = _State(nearest(spec.offered, OPENING))
@@ -120,7 +124,7 @@ class _Bandit:
             return
         if not math.isfinite(loss):
             if not self._just_diverged:
-                self._state.diverged.append(measurement.setting)
+                self._state.failed.append(measurement.setting)
             self._just_diverged = True
             return
         self._just_diverged = False
@@ -135,7 +139,7 @@ class _Bandit:
         self._pull = []
         self._fall.covariance[0, 0] += 100.0
         self._just_diverged = False
-        shunned = shunned_after_divergence(self._spec.offered, self._state.diverged)
+        shunned = shunned_after(self._spec.offered, self._state.failed)
         self.setting = nearest([s for s in self._spec.offered if s not in shunned], self.setting)
 
     def choose(self, current: Configuration, open_grant: Grant) -> tuple[Grant, Reason]:
@@ -147,7 +151,7 @@ class _Bandit:
     def _sample_rewards(self, current: Setting) -> Reals:
         fall = self._features @ self._fall.sample(self._random)[1:] * self._worth
         step_s = self._time_features() @ np.maximum(self._time.sample(self._random), 1e-4)
-        shunned = shunned_after_divergence(self._spec.offered, self._state.diverged)
+        shunned = shunned_after(self._spec.offered, self._state.failed)
         allowed = np.array([each not in shunned for each in self._spec.offered])
         # A jump in accumulation costs steps, so it goes one offered value at a time.
         ranks = np.searchsorted(np.unique(self._batch), [*self._batch, current.accumulation])
@@ -159,7 +163,8 @@ class _Bandit:
 
     def _time_features(self) -> Reals:
         congestion = self._bits / self._congestion.free(self._spec)
-        return np.column_stack([np.ones_like(congestion), self._batch, congestion])
+        coded = self._bits < FULL_BITS
+        return np.column_stack([np.ones_like(congestion), self._batch, congestion, coded])
 
     def _learn(self) -> None:
         pull, self._pull = self._pull, []
@@ -170,6 +175,16 @@ class _Bandit:
         )
         self._time.observe(self._time_features()[arm], step_s, (TIME_NOISE * step_s) ** 2)
         self._learn_fall(arm, np.array([each.signals.loss for each in pull], dtype=np.float64))
+        if self._state.progress > WARM_UP_PROGRESS:
+            self._drop_if_useless(arm)
+
+    def _drop_if_useless(self, arm: int) -> None:
+        """The arm takes the blame, so what it showed of the fall under other arms is forgotten."""
+        features, belief = np.concatenate(([0.0], self._features[arm])), self._fall
+        deviation = math.sqrt(max(float(features @ belief.covariance @ features), 0.0))
+        if features @ belief.mean + SURENESS * deviation < USELESS_FALL:
+            self._state.failed = [*self._state.failed[-MOST_FAILURES:], self._spec.offered[arm]]
+            belief.mean[1], belief.covariance[1, 1] = 0.7, belief.covariance[1, 1] + 0.25
 
     def _learn_fall(self, arm: int, losses: Reals) -> None:
         state, batch = self._state, self._batch[arm]

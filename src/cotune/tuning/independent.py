@@ -10,7 +10,7 @@ from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.fixed import nearest
-from cotune.tuning.per_job import Congestion, PerJobPolicy, shunned_after_divergence
+from cotune.tuning.per_job import Congestion, PerJobPolicy, shunned_after
 
 OPENING = Setting(2.0, 4)
 # Precision falls while the crossing takes more of a step than the first share, and rises below
@@ -78,7 +78,7 @@ class _Knobs:
         self.setting = nearest(self._allowed, Setting(bits, int(accumulation)))
 
     def _still_allowed(self) -> list[Setting]:
-        shunned = shunned_after_divergence(self._spec.offered, self._diverged)
+        shunned = shunned_after(self._spec.offered, self._diverged)
         return [each for each in self._spec.offered if each not in shunned]
 
 

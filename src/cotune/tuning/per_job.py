@@ -103,14 +103,12 @@ class PerJobPolicy:
         return [Assessment(self._tuners[job].setting, 1.0)]
 
 
-def shunned_after_divergence(
-    offered: Sequence[Setting], diverged: Sequence[Setting]
-) -> set[Setting]:
-    """Settings with no more bits and no smaller a batch than one that diverged; never all."""
+def shunned_after(offered: Sequence[Setting], failed: Sequence[Setting]) -> set[Setting]:
+    """Settings with no more bits and no smaller a batch than one that failed; never all."""
     riskier = {
         each
         for each in offered
-        for bad in diverged
+        for bad in failed
         if each.bits <= bad.bits and each.accumulation >= bad.accumulation
     }
-    return next((ban for ban in (riskier, set(diverged)) if set(offered) - ban), set())
+    return next((ban for ban in (riskier, set(failed)) if set(offered) - ban), set())
