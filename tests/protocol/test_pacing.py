@@ -78,3 +78,11 @@ def test_on_a_full_link_a_sender_keeps_to_its_floor(least_rtt):
     window.floor = 50_000
     (rate,), _ = share_a_queue([window], 1.1)
     assert rate == pytest.approx(window.floor, rel=0.1)
+
+
+def test_bytes_that_the_kernel_sent_unasked_are_repaid_up_to_a_limit():
+    bucket = TokenBucket(1000)
+    bucket.repay(500, now=10, longest_debt_s=1)
+    assert bucket.take(0, now=10) == pytest.approx(10.5 - BUCKET_DEPTH_S)
+    bucket.repay(1e6, now=10, longest_debt_s=1)
+    assert bucket.take(0, now=10) == 11

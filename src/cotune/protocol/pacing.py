@@ -20,6 +20,11 @@ class TokenBucket:
         self._paid_until = max(self._paid_until, now - BUCKET_DEPTH_S) + size / self.rate
         return self._paid_until
 
+    def repay(self, size: float, now: float, longest_debt_s: float) -> None:
+        """Take bytes that have already left. The limit keeps a sender from falling silent."""
+        limit = max(self._paid_until, now + longest_debt_s)
+        self._paid_until = min(self.take(size, now), limit)
+
 
 # A transfer's weight is this power of the share that is left of it, relative to half.
 INSISTENCE = 2.0

@@ -12,7 +12,7 @@ from cotune.protocol.pacing import YieldingWindow
 from cotune.transport import tcp
 from cotune.transport.pacer import Pacer, wire_bytes
 
-# How often the kernel's own counts are read while sending.
+# How often the kernel's own counts are read while there is traffic.
 _AUDIT_S = 0.01
 # The kernel drops acknowledgement stamps when the receive buffer is full, and some have none.
 _STAMP_PATIENCE_S = 0.02
@@ -39,7 +39,9 @@ class Throttle:
         self._socket, self._pacer, self._wake = sock, pacer, wake
         self._timer: asyncio.TimerHandle | None = None
         tcp.stamp_acknowledgements(sock)
-        self._counts, self._audited_at = tcp.info(sock), time.monotonic()
+        # From zero, so that the first audit charges for the handshake.
+        self._counts = tcp.info(sock)._replace(packets=0, payload_bytes=0)
+        self._audited_at = -inf
         self._segment = min(self._counts.segment, _JUMBO_SEGMENT)
         least_rtt = max(self._counts.least_rtt, _LEAST_RTT)
         self._window = YieldingWindow(pacer.buffer_s, self._segment, least_rtt)
@@ -89,6 +91,7 @@ class Throttle:
         # A delayed acknowledgement would look like a queue to the peer.
         tcp.acknowledge_now(self._socket)
         self._pacer.usage.progress.received += size
+        self._audit(time.monotonic())
 
     def read_acknowledgements(self) -> bool:
         """Returns whether there were any."""
@@ -126,8 +129,7 @@ class Throttle:
         return self._heard_at + _STAMP_PATIENCE_S - now if self._writes else inf
 
     def _pay(self, size: int, now: float) -> tuple[int, float]:
-        if now - self._audited_at >= _AUDIT_S:
-            self._audit(now)
+        self._audit(now)
         leaves_at = self._pacer.bucket.take(wire_bytes(size, self._counts.segment), now)
         if leaves_at > now:
             self._pacer.usage.capped.cover(now, leaves_at)
@@ -135,11 +137,13 @@ class Throttle:
 
     def _audit(self, now: float) -> None:
         """Charge for what the kernel sent by itself: acknowledgements and retransmissions."""
+        if now - self._audited_at < _AUDIT_S:
+            return
         before, counts = self._counts, tcp.info(self._socket)
         packets = (counts.packets - before.packets) % _OFFSET_RANGE
         sent = counts.payload_bytes - before.payload_bytes + packets * tcp.PACKET_HEADER_BYTES
         extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
-        self._pacer.bucket.take(min(extra, self._pacer.burst_bytes), self._audited_at)
+        self._pacer.bucket.repay(extra, now, self._pacer.interval)
         self._pacer.usage.sent_bytes += extra
         if counts.retransmissions != before.retransmissions:
             self._window.lost(now)
