@@ -13,7 +13,7 @@ from ml_dtypes import bfloat16
 
 from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.codecs.product import exact_product
-from cotune.codecs.reference import STEPS_PER_MEAN
+from cotune.codecs.reference import SMALLEST_MEAN, STEPS_PER_MEAN
 from cotune.core.gradients import Floats
 
 FACTOR_BITS = 2
@@ -136,7 +136,7 @@ def _orthonormal(factor: Floats) -> Floats:
     if not np.isfinite(gram).all():
         raise FloatingPointError
     energies, axes = np.linalg.eigh(gram)
-    kept = energies > FAINTEST_DIRECTION * energies[-1]
+    kept = energies > max(FAINTEST_DIRECTION * energies[-1], SMALLEST_MEAN**2)
     return (axes * np.where(kept, energies**-0.5, 0)).T.astype(np.float32) @ factor
 
 

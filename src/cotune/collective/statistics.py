@@ -10,6 +10,8 @@ and the noise scale is noise / signal. The sketch is linear and keeps squared no
 the sum of the workers' sketches stands for the sum of their gradients.
 """
 
+from math import fsum
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -65,7 +67,8 @@ class NoiseScale:
         apart, count, workers = map(float, tally[BUCKETS:SKETCH_LENGTH])
         if workers < 2 or not np.isfinite(tally[:SKETCH_LENGTH]).all():
             return None
-        together = float(buckets @ buckets) / count
+        # Not BLAS: the estimate can set a learning rate, so all workers need the same bits.
+        together = fsum(buckets * buckets) / count
         noise = max(0.0, (apart - together) / (workers - 1))
         self._noise = DECAY * self._noise + noise
         self._signal = DECAY * self._signal + (together - noise) / count
