@@ -292,6 +292,7 @@ def main():
     if o.comp or o.clip:
         compensate(job)
     look_ahead(job)
+    job._lookahead.step = lambda bits: job.optimizer.step()
     losses = []
     while job.steps < o.steps:
         job.step()

@@ -6,13 +6,15 @@ compute. The spine here is sized to keep that ratio, from this machine's measure
 """
 
 import json
+import multiprocessing
 import os
 import subprocess
 import sys
 import tempfile
 import time
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
+from math import prod
 from pathlib import Path
 from statistics import median
 
@@ -26,7 +28,7 @@ MICRO_BATCHES_PER_CROSSING = (1.5e9 * 8 * 40 / 100e9) / 0.4
 LOADS = (0.70, 0.85, 0.95, 0.80, 0.90)
 LOAD_S = 15
 FAST_SPINE = 10e9 / 8
-TIMED_MICRO_BATCHES = 9
+TIMING_S = 8
 
 
 def default_workers():
@@ -34,22 +36,28 @@ def default_workers():
     return 4 if len(os.sched_getaffinity(0)) >= 4 * len(MODELS) + 4 else 2
 
 
-def micro_batch_s(workload, workers):
+def micro_batch_s(name, workers, everyone):
+    """One worker's median, timed while all the others compute too, as they share the machine."""
     torch.set_num_threads(1)
-    model, times = workload.seeded_model(0), []
-    for _ in range(TIMED_MICRO_BATCHES):
-        began = time.perf_counter()
-        workload.loss(model, workload.batch(range(workload.batch_size // workers)))[0].backward()
+    workload, times = WORKLOADS[name], []
+    model, samples = workload.seeded_model(0), range(workload.batch_size // workers)
+    workload.held_out()
+    everyone.wait()
+    end = time.perf_counter() + TIMING_S
+    while (began := time.perf_counter()) < end:
+        model.zero_grad()
+        workload.loss(model, workload.batch(samples))[0].backward()
         times.append(time.perf_counter() - began)
     return median(times)
 
 
+@cache
 def shapes(name):
     return tuple(tuple(p.shape) for p in WORKLOADS[name].model().parameters())[::-1]
 
 
 def gradient_bytes(name):
-    return 4 * sum(p.numel() for p in WORKLOADS[name].model().parameters())
+    return 4 * sum(map(prod, shapes(name)))
 
 
 @dataclass
@@ -60,7 +68,11 @@ class Arena:
 
     @cached_property
     def compute_s(self):
-        return {name: micro_batch_s(WORKLOADS[name], self.workers) for name in MODELS}
+        context, names = multiprocessing.get_context("spawn"), MODELS * self.workers
+        with context.Manager() as manager, context.Pool(len(names)) as pool:
+            everyone = manager.Barrier(len(names))
+            times = pool.starmap(micro_batch_s, [(n, self.workers, everyone) for n in names], 1)
+        return {name: median(times[index :: len(MODELS)]) for index, name in enumerate(MODELS)}
 
     @cached_property
     def scaled_spine(self):

@@ -12,6 +12,7 @@ from cotune.codecs.probe import probe
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.gradients import Gradients
+from cotune.torch.lookahead import Lookahead
 from cotune.torch.statistics import Statistics
 from cotune.workloads.workload import Workload
 
@@ -51,6 +52,7 @@ class EmulatedJob:
         self._workload, self._setting = workload, setting
         self.model = workload.seeded_model(seed)
         self.optimizer = workload.optimizer(self.model.parameters())
+        self._lookahead = Lookahead(self.optimizer)
         self._gradients = Gradients(self.model, self.optimizer)
         self._statistics = Statistics(self._gradients, self.optimizer, rungs=())
         self._pod_sums: Floats = np.zeros((PODS, len(self._gradients.local)), np.float32)
@@ -99,4 +101,4 @@ class EmulatedJob:
             nn.utils.clip_grad_norm_(self._gradients.parameters, self._workload.max_grad_norm)
         for group in self.optimizer.param_groups:
             group["lr"] = self._workload.rate_at(self.steps, self._setting.accumulation)
-        self.optimizer.step()
+        self._lookahead.step(self._setting.bits)

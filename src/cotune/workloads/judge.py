@@ -57,6 +57,7 @@ class Judge:
             "began": self._began,
             "seconds": time.time() - (self._began or 0.0),
             "evaluation_s": self._evaluation_s,
+            "first_two_steps_s": sum(self._step_times[:2]),
             "median_step_s": median(self._step_times),
             "curve": [(batches, round(loss, 4)) for batches, loss in self._curve],
         }
