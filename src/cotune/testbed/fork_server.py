@@ -53,7 +53,6 @@ def frame(message: Scenario | Order) -> bytes:
 def serve() -> None:
     scenario = msgspec.msgpack.decode(_read_frame(), type=Scenario)
     jobs = {job.name: job for job in scenario.jobs if isinstance(job, ReplayJob)}
-    os.nice(WORKER_NICENESS)
     # Otherwise each child's first collection touches, and so copies, every object.
     gc.collect()
     gc.freeze()
@@ -92,6 +91,7 @@ def _work(order: Order, job: ReplayJob, seed: int) -> NoReturn:
 
 
 def _leave_server(order: Order) -> None:
+    os.nice(WORKER_NICENESS)
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     log = os.open(order.log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)

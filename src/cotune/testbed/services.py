@@ -114,8 +114,7 @@ class Services:
         ]
         reports = await gather_reports(self._cluster, [which for which, _ in restarted])
         for (which, starts), report in zip(restarted, reports, strict=True):
-            serves = isinstance(report, NodeReport) and report.state == "serving"
-            if serves and self._lost_disks.get(self._nodes[which]) == starts:
+            if _has_caught_up(report) and self._lost_disks.get(self._nodes[which]) == starts:
                 del self._lost_disks[self._nodes[which]]
 
     async def _find(self, target: Target) -> list[Node]:
@@ -153,3 +152,10 @@ class Services:
             self._seen.add(sighting)
             if entry := decode_entry(key, value):
                 self._stage.history.write(EntrySaved(time.time(), entry))
+
+
+def _has_caught_up(report: object) -> bool:
+    """A store serves once it is level with one peer, and has healed once it is with both."""
+    if not isinstance(report, NodeReport) or report.state != "serving":
+        return False
+    return report.ledger is not None or report.healed

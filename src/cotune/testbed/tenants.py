@@ -5,13 +5,14 @@ and a token bucket in the kernel lets the load out. So the load is smooth and co
 exactly, even on a machine too busy to wake a process on time.
 """
 
+import itertools
 import math
-import signal
 import socket
 import subprocess
 import sys
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Literal, NamedTuple
 
 from cotune.testbed.counters import QueueCounters
@@ -28,7 +29,10 @@ _SOCKET_BYTES = 212_992
 _BACKLOG_S = 0.08
 _MOST_UDP_SOCKETS = 256
 _ENDLESS_QUEUE_BYTES = 1 << 30
-_LEAST_RATE = 1000.0
+# A bucket cannot be shut, so a load of 0 is this trickle.
+_LEAST_LOAD = 1e-4
+_LEAST_RATE = 100.0
+_DISCARD_PORT = 9
 
 
 class _End(NamedTuple):
@@ -54,22 +58,22 @@ class Tenant:
         self._wanted_bytes = 0.0
         self._changed_at = time.monotonic()
         self._sockets: list[tuple[socket.socket, socket.socket]] = []
+        self._wakers: list[tuple[socket.socket, str]] = []
         for pod in self.pods:
             near, far = self._plug_in(network, pod)
             for source, sink in ((near, far), (far, near)):
                 opened = _udp if transport == "udp" else _tcp
                 self._sockets += opened(source, sink, self._shape.capacity, flows)
-        self._set_rate(_LEAST_RATE)
+                self._wakers.append((_open(source, socket.SOCK_DGRAM), sink.address))
+        self._set_rate(0)
         self._feeder: subprocess.Popen[bytes] | None = None
 
     def set_load(self, load: float) -> None:
         """Offer this share of each link's capacity from now on."""
         if load == self.load:
             return
-        if load > 0:
-            self._set_rate(max(load * self._shape.capacity, _LEAST_RATE))
+        self._set_rate(load)
         self._feeder = self._feeder or self._start_feeder()
-        self._feeder.send_signal(signal.SIGCONT if load > 0 else signal.SIGSTOP)
         self._wanted_bytes = self.wanted_bytes()
         self._changed_at = time.monotonic()
         self.load = load
@@ -88,9 +92,8 @@ class Tenant:
         if self._feeder is not None:
             self._feeder.kill()
             self._feeder.wait()
-        for pair in self._sockets:
-            for end in pair:
-                end.close()
+        for end in (*itertools.chain(*self._sockets), *(waker for waker, _ in self._wakers)):
+            end.close()
 
     def _plug_in(self, network: Network, pod: int) -> tuple[_End, _End]:
         near = _End(self._ends["up"], network.new_address(pod))
@@ -107,21 +110,25 @@ class Tenant:
             router.tc(counted(port))
         return near, far
 
-    def _set_rate(self, rate: float) -> None:
+    def _set_rate(self, load: float) -> None:
+        rate = max(max(load, _LEAST_LOAD) * self._shape.capacity, _LEAST_RATE)
         buckets = [
             token_bucket(f"pod{pod}", rate, self._shape.burst_bytes, _ENDLESS_QUEUE_BYTES)
             for pod in self.pods
         ]
         for end in self._ends.values():
             end.tc(*buckets)
+        # A bucket sleeps for as long as its old rate told it to, unless a new packet wakes it.
+        for waker, address in self._wakers:
+            with suppress(BlockingIOError):
+                waker.sendto(b"", socket.MSG_DONTWAIT, (address, _DISCARD_PORT))
 
     def _start_feeder(self) -> subprocess.Popen[bytes]:
         senders = [sender.fileno() for sender, _ in self._sockets]
         # Datagrams count as delivered once they are past the link, so nothing reads them.
         receivers = [sink.fileno() for _, sink in self._sockets if self.transport == "tcp"]
-        for pair in self._sockets:
-            for end in pair:
-                end.setblocking(False)
+        for end in itertools.chain(*self._sockets):
+            end.setblocking(False)
         write_bytes = _DATAGRAM_BYTES * self._shape.segments
         arguments = map(str, [write_bytes, *senders, "--", *receivers])
         return subprocess.Popen(
