@@ -1,7 +1,6 @@
 """What the tuner believes about one job, and the outlook that it hands to the planner."""
 
 import math
-from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,7 +14,7 @@ from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory, Observer
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.stalls import find_flat
+from cotune.tuning.stalls import blame, find_flat
 from cotune.tuning.timing import nominal_bytes
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
@@ -31,13 +30,10 @@ _LEAST_SHARE_LEFT = 0.03
 _MAX_FAILURES = 32
 # An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
 _OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
-_UNSAVED_S, _UNSAVED_SHARE = 45.0, 0.1
+# The odds that a trial which a restart cut short had nothing to do with it.
 _INTERRUPTED_DOUBT = 1.5
-_TRIAL_SPACING = 0.2
-_PATIENCE_GROWTH, _MOST_PATIENCE = 1.15, 20
-_REST_AGAIN = 0.3
-_CLEAR_EVIDENCE, _SOME_EVIDENCE = 2.0, 0.7
-_STALL_ODDS = 0.1
+# A trial is considered once in this much phase, and dropped if it has not begun within this long.
+_TRIAL_SPACING, _TRIAL_WAIT_S = 0.2, 30.0
 
 
 class Belief:
@@ -48,11 +44,10 @@ class Belief:
         self.grid = Grid(spec.offered)
         self._observer = Observer(memory)
         self._bytes = np.array([nominal_bytes(spec, bits) for bits in self.grid.bits.tolist()])
-        self._rates: dict[Setting, float] = {}
+        self._rates: list[float] = []
         self._indices: tuple[Grid, Indices] | None = None
         # What the last outlook took in: the family's failures and fits, and the job's own steps.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
-        self._stall_check_due = False
         self._next_trial_phase = 0.0
         family.join(spec.name, memory.trace, spec.offered)
         if family.target is None:
@@ -77,78 +72,52 @@ class Belief:
         block = self.memory.open_block
         return self.memory.trace.progress + (block.progress if block else 0.0)
 
-    def observe(self, step: Measurement) -> None:
+    def observe(self, step: Measurement) -> bool:
+        """Returns whether the step ended a block."""
         memory, index = self.memory, self.grid.index.get(step.setting)
         if index is None:
-            return
+            return False
         memory.timing.observe(step, self._bytes[index])
         if not self._rates:
             self._predict()
-        rate = self._rates[step.setting]
+        rate = self._rates[index]
         closed = self._observer.observe(step, rate)
-        if memory.trial and memory.trial.setting == step.setting:
-            memory.trial.begun = True
-            memory.trial.progress -= rate
         if closed:
             self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
-            self._stall_check_due = True
         self._unseen += max(_OUTLOOK_STEPS / (step.step + 2), step.step_s / _OUTLOOK_S)
+        if trial := memory.trial:
+            trial.observe(step, rate)
+            if trial.progress <= 0 or trial.waited_s > _TRIAL_WAIT_S + 3 * step.step_s:
+                self.end_trial()
+        return closed > 0
 
     def check_for_stall(self) -> None:
-        """Judge the newest blocks. A setting that was left on a flat stretch is held in doubt."""
-        if not self._stall_check_due:
-            return
-        self._stall_check_due = False
-        memory, phase = self.memory, phase_of(self.progress)
-        # Each setting that has already stalled here makes a plateau more likely, and a rest less.
-        earlier = [f for f in memory.failures if f.kind == "stalled" and f.phase > phase - 1]
-        patience = _PATIENCE_GROWTH ** min(len(earlier), _MOST_PATIENCE)
-        flat = find_flat(
-            memory.trace,
-            self.family.learner.curve,
-            self.spec.target_loss,
-            memory.timing.step_s.value,
-            patience,
-        )
+        memory, phase, curve = self.memory, phase_of(self.progress), self.family.learner.curve
+        earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
+        step_s = memory.timing.step_s.value
+        flat = find_flat(memory.trace, curve, self.spec.target_loss, step_s, earlier)
         if flat is None:
             return
-        blocks = memory.trace.blocks[flat.onset :]
-        rest = flat.rest * _REST_AGAIN ** len(earlier)
+        verdicts = list(blame(flat, memory.trace.blocks[flat.onset :], memory.setting, earlier))
         if flat.is_stall:
             # Those steps made no progress, so the fit must not see them.
             del memory.trace.blocks[flat.onset :]
             memory.open_block = None
-        elif blocks[-1].setting == memory.setting:
-            return
-        shares: Counter[Setting] = Counter()
-        for block in blocks:
-            shares[block.setting] += block.progress / sum(each.progress for each in blocks)
-        for setting, share in shares.items():
-            evidence = share * flat.evidence
-            if flat.is_stall and (evidence >= _CLEAR_EVIDENCE or share == max(shares.values())):
-                self._fail(setting, "stalled", rest + math.exp(1 - evidence))
-            elif evidence >= _SOME_EVIDENCE and not (
-                setting == memory.setting and not flat.is_stall
-            ):
-                self._fail(setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS)
+        for setting, kind, doubt in verdicts:
+            self._fail(setting, kind, doubt)
 
-    def restart(self, cause: StartCause, step: int, setting: Setting | None) -> None:
-        """The job goes back to `step`. It was last given `setting`."""
-        trial = self.memory.trial
-        culprit, self.memory.first_skipped = self.memory.first_skipped or setting, None
+    def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
+        """The job goes back to `step`. Returns what that counts against, if anything."""
+        memory, failure = self.memory, None
+        culprit = memory.first_skipped or memory.setting or given
         if cause == "diverged" and culprit:
-            self._fail(culprit, "diverged")
-        elif trial and (trial.begun or trial.setting == setting):
-            self._fail(trial.setting, "interrupted", _INTERRUPTED_DOUBT)
-        self.memory.trial = None
+            failure = self._fail(culprit, "diverged")
+        elif memory.trial and (memory.trial.begun or memory.trial.setting == given):
+            failure = self._fail(memory.trial.setting, "interrupted", _INTERRUPTED_DOUBT)
         self._observer.rewind(step)
-        self.memory.setting = None
+        memory.trial = memory.setting = memory.first_skipped = None
         self._alarms = -1
-
-    def wants_checkpoint(self, unsaved_steps: int) -> bool:
-        """A divergence undoes all work since the last checkpoint, and any setting may diverge."""
-        unsaved_s = unsaved_steps * self.memory.timing.step_s.value
-        return unsaved_s > max(_UNSAVED_S, _UNSAVED_SHARE * self.memory.trained_s)
+        return failure
 
     def may_try(self) -> bool:
         """Whether a trial is worth considering: once for each stretch of progress."""
@@ -164,13 +133,13 @@ class Belief:
         self._observer.close_block()
         self.family.news = self._unseen = math.inf
 
-    def outlook(self, usual_micro_batch_s: float) -> Outlook:
+    def outlook(self, micro_batch_s: float) -> Outlook:
         timing = self.memory.timing
-        own_s, hidden_s = timing.own_and_hidden(self.grid, usual_micro_batch_s)
+        own_s, hidden_s = timing.own_and_hidden(self.grid, micro_batch_s)
         log_rates = self._predict()
         progress = self.progress
         progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))
-        seconds_left = progress_left * float((own_s / np.exp(log_rates)).min())
+        seconds_left = progress_left * float(((own_s + hidden_s) / np.exp(log_rates)).min())
         chance = self._failure_chance()
         hazard = np.log1p(chance * (_FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)))
         self._alarms, self._fits, self._unseen = self.family.alarms, self.family.fits, 0.0
@@ -197,7 +166,7 @@ class Belief:
             related = Reason("suspect", f"it is too like {' and '.join(map(str, direct))}")
             yield setting, direct.get(setting, related)
 
-    def _fail(self, setting: Setting, kind: FailureKind, doubt: float = 0.0) -> None:
+    def _fail(self, setting: Setting, kind: FailureKind, doubt: float = 0.0) -> Failure:
         memory = self.memory
         phase = phase_of(self.progress)
         failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt)
@@ -206,13 +175,14 @@ class Belief:
         if memory.trial and memory.trial.setting == setting:
             memory.trial = None
         self.family.blame(failure)
+        return failure
 
     def _failure_chance(self) -> Reals:
         indices = self._family_indices()
         return self.family.suspicion[indices]
 
     def _bars(self, chance: Reals) -> Reals:
-        """Should all be ruled out, a suspect comes before a failure, and an old one before a new."""
+        """Should all be ruled out, suspects come before failures, and old ones before new."""
         bars = np.where(chance > _RULED_OUT, chance, 0.0)
         for age, failure in enumerate(self.memory.failures):
             if failure.is_verdict and failure.setting in self.grid.index:
@@ -237,7 +207,7 @@ class Belief:
 
     def _predict(self) -> Reals:
         log_rates = self.family.learner.log_rates(self._points())
-        self._rates = dict(zip(self.grid.settings, np.exp(log_rates).tolist(), strict=True))
+        self._rates = np.exp(log_rates).tolist()
         return log_rates
 
     def _final_progress(self) -> float:

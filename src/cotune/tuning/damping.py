@@ -8,7 +8,7 @@ from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
 
 # A move must gain this share of the job's time; one that undoes the last, more, and most at first.
-MIN_GAIN = 0.012
+_MIN_GAIN = 0.012
 _REVERSAL_GAIN, _FRESH_REVERSAL_GAIN, _REVERSAL_FORGOTTEN_S = 0.015, 0.08, 180.0
 # After a lasting change in load the fleet has this long to react, and then dwells until this long,
 # moving only for this much more gain: what is left is mostly the echo of its own reaction.
@@ -19,8 +19,13 @@ _MOVING_SHARE = 0.1
 _FEW_JOBS = 10
 
 
-def is_dwelling(now: float, news_at: float) -> bool:
-    return _REACTION_S < now - news_at < _DWELL_S
+def is_dwelling(now: float, news_at: Reals) -> Mask:
+    return (now - news_at > _REACTION_S) & (now - news_at < _DWELL_S)
+
+
+def least_gain(now: float, news_at: Reals) -> Reals:
+    """The gain that any move must show, given when each job's links last changed."""
+    return np.where(is_dwelling(now, news_at), _MIN_GAIN + _DWELL_GAIN, _MIN_GAIN)
 
 
 class Momentum:
@@ -35,15 +40,17 @@ class Momentum:
         if new.accumulation != old.accumulation:
             self._accumulation = new.accumulation - old.accumulation, now
 
-    def resistance(self, now: float, grid: Grid, current: int, news_at: float) -> Reals:
-        """The gain that a move to each setting must show. A move made before the last news
-        about the job's links may be undone freely, in reaction to it."""
-        needed = np.full(len(grid), MIN_GAIN + _DWELL_GAIN * is_dwelling(now, news_at))
-        for (way, at), values in ((self._bits, grid.bits), (self._accumulation, grid.accumulation)):
+    def resistance(self, now: float, grid: Grid, current: Setting, news_at: float) -> Reals:
+        """The further gain that a move to each setting must show, if it undoes the last.
+
+        A move made before news about the job's links may be undone freely, in reaction to it.
+        """
+        needed = np.zeros(len(grid))
+        ways = grid.bits - current.bits, grid.accumulation - current.accumulation
+        for (last_way, at), way in zip((self._bits, self._accumulation), ways, strict=True):
             if at >= news_at or now - news_at > _REACTION_S:
-                reverses = (values - values[current]) * way < 0
                 freshness = math.exp((at - now) / _REVERSAL_FORGOTTEN_S)
-                needed += reverses * (_REVERSAL_GAIN + _FRESH_REVERSAL_GAIN * freshness)
+                needed += (way * last_way < 0) * (_REVERSAL_GAIN + _FRESH_REVERSAL_GAIN * freshness)
         return needed
 
 
@@ -52,7 +59,6 @@ class MoveBudget:
 
     def __init__(self, uses: Reals) -> None:
         self._uses = uses
-        # One job may end before the moves are made.
         jobs = uses.sum(axis=0)
         allowed = np.maximum(np.floor(_MOVING_SHARE * jobs + 1e-9), 1.0)
         self._left = np.tile(np.where(jobs < _FEW_JOBS, np.inf, allowed), (2, 1))

@@ -86,10 +86,11 @@ class Family:
         self.suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
         self.alarms += 1
 
-    def refit(self) -> int:
-        """Returns the number of blocks that it took in."""
+    def refit(self, learning: bool) -> int:
+        """Returns the number of blocks that it took in. Without `learning`, the prior stands."""
         traces, learner = self._all_traces(), self.learner
-        learner.fit(traces, self.target)
+        if learning:
+            learner.fit(traces, self.target)
         if self.failures:
             self.suspicion = suspicion(learner.grid, self.failures, traces)
         self.tried = {block.setting for trace in traces for block in trace.blocks[:-2]}

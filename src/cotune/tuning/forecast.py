@@ -18,7 +18,7 @@ _SPIKE_MARGIN = 2.0
 _SPIKES_FORGOTTEN_S = 300.0
 _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
-_USUAL_FREE_SHARE = 0.25
+_USUAL_FREE_SHARE, _LEAST_FREE_SHARE = 0.25, 0.003
 _TRANSFERS_MEMORY_S = 4.0
 
 
@@ -51,7 +51,7 @@ class LinkForecast:
         free = memory.level if self.monitored(now) or math.isnan(memory.implied) else memory.implied
         if math.isnan(free):
             free = _USUAL_FREE_SHARE * link.capacity
-        return min(max(free, 1e-4 * link.capacity), link.fleet_cap or link.capacity)
+        return min(max(free, _LEAST_FREE_SHARE * link.capacity), link.fleet_cap or link.capacity)
 
     def observe_transfers(self, implied: float, seconds: float) -> None:
         memory, implied = self.memory, min(implied, self._link.capacity)
@@ -66,7 +66,7 @@ class LinkForecast:
         link, memory = self._link, self.memory
         ours = fleet_rate if sample.fleet_bytes is None else sample.fleet_bytes / sample.seconds
         others = max(sample.total_bytes / sample.seconds - ours, 0.0)
-        free = max(link.capacity - others, link.min_share * link.capacity)
+        free = max(link.capacity - others, 0.0)
         self._sampled_at = now
         memory.spike_s *= math.exp(-sample.seconds / _SPIKES_FORGOTTEN_S)
         if self._excursion and self._side(free) != self._side(self._excursion[0][1]):

@@ -2,22 +2,27 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain, islice
 from typing import TypeVar
 
 import msgspec
 
-from cotune.core.jobs import JobSpec
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import Measurement
 from cotune.tuning.belief import Belief
+from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family, Heritage
 from cotune.tuning.forecast import LinkMemory
+from cotune.tuning.levers import Levers
 from cotune.tuning.observer import JobMemory
 
 FORMAT = 1
 # Families are remembered after their last job ends, the most recent first, up to these numbers.
 _KEPT_HISTORIES, _KEPT_FAMILIES = 6, 64
-# Refits in one pass, in blocks of history: bounds the pass's time.
-_REFIT_BUDGET = 400
-_REFIT_OVERHEAD = 40
+# These bound the time of a pass. Refits are counted in blocks of history.
+_REFIT_BUDGET, _REFIT_OVERHEAD, _MOST_STALL_CHECKS = 400, 50, 32
+_USUAL_MICRO_BATCH_S = 0.3
 
 _State = TypeVar("_State")
 
@@ -40,19 +45,45 @@ def decode(memory: bytes | None, kind: type[_State]) -> _State | None:
 
 
 class Knowledge:
-    def __init__(self) -> None:
+    def __init__(self, levers: Levers) -> None:
+        self._levers = levers
         self.beliefs: dict[str, Belief] = {}
         self._families: dict[str, Family] = {}
+        # Jobs with blocks that have not been checked for a stall, in order of waiting.
+        self._unchecked: dict[str, None] = {}
 
-    def admit(self, spec: JobSpec, memory: bytes | None, family: str | None) -> Belief:
-        kin = Family() if family is None else self._families.setdefault(family, Family())
-        belief = Belief(spec, kin, decode(memory, JobMemory) or JobMemory())
-        self.beliefs[spec.name] = belief
-        return belief
+    def admit(self, spec: JobSpec, memory: bytes | None) -> Belief:
+        family = Family()
+        if spec.family is not None and self._levers.families:
+            family = self._families.setdefault(spec.family, family)
+        self.beliefs[spec.name] = Belief(spec, family, decode(memory, JobMemory) or JobMemory())
+        return self.beliefs[spec.name]
+
+    def observe(self, step: Measurement) -> None:
+        belief = self.beliefs.get(step.job)
+        if belief and belief.observe(step):
+            self._unchecked[step.job] = None
+
+    def restart(
+        self, job: str, cause: StartCause, step: int, given: Setting | None
+    ) -> Failure | None:
+        belief = self.beliefs[job]
+        failure = belief.restart(cause, step, given)
+        if belief.family.is_unfitted:
+            belief.family.refit(self._levers.learning)
+        return failure
+
+    def micro_batch_s(self, belief: Belief) -> float:
+        """As measured; before that, as a relative measured it."""
+        means = (
+            each.memory.timing.micro_batch_s for each in chain([belief], self.relatives(belief))
+        )
+        return next((mean.value for mean in means if mean.count), _USUAL_MICRO_BATCH_S)
 
     def retire(self, job: str) -> None:
         belief = self.beliefs.pop(job)
         belief.family.leave(job)
+        self._unchecked.pop(job, None)
         name = belief.spec.family
         if name in self._families:
             self._families[name] = self._families.pop(name)
@@ -75,15 +106,19 @@ class Knowledge:
     def relatives(self, belief: Belief) -> Iterator[Belief]:
         return (self.beliefs[job] for job in belief.family.traces if job != belief.spec.name)
 
-    def refit(self) -> None:
-        """Refit the families with most news, as far as one pass's budget goes."""
+    def learn(self) -> None:
+        """Check for stalls, and refit the families with most news, within a pass's bounds."""
+        for job in list(islice(self._unchecked, _MOST_STALL_CHECKS)):
+            del self._unchecked[job]
+            if self._levers.learning:
+                self.beliefs[job].check_for_stall()
         families = {belief.family: None for belief in self.beliefs.values()}
         due = [family for family in families if family.urgency >= 1]
         budget = _REFIT_BUDGET
         for family in sorted(due, key=lambda family: -family.urgency):
             if budget <= 0:
                 return
-            budget -= _REFIT_OVERHEAD + family.refit()
+            budget -= _REFIT_OVERHEAD + family.refit(self._levers.learning)
 
     def _forget_old_families(self) -> None:
         ended = [name for name, family in self._families.items() if not family.traces]

@@ -1,6 +1,7 @@
 """The capacity that the fleet can count on, for every link at once."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,6 +14,18 @@ from cotune.tuning.queueing import implied_capacity
 # Senders get a share of what a monitor shows to be free. It is learned slowly, within bounds.
 _YIELD_MEMORY_S = 30.0
 _YIELD_BOUNDS = (0.3, 1.1)
+_FLOOR_MEMORY_S, _LEAST_HONOURED = 5.0, 0.01
+
+
+class Traffic(NamedTuple):
+    # Jobs by links: which a job crosses, and how far each is the one that it waits for.
+    uses: Reals
+    blame: Reals
+    # For each job: its measured share of time spent crossing, and its bytes a second.
+    share: Reals
+    rate: Reals
+    # As far as it is thought to be honoured.
+    floor: Reals
 
 
 class Network:
@@ -22,6 +35,8 @@ class Network:
         self._forecasts = {link.pod: LinkForecast(link) for link in fleet.links}
         self._fleet_rates = dict.fromkeys(self.pods, 0.0)
         self._yield = 1.0
+        # The share of their floors that senders get. Tenants with strict priority can make it 0.
+        self.floors_honoured = 1.0
 
     def memory(self) -> dict[int, LinkMemory]:
         return {pod: forecast.memory for pod, forecast in self._forecasts.items()}
@@ -38,20 +53,25 @@ class Network:
             ]
         )
 
-    def changed_at(self) -> Reals:
-        """When each link's load last changed for good."""
-        return np.array([forecast.changed_at for forecast in self._forecasts.values()])
+    def news_at(self, uses: Reals) -> Reals:
+        """For each job, when the load on one of its links last changed for good."""
+        changed_at = [forecast.changed_at for forecast in self._forecasts.values()]
+        return np.asarray(np.where(uses, changed_at, -math.inf).max(axis=1, initial=-math.inf))
 
     def observe_sample(self, now: float, sample: LinkSample) -> None:
         if sample.pod in self._forecasts:
             self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])
 
-    def observe_transfers(
-        self, now: float, uses: Reals, share: Reals, rate: Reals, blame: Reals
-    ) -> None:
-        """Each job's measured share of time spent crossing, and its bytes a second."""
+    def observe_transfers(self, now: float, traffic: Traffic) -> None:
+        uses, blame, share, rate, floor = traffic
         seconds = self._fleet.control_interval
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
+        if due := float(share @ floor):
+            seen = self.floors_honoured * float(rate @ (floor > 0)) / due
+            seen = min(max(seen, _LEAST_HONOURED), 1.0)
+            self.floors_honoured *= (seen / self.floors_honoured) ** min(
+                1.0, seconds / _FLOOR_MEMORY_S
+            )
         implied = implied_capacity(uses, share, rate).tolist()
         weights = (share @ blame).tolist()
         log_yield = total = 0.0

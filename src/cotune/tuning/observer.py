@@ -24,10 +24,25 @@ _PROBES_IN_FULL, _PROBE_STRIDE = 30, 3
 
 class Trial(Struct, array_like=True):
     setting: Setting
-    risky: bool
+    # For how much longer it may do harm unnoticed, so that no checkpoint must be published.
+    risky_s: float
     # How much progress the trial is still to make.
     progress: float
+    # How long the job has gone on under another setting, waiting for it.
+    waited_s: float = 0.0
     begun: bool = False
+
+    @property
+    def is_risky(self) -> bool:
+        return self.risky_s > 0
+
+    def observe(self, step: Measurement, rate: float) -> None:
+        if step.setting == self.setting:
+            self.begun = True
+            self.progress -= rate
+            self.risky_s -= step.step_s
+        else:
+            self.waited_s += step.step_s
 
 
 class JobMemory(Struct, array_like=True):

@@ -6,8 +6,9 @@ from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
 from cotune.tuning.belief import Belief
 from cotune.tuning.future import Future
+from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.search import Levers, SearchPolicy
+from cotune.tuning.search import SearchPolicy
 
 _LEVELS = 160
 _LOAD_AHEAD_S = (1.0, 16.0)

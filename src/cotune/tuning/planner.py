@@ -1,26 +1,29 @@
 """Plans the fleet as one: the job with most to gain moves, prices follow, and so on."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from cotune.tuning.arrays import Mask, Reals
-from cotune.tuning.board import Board, switching_costs
-from cotune.tuning.damping import MIN_GAIN, Momentum, MoveBudget
+from cotune.core.configuration import Setting
+from cotune.tuning.arrays import Grid, Mask, Reals, steps_lost
+from cotune.tuning.board import Board
+from cotune.tuning.damping import MoveBudget, least_gain
 
-# Bounds the time of a pass. The next pass goes on where this one stopped.
-_MOST_MOVES = 24
+# These bound the time of a pass. The next pass goes on where this one stopped.
+_MOST_ROUNDS, _MOST_CANDIDATES = 8, 80
 # Jobs fall into step and take turns, so they harm each other less than random arrivals would.
 _PRICE = 0.6
 # A setting is expected to last this long, or for the rest of the job.
 _TENURE_S = 300.0
+# Added to a jump in accumulation that could instead be walked for free.
+_NEEDLESS_JUMP = 100.0
 
 
 class Move(NamedTuple):
     row: int
-    old: int
-    new: int
+    old: Setting
     # The share of the job's time that it saves, counting what it costs other jobs.
     gain: float
 
@@ -29,63 +32,89 @@ class Planner:
     """One planning pass. `board.choice` follows the moves that it makes."""
 
     def __init__(self, board: Board, capacity: Reals, priced: bool) -> None:
-        self._board = board
+        self.board = board
         self._capacity = capacity
-        self._priced = priced
+        self._price = _PRICE * priced
         self.congestion = board.congestion(capacity)
-        self.budget = MoveBudget(board.uses)
-
-    @property
-    def steps_left(self) -> Reals:
-        board = self._board
-        return np.asarray(board.progress_left * np.exp(board.chosen(board.log_steps)))
+        self._budget = MoveBudget(board.uses)
 
     def revalue(self, weights: Reals, trained_s: Reals) -> None:
-        """The objective is a weighted mean of log times, so a second is worth weight / time."""
-        total_s = trained_s + self.steps_left * self.congestion.step_s
-        self._board.value = weights / total_s
-        self.congestion = self._board.congestion(self._capacity)
+        """The objective is a weighted mean of log times, so a second is worth weight / time.
 
-    def costs(self, rows: slice = slice(None)) -> Reals:
-        return self._board.costs(
-            self.congestion.pace, self._priced * _PRICE * self.congestion.price, rows
-        )
+        Prices take the new values in at the next move, or the next pass.
+        """
+        board = self.board
+        steps_left = board.progress_left * np.exp(board.chosen(board.log_steps))
+        value = weights / (trained_s + steps_left * self.congestion.step_s)
+        is_new = not np.allclose(value / value.sum(), board.value, rtol=0.25, atol=0.0)
+        board.value = value / value.sum()
+        if is_new:
+            self._settle()
+
+    def costs(self, row: int) -> Reals:
+        """The cost of each of one job's settings."""
+        width = len(self.board.seats[row].grid)
+        return np.asarray(self._costs(slice(row, row + 1))[0, :width])
 
     def extra_costs(self, row: int) -> Reals:
         """Each setting's cost over the job's present one, the switch included."""
-        board = self._board
-        grid, current = board.grids[row], board.choice[row]
-        costs = self.costs(slice(row, row + 1))[0, : len(grid)]
-        lost, needless = switching_costs(grid.settings)
-        tenure = min(self.steps_left[row], _TENURE_S / self.congestion.step_s[row]) + 1
+        board, costs = self.board, self.costs(row)
+        current = board.choice[row]
+        lost, needless = _switching_costs(board.seats[row].grid.settings)
+        steps_left = board.progress_left[row] * np.exp(board.log_steps[row, current])
+        tenure = min(steps_left, _TENURE_S / self.congestion.step_s[row]) + 1
         return np.asarray(costs - costs[current] + lost[current] / tenure + needless[current])
 
     def move(self, row: int, new: int) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""
-        board, settings = self._board, self._board.grids[row].settings
-        if not self.budget.take(row, settings[board.choice[row]], settings[new]):
+        board = self.board
+        if not self._budget.take(row, board.setting(row), board.seats[row].grid.settings[new]):
             return False
         board.choice[row] = new
-        self.congestion = board.congestion(self._capacity)
         return True
 
-    def improve(
-        self, now: float, free: Mask, momenta: Mapping[str, Momentum], news_at: Reals
-    ) -> Iterator[Move]:
-        """Move `free` jobs, one at a time, so that none acts on a price that is out of date."""
-        board, free = self._board, free.copy()
-        for _ in range(_MOST_MOVES):
-            costs = self.costs()
-            gains = (board.chosen(costs) - costs.min(axis=1)) * (free & self.budget.has_room())
-            hopeful = np.flatnonzero(gains > MIN_GAIN)
+    def improve(self, now: float, free: Mask, news_at: Reals) -> Iterator[Move]:
+        """Move `free` jobs in rounds. A round moves at most one job on each link, so none acts on
+        a price that is out of date. `news_at` is when each job's links last changed."""
+        board, free, candidates = self.board, free.copy(), _MOST_CANDIDATES
+        least = least_gain(now, news_at)
+        for _ in range(_MOST_ROUNDS):
+            costs = self._costs(slice(None))
+            gains = board.chosen(costs) - costs.min(axis=1)
+            hopeful = np.flatnonzero((gains > least) & free & self._budget.has_room())
+            touched, moved = np.zeros(board.uses.shape[1]), False
             for row in hopeful[np.argsort(-(gains * board.value)[hopeful])].tolist():
-                free[row] = False
-                old, extra = int(board.choice[row]), self.extra_costs(row)
-                momentum = momenta[board.names[row]]
-                needed = momentum.resistance(now, board.grids[row], old, news_at[row])
-                new = int((extra + needed).argmin())
-                if extra[new] + needed[new] < 0 and self.move(row, new):
-                    yield Move(row, old, new, -float(np.expm1(extra[new])))
-                    break
-            else:
+                if candidates and not touched @ board.uses[row]:
+                    free[row], candidates = False, candidates - 1
+                    if move := self._try(now, row, least[row], news_at[row]):
+                        touched, moved = touched + board.uses[row], True
+                        yield move
+            if not moved:
                 return
+            self._settle()
+
+    def _try(self, now: float, row: int, least: float, news_at: float) -> Move | None:
+        seat, old, extra = self.board.seats[row], self.board.setting(row), self.extra_costs(row)
+        net = extra + least + seat.momentum.resistance(now, seat.grid, old, news_at)
+        new = int(net.argmin())
+        if net[new] >= 0 or not self.move(row, new):
+            return None
+        seat.momentum.moved(now, old, seat.grid.settings[new])
+        return Move(row, old, -float(np.expm1(extra[new])))
+
+    def _costs(self, rows: slice) -> Reals:
+        return self.board.costs(self.congestion.pace, self._price * self.congestion.price, rows)
+
+    def _settle(self) -> None:
+        self.congestion = self.board.congestion(self._capacity)
+
+
+@lru_cache(maxsize=64)
+def _switching_costs(settings: tuple[Setting, ...]) -> tuple[Reals, Reals]:
+    """From each setting to each: the steps lost, and a charge on jumps that need not be made."""
+    grid = Grid(settings)
+    lost = np.array([steps_lost(old, grid.accumulation) for old in grid.accumulation])
+    old, new = grid.accumulation[:, None, None], grid.accumulation[None, :, None]
+    between = (grid.accumulation - old) * (grid.accumulation - new) < 0
+    has_stop = (between & (grid.bits[:, None] == grid.bits)).any(axis=2)
+    return lost, _NEEDLESS_JUMP * (has_stop & (lost > 0))

@@ -7,9 +7,10 @@ from cotune.tuning.bandit import BanditPolicy
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.future import Future
 from cotune.tuning.independent import IndependentPolicy
+from cotune.tuning.levers import Levers
 from cotune.tuning.oracle import OraclePolicy
 from cotune.tuning.policy import Policy
-from cotune.tuning.search import Levers, SearchPolicy
+from cotune.tuning.search import SearchPolicy
 
 # The search with some of its levers taken away: the rivals, and then the ablations.
 SEARCHES = {

@@ -2,7 +2,8 @@
 
 Each job alternates between work of its own and a transfer. By mean-value analysis of that closed
 network, a transfer takes its time alone on the link times 1 + the other jobs' shares, where a job's
-*share* is the part of its time that it spends on the link. A job waits for its slowest link.
+*share* is the part of its time that it spends on the link. A job waits for its slowest link, but
+never goes slower than its floor.
 
 The fleet minimises the sum over jobs of value * log(time per unit of progress). A link's price is
 what the other jobs lose, in that sum, when one more unit of share is taken on it.
@@ -14,11 +15,9 @@ import numpy as np
 
 from cotune.tuning.arrays import Reals
 
-_MAX_ITERATIONS, _TOLERANCE = 30, 0.004
-# Links within a few percent of a job's slowest share the blame for its waiting.
-_BOTTLENECK_SHARPNESS = 12
-# Waits vary from step to step, which rounds the corner where a crossing stops being hidden.
-_CORNER = 4
+_MAX_ITERATIONS, _TOLERANCE = 20, 0.005
+_LEAST_GIVE = 0.02
+_TINY = 1e-30
 
 
 class Demand(NamedTuple):
@@ -30,6 +29,7 @@ class Demand(NamedTuple):
     value: Reals
     # Jobs by links: seconds a byte when alone on the link; 0 on links that the job does not use.
     pace: Reals
+    floor: Reals
 
 
 class Congestion(NamedTuple):
@@ -45,40 +45,48 @@ class Congestion(NamedTuple):
 
 
 def step_time(own_s: Reals, hidden_s: Reals, crossing_s: Reals) -> Reals:
-    return np.asarray(own_s + np.sqrt(np.sqrt(hidden_s**_CORNER + crossing_s**_CORNER)))
+    """Waits vary from step to step, which rounds the corner where a crossing stops being hidden."""
+    return np.asarray(own_s + np.sqrt(np.hypot(hidden_s * hidden_s, crossing_s * crossing_s)))
 
 
-def solve(demand: Demand, shares: Reals | None = None) -> Congestion:
-    """The equilibrium, by Newton's method on each link's total, from `shares` if they are given."""
-    alone_s = demand.pace * demand.sent_bytes[:, None]
-    if shares is None:
-        shares = alone_s / (demand.own_s + alone_s.max(axis=1))[:, None]
+def solve(demand: Demand, shares: Reals) -> Congestion:
+    """The equilibrium, by Newton's method on each link's total, starting from `shares`."""
     for _ in range(_MAX_ITERATIONS):
         total = shares.sum(axis=0)
         stretch = 1 + total - shares
-        waits = alone_s * stretch
-        crossing_s = waits.max(axis=1)
+        paces = demand.pace * stretch
+        # Near 1 while the link sets the job's pace, and near 0 once its floor does.
+        yielding = 1 / (1 + _eighth_power(paces * demand.floor[:, None]))
+        paces *= np.sqrt(np.sqrt(np.sqrt(yielding)))
+        pace = paces.max(axis=1, initial=0.0)
+        crossing_s = pace * demand.sent_bytes
         step_s = step_time(demand.own_s, demand.hidden_s, crossing_s)
-        updated = waits / step_s[:, None]
-        blame = (waits / (crossing_s[:, None] + 1e-30)) ** _BOTTLENECK_SHARPNESS
-        # The share of a step by which a job slows when its crossing slows.
-        exposed = (
-            (crossing_s / (step_s - demand.own_s + 1e-30)) ** (_CORNER - 1) * crossing_s / step_s
-        )
-        growth = updated / stretch * (1 - blame * exposed[:, None])
-        give = 1 - np.minimum((growth / (1 + growth)).sum(axis=0), 0.97)
-        change = ((updated - shares) / (1 + growth)).sum(axis=0) / give
-        change = np.clip(change, -total / 2, 1 + total)
-        shares = np.clip((updated + growth * (shares + change)) / (1 + growth), 0.0, 1.0)
+        updated = paces * (demand.sent_bytes / step_s)[:, None]
+        blame = _eighth_power(paces / (pace[:, None] + _TINY))
+        # The share by which a step slows, for each share by which its crossing does.
+        exposed = (crossing_s / (step_s - demand.own_s + _TINY)) ** 3 * crossing_s / step_s
+        # How a job's share grows with the other jobs' shares, and then with the link's total.
+        growth = updated / stretch * yielding * (1 - blame * exposed[:, None])
+        follows = growth / (1 + growth)
+        give = np.maximum(1 - follows.sum(axis=0), _LEAST_GIVE)
+        change = ((updated - shares) * (1 - follows)).sum(axis=0) / give
+        change = np.minimum(np.maximum(change, -total / 2), 1 + total)
+        shares = updated * (1 - follows) + follows * (shares + change)
+        shares = np.minimum(np.maximum(shares, 0.0), 1.0)
         if (np.abs(change) < _TOLERANCE * (1 + total)).all():
             break
-    blame /= blame.sum(axis=1, keepdims=True) + 1e-30
-    harm = blame * (demand.value * exposed)[:, None] / (stretch * (1 + growth))
-    own_growth = growth / (1 + growth)
+    blame /= blame.sum(axis=1, keepdims=True) + _TINY
+    harm = blame * yielding * (demand.value * exposed)[:, None] * (1 - follows) / stretch
     # A job's own part is left out of each sum: it weighs its own waiting directly.
-    link_price = (harm.sum(axis=0) - harm) / (give + own_growth)
-    paces = demand.pace * stretch
-    return Congestion(shares, paces.max(axis=1), (link_price * paces).sum(axis=1), step_s, blame)
+    link_price = (harm.sum(axis=0) - harm) / (give + follows)
+    return Congestion(shares, pace, (link_price * paces).sum(axis=1), step_s, blame)
+
+
+def _eighth_power(values: Reals) -> Reals:
+    """A sharp but smooth switch at 1, in three multiplications."""
+    squares = values * values
+    squares *= squares
+    return squares * squares
 
 
 def implied_capacity(uses: Reals, share: Reals, rate: Reals) -> Reals:

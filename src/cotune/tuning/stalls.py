@@ -1,13 +1,17 @@
 """Tells a loss that has stopped falling from one that is merely noisy, or resting."""
 
 import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Reals
 from cotune.tuning.curve import Curve
-from cotune.tuning.trace import PROGRESS_OFFSET, Trace
+from cotune.tuning.failures import FailureKind
+from cotune.tuning.trace import PROGRESS_OFFSET, Block, Trace
 
 # The slope before a suspected stall is taken over this much phase.
 _LOOK_BACK, _ANCHOR = 0.8, 0.3
@@ -27,6 +31,12 @@ _RESTING_STEPS, _RESTING_S, _RESTING_PHASE = 10, 50.0, 0.9
 _WARM_UP_S, _WARM_UP_STEPS = 90.0, (16, 80)
 # The span of phase in which the odds that a flat stretch is only a rest fall by e, early and late.
 _REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
+# Each earlier stall nearby makes a rest less likely, and a plateau more: it is awaited for longer.
+_REST_AGAIN, _PATIENCE_GROWTH, _MOST_PATIENCE = 0.3, 1.15, 16.0
+# Evidence against one of several settings that is enough for a verdict, and enough for a doubt.
+_CLEAR_EVIDENCE, _SOME_EVIDENCE = 2.0, 0.7
+# The odds, before any evidence, that a setting which a job leaves had stalled.
+_STALL_ODDS = 0.1
 # A point's variance over the median square of its distance from its neighbours' line.
 _VARIANCE_PER_MEDIAN = 1.5
 
@@ -45,9 +55,9 @@ class Flat(NamedTuple):
 
 
 def find_flat(
-    trace: Trace, curve: Curve | None, target: float | None, step_s: float, patience: float
+    trace: Trace, curve: Curve | None, target: float | None, step_s: float, earlier: int
 ) -> Flat | None:
-    """`patience` stretches the time that a stall must last.
+    """`earlier` counts the stalls already found near this phase.
 
     For each possible onset, two lines that meet there are fitted to loss against phase.
     """
@@ -84,6 +94,7 @@ def find_flat(
     evidence *= after < _STALLED_SHARE * healthy + after_sd
 
     outlasts = np.maximum(flat_steps * step_s / _RESTING_S, flat_phase / _RESTING_PHASE)
+    patience = min(_PATIENCE_GROWTH**earlier, _MOST_PATIENCE)
     is_stall = (outlasts >= patience) & (flat_steps >= _RESTING_STEPS) & (evidence >= _LOG_ODDS)
     is_stall[-1] = False
     onset = int(np.where(is_stall | ~is_stall.any(), evidence, 0.0).argmax())
@@ -93,8 +104,30 @@ def find_flat(
     return Flat(onset, float(evidence[onset]), rest, bool(is_stall[onset]))
 
 
+def blame(
+    flat: Flat, blocks: Sequence[Block], current: Setting | None, earlier: int
+) -> Iterator[tuple[Setting, FailureKind, float]]:
+    """Each setting that the flat `blocks` speak against, with the odds that it is innocent.
+
+    Short of a stall, only settings that the job has left are held in doubt: the current one will
+    be judged on more evidence. `earlier` counts the stalls already found near this phase.
+    """
+    if not flat.is_stall and blocks[-1].setting == current:
+        return
+    progress: defaultdict[Setting, float] = defaultdict(float)
+    for block in blocks:
+        progress[block.setting] += block.progress
+    rest = flat.rest * _REST_AGAIN**earlier
+    for setting, made in progress.items():
+        evidence = flat.evidence * made / sum(progress.values())
+        if flat.is_stall and (evidence >= _CLEAR_EVIDENCE or made == max(progress.values())):
+            yield setting, "stalled", rest + math.exp(1 - evidence)
+        elif evidence >= _SOME_EVIDENCE and (flat.is_stall or setting != current):
+            yield setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS
+
+
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:
-    """How much further recent blocks lie from the line through their neighbours than noise explains."""
+    """The variance of recent blocks about their neighbours' line, beyond what noise explains."""
     phase, loss, variance = phase[-16:], loss[-16:], variance[-16:]
     if len(phase) < 3:
         return 0.0

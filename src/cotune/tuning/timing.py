@@ -81,11 +81,16 @@ class Timing(Struct, array_like=True):
         if len(self.exchanges) > _MAX_BINS:
             del self.exchanges[next(iter(self.exchanges))]
 
-    def own_and_hidden(self, grid: Grid, usual_micro_batch_s: float) -> tuple[Reals, float]:
+    @property
+    def traffic(self) -> tuple[float, float]:
+        """Of late: the share of its time that the job spent crossing, and its bytes a second."""
+        step_s = self.step_s.value
+        if not step_s > 0:
+            return 0.0, 0.0
+        return min(self.busy_s.value / step_s, 1.0), self.sent_bytes.value / step_s
+
+    def own_and_hidden(self, grid: Grid, micro_batch_s: float) -> tuple[Reals, float]:
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
-        micro_batch_s = (
-            self.micro_batch_s.value if self.micro_batch_s.count else usual_micro_batch_s
-        )
         rest_s, hidden_s = self._rest_and_hidden()
         codec_s = np.array([self._codec_at(bits) for bits in grid.rungs.tolist()])
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
