@@ -27,7 +27,8 @@ class Endpoint:
         if self.mood == "full":
             return web.Response(status=500, text="<Message>No space left on device</Message>")
         if request.method == "PUT":
-            self.objects[key] = await request.read()
+            data = await request.read()
+            self.objects[key] = data[:-1] if self.mood == "truncating" else data
             return web.Response()
         if "list-type" in request.query:
             return self._list(request.query["prefix"])
@@ -35,8 +36,8 @@ class Endpoint:
             return self._delete(re.findall("<Key>(.*?)</Key>", await request.text()))
         if self.mood == "unhealed" or key not in self.objects:
             return web.Response(status=404)
-        data = self.objects[key]
-        return web.Response(body=data[:-1] + b"!" if self.mood == "corrupt" else data)
+        data = self.objects[key][:-1] + b"!" if self.mood == "corrupt" else self.objects[key]
+        return web.Response(body=data[request.http_range])
 
     def _list(self, prefix):
         facts = "<Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified>"
@@ -124,6 +125,15 @@ def test_a_full_disk_is_named():
     run(test)
 
 
+def test_a_shard_that_the_store_cut_short_is_not_saved():
+    async def test(store, endpoints):
+        set_moods(endpoints, "truncating", "truncating", "truncating")
+        with pytest.raises(StoreError, match="did not keep what it acknowledged"):
+            await store(patience=0).put(1, 10, DATA)
+
+    run(test)
+
+
 def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
     class Pacer:
         spent = 0
@@ -139,7 +149,7 @@ def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
         client = store(pacer=pacer)
         shard = await client.put(1, 10, DATA)
         assert pacer.spent >= len(DATA)
-        assert sum(endpoint.requests for endpoint in endpoints) == 2
+        assert sum(endpoint.requests for endpoint in endpoints) == 3
         await client.get(shard)
         assert pacer.spent >= 2 * len(DATA)
 

@@ -5,10 +5,12 @@ pacer must see each byte, and a transfer must end on silence, never on duration.
 """
 
 import asyncio
+import html
 import re
 import socket
 from collections.abc import AsyncIterator
 from datetime import timedelta
+from http import HTTPStatus
 from typing import Any, Literal, Protocol
 
 import aiohttp
@@ -19,6 +21,8 @@ from obstore.store import S3Store
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
 
+# Garage stores an object in blocks of this size.
+BLOCK_BYTES = 8_000_000
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
 
@@ -41,11 +45,15 @@ class StoreError(CotuneError):
 
 
 class Failure(Exception):
-    """One try at one endpoint failed. Waiting is no cure if it is `lasting`."""
+    """One try at one endpoint failed."""
 
-    def __init__(self, why: str, lasting: bool = False) -> None:
-        super().__init__(why)
-        self.lasting = lasting
+
+class Corrupt(Failure):
+    pass
+
+
+class Full(Failure):
+    pass
 
 
 class Bucket:
@@ -75,6 +83,25 @@ class Bucket:
                 ) as response,
             ):
                 await _raise_if_refused(response)
+
+    async def confirm(self, key: str, data: bytes) -> None:
+        """Prove that every block can be read, at the cost of one byte of each.
+
+        Garage can acknowledge a block that a full disk cut short, and checks a block's hash
+        whenever any of it is read.
+        """
+        async with self._session() as session:
+            for start in range(0, len(data), BLOCK_BYTES):
+                last = min(start + BLOCK_BYTES, len(data)) - 1
+                url, headers = await self._url("GET", key), {"Range": f"bytes={last}-{last}"}
+                try:
+                    async with session.get(url, headers=headers) as response:
+                        await _raise_if_refused(response)
+                        kept = await response.read() == data[last : last + 1]
+                except (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError):
+                    kept = False
+                if not kept:
+                    raise Failure("it did not keep what it acknowledged")
 
     async def get(self, key: str) -> bytes:
         async with (
@@ -136,10 +163,10 @@ class Bucket:
 
 
 async def _raise_if_refused(response: aiohttp.ClientResponse) -> None:
-    if response.status == 200:
+    if response.status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
         return
     text = await response.text(errors="replace")
-    message = match[1] if (match := re.search("<Message>(.*?)</Message>", text, re.S)) else ""
     if _FULL.search(text):
-        raise Failure(f"the store's disk is full ({message})", lasting=True)
-    raise Failure(f"{response.status} {message or response.reason}")
+        raise Full("the store's disk is full")
+    message = re.search("<Message>(.{1,200}?)(</Message>|: \\[)", text, re.DOTALL)
+    raise Failure(f"{response.status} {html.unescape(message[1]) if message else response.reason}")

@@ -11,7 +11,7 @@ import aiohttp
 import xxhash
 from obstore.exceptions import BaseError
 
-from cotune.checkpoints.bucket import Bucket, Failure, Pacer, StoreError
+from cotune.checkpoints.bucket import Bucket, Corrupt, Failure, Full, Pacer, StoreError
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
 
@@ -47,7 +47,7 @@ class Store:
         random.Random().shuffle(self._buckets)
 
     async def put(self, generation: int, step: int, data: bytes) -> Shard:
-        """Return once the store has acknowledged it."""
+        """Return once the store has acknowledged it, and can read it back."""
         digest = await _digest(data)
         shard = Shard(f"{self._folder}/{generation}/{step}/{digest}", len(data), digest)
 
@@ -56,6 +56,7 @@ class Store:
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
             # could undo the newest write of all. Let that be one that nobody needs.
             await bucket.put(shard.key + _SYNCED, b"")
+            await bucket.confirm(shard.key, data)
 
         await self._anywhere(f"save {shard.key}", put_durably)
         return shard
@@ -66,7 +67,7 @@ class Store:
         async def get_verified(bucket: Bucket) -> bytes:
             data = await bucket.get(shard.key)
             if len(data) != shard.size or await _digest(data) != shard.digest:
-                raise Failure("its copy is corrupt", lasting=True)
+                raise Corrupt("its copy is corrupt")
             return data
 
         return await self._anywhere(f"read {shard.key}", get_verified)
@@ -95,7 +96,7 @@ class Store:
         clock = asyncio.get_running_loop().time
         pause, deadline = _FIRST_PAUSE_S, None
         while True:
-            failures = {}
+            failures: dict[str, Failure] = {}
             for bucket in tuple(self._buckets):
                 try:
                     return await attempt(bucket)
@@ -106,11 +107,16 @@ class Store:
                 self._buckets.remove(bucket)
                 self._buckets.append(bucket)
             deadline = deadline or clock() + self._patience
-            if clock() >= deadline or all(failure.lasting for failure in failures.values()):
+            if clock() >= deadline or _waiting_is_no_cure(failures.values()):
                 answers = "; ".join(f"{where}: {why}" for where, why in sorted(failures.items()))
                 raise StoreError(f"cannot {action}: {answers}")
             await asyncio.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_S)
+
+
+def _waiting_is_no_cure(failures: Iterable[Failure]) -> bool:
+    kinds = set(map(type, failures))
+    return Full in kinds or kinds == {Corrupt}
 
 
 async def _digest(data: bytes) -> str:

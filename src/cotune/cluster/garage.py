@@ -10,6 +10,7 @@ from typing import Any
 import aiohttp
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from cotune.checkpoints.bucket import BLOCK_BYTES
 from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
@@ -27,7 +28,7 @@ consistency_mode = "consistent"
 db_engine = "lmdb"
 metadata_fsync = true
 data_fsync = true
-block_size = "8M"
+block_size = {block_bytes}
 compression_level = "none"
 rpc_timeout_msec = 10000
 rpc_ping_timeout_msec = 2000
@@ -117,6 +118,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
         rpc_secret=cluster.key("garage-rpc").hex(),
         admin_socket=_ADMIN_SOCKET,
         admin_token=cluster.key("garage-admin").hex(),
+        block_bytes=BLOCK_BYTES,
         region=GARAGE_REGION,
     )
     s3_address = f"{socket.gethostbyname(table.host)}:{table.port}"

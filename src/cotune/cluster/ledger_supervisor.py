@@ -191,7 +191,8 @@ class LedgerSupervisor:
             detail = self._failure and f"trying again: {self._failure}"
             return NodeReport(state="starting", detail=detail or "catching up", **fields)
         needs = self._wait.replicas if self._wait.why == "missing" else ()
-        return NodeReport(state="waiting", detail=self._explain_wait(), needs=needs, **fields)
+        detail = self._explain_wait() + (self._failure and f" (its last try: {self._failure})")
+        return NodeReport(state="waiting", detail=detail, needs=needs, **fields)
 
     def _explain_wait(self) -> str:
         names = ", ".join(str(Node("controller", number)) for number in self._wait.replicas)
