@@ -128,7 +128,7 @@ def test_a_full_disk_is_named():
 def test_a_shard_that_the_store_cut_short_is_not_saved():
     async def test(store, endpoints):
         set_moods(endpoints, "truncating", "truncating", "truncating")
-        with pytest.raises(StoreError, match="did not keep what it acknowledged"):
+        with pytest.raises(StoreError, match="could not read back what it acknowledged"):
             await store(patience=0).put(1, 10, DATA)
 
     run(test)

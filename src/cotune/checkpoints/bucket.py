@@ -30,6 +30,7 @@ _PIECE_BYTES = 1 << 20
 _PACED_PIECE_BYTES = 16 << 10
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
+_PROBES_AT_ONCE = 8
 _REQUEST_OVERHEAD_BYTES = 1024
 _SIGNATURE_LIFE = timedelta(hours=1)
 _FULL = re.compile("no space left|quota|storagefull|insufficient ?storage", re.IGNORECASE)
@@ -90,18 +91,14 @@ class Bucket:
         Garage can acknowledge a block that a full disk cut short, and checks a block's hash
         whenever any of it is read.
         """
+        ends = [min(start + BLOCK_BYTES, len(data)) for start in range(0, len(data), BLOCK_BYTES)]
         async with self._session() as session:
-            for start in range(0, len(data), BLOCK_BYTES):
-                last = min(start + BLOCK_BYTES, len(data)) - 1
-                url, headers = await self._url("GET", key), {"Range": f"bytes={last}-{last}"}
-                try:
-                    async with session.get(url, headers=headers) as response:
-                        await _raise_if_refused(response)
-                        kept = await response.read() == data[last : last + 1]
-                except (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError):
-                    kept = False
-                if not kept:
-                    raise Failure("it did not keep what it acknowledged")
+            for first in range(0, len(ends), _PROBES_AT_ONCE):
+                places = [end - 1 for end in ends[first : first + _PROBES_AT_ONCE]]
+                probes = (self._byte_at(session, key, place) for place in places)
+                found = await asyncio.gather(*probes, return_exceptions=True)
+                if found != [data[place : place + 1] for place in places]:
+                    raise Failure("it could not read back what it acknowledged")
 
     async def get(self, key: str) -> bytes:
         async with (
@@ -123,6 +120,12 @@ class Bucket:
     async def delete(self, keys: tuple[str, ...]) -> None:
         await self._charge(_REQUEST_OVERHEAD_BYTES + 2 * sum(map(len, keys)))
         await obstore.delete_async(self._s3, keys)
+
+    async def _byte_at(self, session: aiohttp.ClientSession, key: str, place: int) -> bytes:
+        url, headers = await self._url("GET", key), {"Range": f"bytes={place}-{place}"}
+        async with session.get(url, headers=headers) as response:
+            await _raise_if_refused(response)
+            return await response.read()
 
     async def _url(self, method: Literal["GET", "PUT"], key: str) -> yarl.URL:
         await self._charge(_REQUEST_OVERHEAD_BYTES)
