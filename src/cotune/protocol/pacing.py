@@ -109,6 +109,7 @@ class YieldingWindow:
 
     def restart(self) -> None:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
+        self._written_at, self._written = self._due(), 0
         self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
         self._starting = True
 
