@@ -1,6 +1,7 @@
 """Gathers the commands. Each imports what it needs when it runs, so that all start quickly."""
 
 import sys
+from io import TextIOWrapper
 
 import typer
 
@@ -18,6 +19,9 @@ for module in (simulate, run, check, report, cluster, operate, record):
 
 
 def main() -> None:
+    # A job's name may not fit the terminal's encoding.
+    if isinstance(sys.stdout, TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="cotune")
     except CotuneError as error:

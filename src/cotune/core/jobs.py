@@ -25,6 +25,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     pod_sizes: dict[int, int] = {}
     # (rung, bits a value that it really sends), where the model's shapes make the two differ.
     wire_bits: tuple[tuple[float, float], ...] = ()
+    # The rungs are cotune's own ladder. A recording's may be any codecs.
+    own_codecs: bool = False
     target_loss: float | None = None
     family: str | None = None
     weight: float = 1.0

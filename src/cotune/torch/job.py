@@ -14,6 +14,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.codecs.ladder import wire_bits
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
@@ -126,6 +127,7 @@ class Job(Generic[Batch]):
             default=limits.default,
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
+            own_codecs=True,
             target_loss=target_loss,
             family=family,
             weight=weight,
@@ -159,7 +161,8 @@ class Job(Generic[Batch]):
         snapshots.write_folder(Path(folder), self._learner.state.tree())
 
     def _engine(self, stack: ExitStack) -> Engine:
-        learner, default = self._learner, self._spec.default
+        learner = self._learner
+        default = Setting(FULL_BITS, self._spec.default.accumulation)
         if self._placement is None and self.workers > 1:
             if not self._launch.disabled and self.rank == 0:
                 warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=3)

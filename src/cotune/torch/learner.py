@@ -43,6 +43,7 @@ class Learner(Generic[Batch]):
         self.state.load(shards)
         self.state.progress.finished = self.goal.met(self.state.progress)
         self.stop_requested = False
+        self.updater.reset()
         self._forget_statistics()
 
     def begin(self) -> None:

@@ -1,11 +1,12 @@
 """Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from cotune.core.configuration import Setting
 from cotune.torch.gradients import Gradients, norm
+from cotune.torch.lookahead import Lookahead
 from cotune.torch.schedule import Schedule
 from cotune.torch.state import Progress
 from cotune.torch.tally import Tally
@@ -45,7 +46,7 @@ class StepResult:
         return self.outcome == "applied"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Updater:
     gradients: Gradients
     schedule: Schedule
@@ -53,6 +54,14 @@ class Updater:
     workers: int
     # The accumulation for which the owner chose the learning rate and the schedule.
     own_accumulation: int
+    _lookahead: Lookahead = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        """Forget what no checkpoint holds."""
+        self._lookahead = Lookahead(self.schedule.optimizer)
 
     def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
@@ -67,7 +76,7 @@ class Updater:
         noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
         factor = self.schedule.factor(skipped.setting.accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
-            self.schedule.optimizer.step()
+            self._lookahead.step(skipped.setting.bits)
         self._record(progress, tally)
         return replace(
             skipped,
