@@ -11,7 +11,7 @@ on a machine whose two cores are full, and beside other runs.
 | option | result |
 | --- | --- |
 | A Python loop that sends on absolute deadlines | Not built. Earlier measurements showed it falling to 379-621 of 700 Mb/s when starved, and after a late wake-up it must either burst or lose load. For TCP it also has to guess the share of headers and acknowledgements, and an error of 3% at 90% load is 27% of the free capacity |
-| Keep the sockets full, and let a token bucket on the tenant's own cable release the load | Within 0.1% of loads from 2% to 95%, at 100 Mb/s and 1 Gb/s, UDP and TCP, for 3 to 14% of a core. **Chosen** |
+| Keep the sockets full, and let a token bucket on the tenant's own cable release the load | Within 0.1 points of loads from 2% to 95%, at 100 Mb/s and 1 Gb/s, UDP and TCP, for 3 to 14% of a core. **Chosen** |
 
 Two mistakes on the way. To end a burst we first stopped the feeder and let its backlog drain. The
 backlog is sized for a full link, so a TCP burst of 5% ran on for over a second; the generator's own
