@@ -263,6 +263,23 @@ def test_a_lead_refuses_a_controller_that_has_lost_entries(world):
     assert world.kinds() == ["generation", "change", "checkpoint"]
 
 
+def test_a_new_lead_outwaits_a_leader_that_lacks_its_workers_generation(world):
+    old = world.start()
+    deposed = world.controller_class(world.fleet, world.make_policy(), world.ledger, world.now)
+    old.request("lost-worker")
+    world.settle()
+    world.kill(old)
+    job = world.submit()
+    world.reports.clear()
+    (request,) = job.lead.request_generation(world.now, job.spec, "lost-worker", 99, after=2)
+    world.do(deposed.report(world.now, "job", request))
+    world.settle()
+    assert job.heard_of(Alarm) and not job.stopped
+    job.do(job.lead.connected(world.now))
+    world.settle()
+    assert job.configuration.generation == 3
+
+
 def test_an_operator_can_adopt_what_the_lead_has_seen(world):
     job, saved = lose_entries(world)
     world.command(Adopt("job"))

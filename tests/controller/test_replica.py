@@ -10,7 +10,8 @@ import pytest
 from cotune.control.work import Cancel, Freeze, Pin
 from cotune.controller import leader, switchboard
 from cotune.controller.client import NoLeader
-from cotune.controller.web import authorization, viewer_password
+from cotune.controller.web import MAX_CONNECTIONS, authorization, viewer_password
+from cotune.core.entries import Manifest
 from cotune.core.measurements import LinkSample, Measurement, Signals
 from cotune.core.tickets import derive_key
 from cotune.protocol.messages import JOB, MONITOR, Reading, Report, encode
@@ -92,11 +93,21 @@ def about(job):
         (JOB + "faulty", bytes(switchboard.MAX_MESSAGE_BYTES + 1)),
         (JOB + "faulty", about("job")),
         (JOB + "faulty", encode(Cancel("job"))),
+        (JOB + "faulty", encode(Report(checkpoint=Manifest(1, 2**64 - 1, ())))),
         (JOB + "faulty", encode(Reading(0.0, LinkSample(0, 0.05, 0)))),
         (MONITOR + "1", encode(Reading(0.0, LinkSample(0, 0.05, 0)))),
         (MONITOR + "0", encode(Reading(0.0, LinkSample(0, 0.05, float("nan"))))),
     ],
-    ids=["malformed", "huge", "other-job", "command", "sample", "other-link", "not-a-number"],
+    ids=[
+        "malformed",
+        "huge",
+        "other-job",
+        "command",
+        "step",
+        "sample",
+        "other-link",
+        "not-a-number",
+    ],
 )
 @synchronous
 async def test_a_bad_message_ends_its_channel_and_touches_nothing(identity, message):
@@ -171,6 +182,20 @@ async def test_http_shows_nothing_without_the_password():
                 assert await get(rig, path, headers) == (401, "")
         assert (await get(rig, "/status"))[0] == 200
         assert (await get(rig, "/status", replica=1))[0] == 503
+
+
+@synchronous
+async def test_the_web_port_sheds_idle_connections_and_logs_no_garbage(caplog):
+    async with Rig() as rig:
+        idle = [await asyncio.open_connection(*rig.web[0]) for _ in range(MAX_CONNECTIONS + 1)]
+        assert await idle[0][0].read() == b""
+        reader, writer = idle[-1]
+        writer.write(b"GET / HTTP/1.1\r\n\x00 not a header\r\n\r\n")
+        assert b"400" in await reader.readline()
+        assert (await get(rig, "/metrics"))[0] == 200
+        assert not caplog.records
+        for _, writer in idle:
+            writer.close()
 
 
 @synchronous

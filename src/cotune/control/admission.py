@@ -40,17 +40,23 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
 
 def report_fault(job: str, report: Report) -> str | None:
     """Why a report from the network must not reach the controller."""
-    counts = (report.witnessed, report.generation, report.announced, report.committed)
+    counts = [report.witnessed, report.generation, report.announced, report.committed]
+    manifests = [report.checkpoint] if report.checkpoint else []
+    if entry := report.entry:
+        saved = entry.configuration
+        if saved.job != job:
+            return "it holds an entry of another job"
+        counts += (saved.generation, saved.version, saved.effective_step)
+        manifests += [entry.checkpoint] if entry.checkpoint else []
+    counts += (manifest.step for manifest in manifests)
     if not all(0 <= count < _MAX_COUNT for count in counts):
         return "a count is out of range"
     if len(report.measurements) > MEASUREMENTS_PER_REPORT:
         return f"it has over {MEASUREMENTS_PER_REPORT} measurements"
-    if report.entry and report.entry.configuration.job != job:
-        return "it holds an entry of another job"
-    for manifest in (report.checkpoint, report.entry.checkpoint if report.entry else None):
-        if manifest and len(manifest.shards) > MAX_SHARDS:
+    for manifest in manifests:
+        if len(manifest.shards) > MAX_SHARDS:
             return f"its checkpoint has over {MAX_SHARDS} shards"
-        if manifest and any(len(s.key) + len(s.digest) > 2 * MAX_TEXT for s in manifest.shards):
+        if any(len(s.key) + len(s.digest) > 2 * MAX_TEXT for s in manifest.shards):
             return "a shard's name is too long"
     for measurement in report.measurements:
         if measurement.job != job:

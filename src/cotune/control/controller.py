@@ -27,7 +27,7 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.core.transactions import Outcome
-from cotune.protocol.messages import GenerationRequest, Report
+from cotune.protocol.messages import LEDGER_BEHIND, GenerationRequest, Report
 from cotune.tuning.policy import Policy
 
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
@@ -171,7 +171,7 @@ class Controller:
         """Note a request for a generation, or return why the job may not run."""
         if request.after > job.generation:
             lost = f"its workers were in generation {request.after}, which the ledger does not hold"
-            return Reason("refused", lost)
+            return Reason(LEDGER_BEHIND, lost)
         if job.cancelled or request.after < job.generation or request.token == job.latest.token:
             return None
         repeated = job.request and job.request.token == request.token

@@ -4,10 +4,13 @@ import asyncio
 import base64
 import contextlib
 import hmac
+import logging
+from collections import deque
 from collections.abc import AsyncIterator
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
@@ -20,6 +23,7 @@ from cotune.core.tickets import Address, derive_key
 from cotune.report.page import render
 
 VIEWER = "viewer"
+MAX_CONNECTIONS = 128
 _PAGE_HEADERS = {"Cache-Control": "no-store", "X-Frame-Options": "DENY"}
 
 
@@ -71,13 +75,36 @@ async def serve_web(
     app = web.Application(middlewares=[authenticate])
     pages = {"/": show_report, "/metrics": show_metrics, "/status": show_status}
     app.add_routes(web.get(path, show) for path, show in pages.items())
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    runner = web.AppRunner(app, access_log=None, logger=_log, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        try:
-            await web.TCPSite(runner, address.host, address.port).start()
-        except OSError as error:
-            raise CotuneError(f"cannot listen on {address}: {error.strerror}") from None
-        yield
+        assert runner.server
+        with contextlib.closing(await _listen(address, runner.server)):
+            yield
     finally:
         await runner.cleanup()
+
+
+async def _listen(address: Address, server: web.Server) -> asyncio.Server:
+    """Only the newest connections stay open, or idle ones could use up the replica's files."""
+    newest: deque[web.RequestHandler] = deque()
+
+    def accept() -> web.RequestHandler:
+        if len(newest) == MAX_CONNECTIONS:
+            newest.popleft().force_close()
+        newest.append(server())
+        return newest[-1]
+
+    try:
+        return await asyncio.get_running_loop().create_server(accept, *address)
+    except OSError as error:
+        raise CotuneError(f"cannot listen on {address}: {error.strerror}") from None
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """A stranger's malformed requests must not fill the log."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+_log = logging.getLogger(__name__)
+_log.addFilter(_is_our_fault)

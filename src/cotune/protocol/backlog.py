@@ -7,7 +7,7 @@ from cotune.core.measurements import Measurement
 from cotune.protocol.messages import MEASUREMENTS_PER_REPORT, Position
 
 # Past this, the oldest go. A divergence never does: no step follows it until a controller answers.
-CAPACITY = 100_000
+CAPACITY = 50_000
 
 
 class Backlog:

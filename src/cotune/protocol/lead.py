@@ -21,7 +21,7 @@ from cotune.core.entries import Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.backlog import Backlog
-from cotune.protocol.messages import REPORT_GAP, GenerationRequest, Report, Update
+from cotune.protocol.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
@@ -69,6 +69,7 @@ class Lead:
         self._reported_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
         self._stopped = False
+        self._alarmed: Reason | None = None
         self._spec: JobSpec | None = None
         self._request: GenerationRequest | None = None
         # The newest entry seen. Its number never decreases.
@@ -190,9 +191,9 @@ class Lead:
             return []
         if contradiction := self._contradiction(update):
             testimony = Report(self._witnessed, entry=self._entry, spec=self._spec)
-            return [Alarm(Reason("ledger-behind", contradiction)), testimony]
-        if update.refusal:
-            return self._stop(update.refusal)
+            return [*self._alarm(Reason(LEDGER_BEHIND, contradiction)), testimony]
+        if refusal := update.refusal:
+            return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
         self._backlog.forget(update.saved)
         work: list[Work] = []
         entry, known = update.entry, self._entry
@@ -293,6 +294,10 @@ class Lead:
         if vouched:
             self._published, self._uploaded = manifest, None
         return vouched
+
+    def _alarm(self, reason: Reason) -> list[Work]:
+        repeated, self._alarmed = reason == self._alarmed, reason
+        return [] if repeated else [Alarm(reason)]
 
     def _stop(self, reason: Reason) -> list[Work]:
         self._stopped = True

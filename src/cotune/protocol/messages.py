@@ -21,6 +21,7 @@ ORIGIN: Position = (0, 0)
 # A lead reports each step at once, but no more often than this share of the control interval.
 REPORT_GAP = 0.25
 MEASUREMENTS_PER_REPORT = 500
+LEDGER_BEHIND = "ledger-behind"
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
@@ -80,7 +81,7 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     wants_checkpoint: bool = False
     # The highest `witnessed` that this controller has heard. Above `entry`, it has lost entries.
     heard_of: int = 0
-    # The job may not run.
+    # The job may not run. With the code LEDGER_BEHIND, another leader may yet let it.
     refusal: Reason | None = None
 
 
