@@ -59,6 +59,7 @@ def sample(run: psutil.Process, out: Path) -> dict[str, float]:
 
 def soak(scenario: Path, out: Path) -> dict[str, object]:
     command = [sys.executable, "-m", "cotune", "run", scenario, "--out", out, "--json"]
+    command += ["--workers-per-process", "1"]
     out.mkdir(parents=True, exist_ok=True)
     samples, started = [], time.monotonic()
     with (out / "results.json").open("w") as results:
