@@ -21,13 +21,14 @@ from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 # A setting this likely to fail is ruled out.
 _RULED_OUT = 0.7
 # What a failure costs: the time to notice it, and a share of the run for the work that is undone.
-_FAILURE_S, _FAILURE_SHARE = 90.0, 0.15
+_FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
 # A choice lasts a while, so it is made for a phase this far ahead.
 _LOOK_AHEAD = 0.1
 # Without a curve or a target, a job is expected to run for this much, or as long again.
 _USUAL_PROGRESS = 500.0
 _LEAST_SHARE_LEFT = 0.03
 _MAX_FAILURES = 32
+_AT_ONCE_STEPS = 1
 # An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
 _OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
 # The odds that a trial which a restart cut short had nothing to do with it.
@@ -49,9 +50,7 @@ class Belief:
         # What the last outlook took in: the family's failures and fits, and the job's own steps.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
         self._next_trial_phase = 0.0
-        family.join(spec.name, memory.trace, spec.offered)
-        if family.target is None:
-            family.target = spec.target_loss
+        family.join(spec, memory.trace)
         for failure in memory.failures:
             family.blame(failure)
 
@@ -115,7 +114,8 @@ class Belief:
         elif memory.trial and (memory.trial.begun or memory.trial.setting == given):
             failure = self._fail(memory.trial.setting, "interrupted", _INTERRUPTED_DOUBT)
         self._observer.rewind(step)
-        memory.trial = memory.setting = memory.first_skipped = None
+        memory.trial = memory.setting = memory.first_skipped = memory.healthy_before = None
+        memory.healthy_steps = 0
         self._alarms = -1
         return failure
 
@@ -135,7 +135,7 @@ class Belief:
 
     def outlook(self, micro_batch_s: float) -> Outlook:
         timing = self.memory.timing
-        own_s, hidden_s = timing.own_and_hidden(self.grid, micro_batch_s)
+        own_s, hidden_s = timing.own_and_hidden(self.grid, micro_batch_s, self.spec.own_codecs)
         log_rates = self._predict()
         progress = self.progress
         progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))
@@ -167,9 +167,11 @@ class Belief:
             yield setting, direct.get(setting, related)
 
     def _fail(self, setting: Setting, kind: FailureKind, doubt: float = 0.0) -> Failure:
-        memory = self.memory
+        memory, after = self.memory, None
+        if kind == "diverged" and memory.healthy_steps <= _AT_ONCE_STEPS:
+            after = memory.healthy_before
         phase = phase_of(self.progress)
-        failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt)
+        failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt, after)
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
         memory.failures = [*others, failure][-_MAX_FAILURES:]
         if memory.trial and memory.trial.setting == setting:

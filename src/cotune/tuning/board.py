@@ -14,6 +14,7 @@ from cotune.tuning.outlook import Outlook
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
 _OFF_LIMITS = 100
+_SURGE_SHARE = 0.006
 
 # The board's arrays, each with the value that a new row starts from. Tables are jobs by settings.
 _TABLES = {"log_steps": 0.0, "barred": np.inf, "own_s": 1.0, "sent_bytes": 0.0}
@@ -100,4 +101,6 @@ class Board:
         crossing_s = sent_bytes * pace[rows, None]
         step_s = queueing.step_time(self.own_s[rows], self.hidden_s[rows, None], crossing_s)
         toll = (price[rows] / self.value[rows])[:, None] * sent_bytes / step_s
+        # A surge in load would catch the job at this setting, and hold it to its floor.
+        toll += _SURGE_SHARE * np.log1p(sent_bytes / (step_s * self.floor[rows, None] + 1.0))
         return np.asarray(self.log_steps[rows] + np.log(step_s) + toll + self.barred[rows])

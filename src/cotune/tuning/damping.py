@@ -16,7 +16,7 @@ _REACTION_S, _DWELL_S, _DWELL_GAIN = 15.0, 60.0, 0.05
 # The share of a link's jobs that may move the same way in one interval.
 _MOVING_SHARE = 0.1
 # Too few jobs to make a herd.
-_FEW_JOBS = 10
+_FEW_JOBS = 7
 
 
 def is_dwelling(now: float, news_at: Reals) -> Mask:

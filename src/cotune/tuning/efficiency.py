@@ -54,14 +54,14 @@ class _Terms(NamedTuple):
 
 
 class Efficiency:
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, own_codecs: bool) -> None:
         self.grid = grid
         knots, rungs = len(_KNOTS), len(grid.rungs)
         self._penalties = knots
         self._lags = self._penalties + rungs * knots
         self._residuals = self._lags + rungs
         self.size = self._residuals + len(grid)
-        self.rungs = priors.Rungs(grid.rungs)
+        self.rungs = priors.Rungs(grid.rungs, own_codecs)
 
     def prior_covariance(self) -> Reals:
         grid = self.grid
@@ -121,7 +121,7 @@ class Efficiency:
 
 
 @lru_cache(maxsize=64)
-def efficiency_for(settings: tuple[Setting, ...]) -> tuple[Efficiency, Reals]:
+def efficiency_for(settings: tuple[Setting, ...], own_codecs: bool) -> tuple[Efficiency, Reals]:
     """A model and its prior covariance, shared by all jobs that are offered the same settings."""
-    model = Efficiency(Grid(settings))
+    model = Efficiency(Grid(settings), own_codecs)
     return model, model.prior_covariance()

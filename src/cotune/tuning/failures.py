@@ -1,8 +1,8 @@
 """Settings that stalled or diverged, and what that says about the others.
 
-A failure has many possible causes: too few bits, too large a batch, both at once, one rung, one
-setting, or a plateau that no setting would pass. Other failures support a cause that explains them
-too. Healthy training under a setting that a cause would have broken refutes it.
+A failure has many possible causes: too few bits, too large or too small a batch, both at once, one
+rung, one setting, or a plateau that no setting would pass. Other failures support a cause that
+explains them too. Healthy training under a setting that a cause would have broken refutes it.
 """
 
 from collections.abc import Sequence
@@ -24,7 +24,9 @@ _VERBS: dict[FailureKind, str] = {
 }
 
 # Prior weights of the kinds of cause.
-_FEW_BITS, _LARGE_BATCH, _BOTH, _ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.4, 0.2, 0.2, 0.1, 0.1, 0.01
+_FEW_BITS, _LARGE_BATCH, _SMALL_BATCH = 0.4, 0.2, 0.03
+_FEW_BITS_IN_LARGE_BATCH, _FEW_BITS_IN_SMALL_BATCH = 0.2, 0.05
+_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.01
 # The odds of a failure that a cause does not explain, against one that it does.
 _COINCIDENCE = 0.05
 # The odds that a clear failure says nothing about its setting.
@@ -44,6 +46,8 @@ class Failure(Struct, frozen=True, array_like=True):
     phase: float
     # The odds that it was no failure at all.
     doubt: float = 0.0
+    # If it came at once on a switch: the setting that had been doing well until then.
+    after: Setting | None = None
 
     @property
     def is_verdict(self) -> bool:
@@ -72,6 +76,8 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
         alike = (diverged == diverged[index]) & (np.arange(len(failures)) != index)
         contradiction = causes @ spans.healthy(failure.phase) / _REFUTING_PHASE
         odds *= np.exp(explains @ (support * alike) - contradiction)
+        if failure.after and failure.after in grid.index:
+            odds *= np.where(causes[:, grid.index[failure.after]], _COINCIDENCE, 1.0)
         # A plateau, the last cause, would stop every setting alike, so it speaks against none.
         blamed = odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt)
         chance = np.maximum(chance, blamed)
@@ -84,10 +90,13 @@ def _causes(grid: Grid) -> tuple[Mask, Reals]:
     large = grid.accumulation >= np.unique(grid.accumulation)[1:, None]
     # Precise rungs seldom fail.
     frailty = 1 / (1 + grid.rungs**2 / 4)
+    by_both = np.repeat(frailty[:-1], len(large))
     kinds = (
         (coarse, frailty[:-1], _FEW_BITS),
         (large, np.ones(len(large)), _LARGE_BATCH),
-        (coarse[:, None] & large, np.repeat(frailty[:-1], len(large)), _BOTH),
+        (~large, np.ones(len(large)), _SMALL_BATCH),
+        (coarse[:, None] & large, by_both, _FEW_BITS_IN_LARGE_BATCH),
+        (coarse[:, None] & ~large, by_both, _FEW_BITS_IN_SMALL_BATCH),
         (grid.bits == grid.rungs[:, None], frailty, _ONE_RUNG),
         (np.eye(len(grid), dtype=bool), frailty[grid.rung_of], _ONE_SETTING),
         (np.ones(len(grid), dtype=bool), np.ones(1), _PLATEAU),

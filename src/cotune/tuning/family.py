@@ -1,13 +1,13 @@
 """Jobs that learn together. A job without a family is a family of one."""
 
 import math
-from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec
 from cotune.tuning.arrays import Reals
 from cotune.tuning.failures import Failure, suspicion
 from cotune.tuning.learner import MAX_ROWS, Learner, most_telling
@@ -33,6 +33,7 @@ class Family:
         self.target: float | None = None
         self._settings = {block.setting for t in self.heritage.traces for block in t.blocks}
         self._settings |= {failure.setting for failure in self.failures}
+        self._own_codecs = False
         self._learner: Learner | None = None
         self.suspicion: Reals = np.zeros(0)
         # Which settings some member has trained under for a while.
@@ -47,7 +48,7 @@ class Family:
     @property
     def learner(self) -> Learner:
         if self._learner is None:
-            self._learner = Learner(self._settings)
+            self._learner = Learner(self._settings, self._own_codecs)
             self.suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
         return self._learner
 
@@ -58,9 +59,12 @@ class Family:
             return math.inf
         return self.news / (_REFIT_PHASE * math.pow(len(self.traces) or 1, 0.75))
 
-    def join(self, job: str, trace: Trace, offered: Iterable[Setting]) -> None:
-        self.traces[job] = trace
-        settings = {*offered, *(block.setting for block in trace.blocks)}
+    def join(self, spec: JobSpec, trace: Trace) -> None:
+        self.traces[spec.name] = trace
+        self._own_codecs = spec.own_codecs
+        if self.target is None:
+            self.target = spec.target_loss
+        settings = {*spec.offered, *(block.setting for block in trace.blocks)}
         if not settings <= self._settings:
             self._settings |= settings
             self._learner = None

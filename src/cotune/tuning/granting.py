@@ -49,7 +49,8 @@ class Granter:
             reason = moves.get(seat.name)
             if reason is None and held.risky and not risky:
                 reason = Reason("kept", f"{held.setting} has done no harm on trial")
-            if reason is None and regrants < _MOST_REGRANTS:
+            # A version that is pending when a job diverges would carry its setting into the restart.
+            if reason is None and not belief.memory.first_skipped and regrants < _MOST_REGRANTS:
                 reason = _regrant(held.grant, due, priority)
                 regrants += reason is not None
             if reason:

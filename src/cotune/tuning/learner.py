@@ -58,8 +58,8 @@ class _Rows:
 class Learner:
     """What the losses of one family, or of one job without a family, have shown."""
 
-    def __init__(self, settings: Iterable[Setting]) -> None:
-        self._model, self._covariance = efficiency_for(tuple(sorted(set(settings))))
+    def __init__(self, settings: Iterable[Setting], own_codecs: bool) -> None:
+        self._model, self._covariance = efficiency_for(tuple(sorted(set(settings))), own_codecs)
         self.grid = self._model.grid
         self._parameters = np.zeros(curve.SIZE + self._model.size)
         self._spreads = np.sqrt(np.r_[np.diag(curve.prior_covariance()), np.diag(self._covariance)])

@@ -57,6 +57,9 @@ class JobMemory(Struct, array_like=True):
     setting: Setting | None = None
     # The setting under which the present run of skipped steps began.
     first_skipped: Setting | None = None
+    # Finite steps under the present setting, and the setting of the finite step before those.
+    healthy_steps: int = 0
+    healthy_before: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
 
@@ -76,6 +79,8 @@ class Observer:
             if memory.setting:
                 lost = steps_lost(memory.setting.accumulation, step.setting.accumulation)
                 self._steps_to_skip += int(lost)
+            if not memory.first_skipped:
+                memory.healthy_before, memory.healthy_steps = memory.setting, 0
             memory.setting = step.setting
             self._recent_losses.clear()
         memory.step = step.step
@@ -84,6 +89,7 @@ class Observer:
             memory.first_skipped = memory.first_skipped or step.setting
             return closed
         memory.first_skipped = None
+        memory.healthy_steps += 1
         self._average_signals(step.signals, step.step)
         if self._steps_to_skip:
             self._steps_to_skip -= 1

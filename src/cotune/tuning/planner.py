@@ -10,13 +10,14 @@ from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Grid, Mask, Reals, steps_lost
 from cotune.tuning.board import Board
 from cotune.tuning.damping import MoveBudget, least_gain
+from cotune.tuning.queueing import step_time
 
 # These bound the time of a pass. The next pass goes on where this one stopped.
 _MOST_ROUNDS, _MOST_CANDIDATES = 8, 80
 # Jobs fall into step and take turns, so they harm each other less than random arrivals would.
 _PRICE = 0.6
 # A setting is expected to last this long, or for the rest of the job.
-_TENURE_S = 300.0
+_TENURE_S = 600.0
 # Added to a jump in accumulation that could instead be walked for free.
 _NEEDLESS_JUMP = 100.0
 
@@ -61,9 +62,12 @@ class Planner:
         board, costs = self.board, self.costs(row)
         current = board.choice[row]
         lost, needless = _switching_costs(board.seats[row].grid.settings)
-        steps_left = board.progress_left[row] * np.exp(board.log_steps[row, current])
-        tenure = min(steps_left, _TENURE_S / self.congestion.step_s[row]) + 1
-        return np.asarray(costs - costs[current] + lost[current] / tenure + needless[current])
+        width, pace = len(costs), self.congestion.pace[row]
+        crossing_s = pace * board.sent_bytes[row, :width]
+        step_s = step_time(board.own_s[row, :width], board.hidden_s[row : row + 1], crossing_s)
+        left_s = board.progress_left[row] * np.exp(board.log_steps[row, :width]) * step_s
+        jump = np.log1p(lost[current] * step_s / np.minimum(left_s, _TENURE_S))
+        return np.asarray(costs - costs[current] + jump + needless[current])
 
     def move(self, row: int, new: int) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""

@@ -3,8 +3,7 @@
 Everything here is a logarithm, as a mean and a standard deviation; NaN means no signal.
 """
 
-import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -23,18 +22,23 @@ _SOUND_SPREAD, _TRUSTED_SPREAD = 0.6, 0.85
 _BROKEN_SPREAD = 3.0
 _BROKEN_SHARE = 0.2
 
-# Extra steps, as a share, that each rung typically costs at the reference accumulation.
-_RUNGS = np.log((1 / 64, 0.125, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0))
-_TYPICAL_PENALTIES = (8.0, 1.5, 0.35, 0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6)
-_LOW_RANK_LAG, _QUANTISER_LAG = 0.6, 0.1
 PENALTY_SPREAD = 1.1
 # Early gradients have few directions, which suits low rank; a quantiser's noise hurts most then.
 _YOUTH_PHASES, _YOUNG_LOW_RANK, _YOUNG_QUANTISER = (2.8, 5.5), -1.0, 0.9
-# The error that a sound rung reports. With error feedback, 1 bit reads 7 and yet is nearly free.
-_QUANTISER_BITS, _QUANTISER_ERRORS = (1, 2, 4, 8, 16), (7.0, 0.48, 0.014, 6e-5, 4e-6)
-_LOW_RANK_ERROR, _LOW_RANK_ERROR_POWER = 0.45, 0.7
-_PENALTY_PER_ERROR = 0.7
-_LARGEST_ERROR_SHIFT = 1.6
+_LOW_RANK_LAG, _QUANTISER_LAG = 0.6, 0.1
+
+# Extra steps, as a share, that a rung typically costs at the reference accumulation, and the error
+# that it typically reports. With error feedback, 1 bit reads 7 and yet is nearly free.
+_QUANTISER_BITS = (1, 2, 4, 8, 16, 32)
+_QUANTISER_PENALTIES = (0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6)
+_QUANTISER_ERRORS = (7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6)
+# Below 1 bit a recording may hold any codec; cotune's own low rank is known to do far better.
+_LOW_BITS = (1 / 64, 1 / 16, 1 / 8, 1 / 2, 1)
+_ANY_PENALTIES, _ANY_ERRORS = (8.0, 2.6, 1.5, 0.35, 0.085), (3.1, 3.1, 1.9, 0.73, 0.45)
+_OWN_PENALTIES, _OWN_ERRORS = (1.5, 0.3, 0.1, 0.03, 0.02), (0.8, 0.6, 0.5, 0.3, 0.25)
+
+_PENALTY_PER_ERROR = 0.9
+_LARGEST_ERROR_SHIFT = 2.0
 # Theory fixes a quantiser's error to within this, so a larger gap is the signal's fault.
 _QUANTISER_SLACK = 1.0
 
@@ -60,12 +64,23 @@ def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
 class Rungs:
     """What is usual for each of some rungs."""
 
-    def __init__(self, bits: Reals) -> None:
+    def __init__(self, bits: Reals, own_codecs: bool) -> None:
         self._low_rank = bits < 1
         self.lag = np.where(self._low_rank, _LOW_RANK_LAG, _QUANTISER_LAG)
         self._youth = np.where(self._low_rank, _YOUNG_LOW_RANK, _YOUNG_QUANTISER)
-        self._penalty = np.interp(np.log(bits), _RUNGS, np.log(_TYPICAL_PENALTIES))
-        self._error = np.array([_typical_error(each) for each in bits.tolist()])
+        penalties, errors = (
+            (_OWN_PENALTIES, _OWN_ERRORS) if own_codecs else (_ANY_PENALTIES, _ANY_ERRORS)
+        )
+        self._penalty = np.where(
+            self._low_rank,
+            _look_up(bits, _LOW_BITS, penalties),
+            _look_up(bits, _QUANTISER_BITS, _QUANTISER_PENALTIES),
+        )
+        self._error = np.where(
+            self._low_rank,
+            _look_up(bits, _LOW_BITS, errors),
+            _look_up(bits, _QUANTISER_BITS, _QUANTISER_ERRORS),
+        )
 
     def penalty(self, rung: Indices, codec_error: Reals, phase: Reals) -> Reals:
         """The extra steps that a rung costs, as a share: the usual, moved by an unusual error."""
@@ -79,13 +94,17 @@ class Rungs:
 
 def error_bias(codec_errors: Mapping[float, float]) -> float:
     """How far the signal reads too high, as the quantisers' known errors reveal it."""
-    gaps = [error - _typical_error(bits) for bits, error in codec_errors.items() if 2 <= bits <= 8]
+    gaps = [
+        error - _quantiser_error(bits) for bits, error in codec_errors.items() if 2 <= bits <= 8
+    ]
     bias = sum(gaps) / (len(gaps) or 1)
     return bias * min(1.0, max(0.0, abs(bias) / _QUANTISER_SLACK - 1))
 
 
 @lru_cache(maxsize=256)
-def _typical_error(bits: float) -> float:
-    if bits < 1:
-        return math.log(_LOW_RANK_ERROR) - _LOW_RANK_ERROR_POWER * math.log(max(bits, 1 / 16))
-    return float(np.interp(math.log(bits), np.log(_QUANTISER_BITS), np.log(_QUANTISER_ERRORS)))
+def _quantiser_error(bits: float) -> float:
+    return float(_look_up(np.array(bits), _QUANTISER_BITS, _QUANTISER_ERRORS))
+
+
+def _look_up(bits: Reals, known_bits: Sequence[float], values: Sequence[float]) -> Reals:
+    return np.asarray(np.interp(np.log(bits), np.log(known_bits), np.log(values)))

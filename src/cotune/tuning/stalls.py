@@ -34,7 +34,7 @@ _REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
 # Each earlier stall nearby makes a rest less likely, and a plateau more: it is awaited for longer.
 _REST_AGAIN, _PATIENCE_GROWTH, _MOST_PATIENCE = 0.3, 1.15, 16.0
 # Evidence against one of several settings that is enough for a verdict, and enough for a doubt.
-_CLEAR_EVIDENCE, _SOME_EVIDENCE = 2.0, 0.7
+_CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.7, 10.0
 # The odds, before any evidence, that a setting which a job leaves had stalled.
 _STALL_ODDS = 0.1
 # A point's variance over the median square of its distance from its neighbours' line.
@@ -119,10 +119,14 @@ def blame(
         progress[block.setting] += block.progress
     rest = flat.rest * _REST_AGAIN**earlier
     for setting, made in progress.items():
-        evidence = flat.evidence * made / sum(progress.values())
-        if flat.is_stall and (evidence >= _CLEAR_EVIDENCE or made == max(progress.values())):
+        # A stretch can be flat on the whole, however surely, with a short healthy part in it.
+        evidence = min(flat.evidence, _MOST_EVIDENCE) * made / sum(progress.values())
+        is_clear = made == max(progress.values()) or (
+            evidence >= _CLEAR_EVIDENCE and setting != current
+        )
+        if flat.is_stall and is_clear:
             yield setting, "stalled", rest + math.exp(1 - evidence)
-        elif evidence >= _SOME_EVIDENCE and (flat.is_stall or setting != current):
+        elif evidence >= _SOME_EVIDENCE and setting != current:
             yield setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS
 
 

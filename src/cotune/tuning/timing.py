@@ -23,6 +23,8 @@ _MAX_BINS = 14
 _HIDDEN_EVIDENCE = 0.5
 _HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
+# Our low-rank codec's time grows as this power of its bits.
+_RANK_POWER = 0.75
 
 
 class Mean(Struct, array_like=True):
@@ -89,10 +91,12 @@ class Timing(Struct, array_like=True):
             return 0.0, 0.0
         return min(self.busy_s.value / step_s, 1.0), self.sent_bytes.value / step_s
 
-    def own_and_hidden(self, grid: Grid, micro_batch_s: float) -> tuple[Reals, float]:
+    def own_and_hidden(
+        self, grid: Grid, micro_batch_s: float, own_codecs: bool
+    ) -> tuple[Reals, float]:
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
         rest_s, hidden_s = self._rest_and_hidden()
-        codec_s = np.array([self._codec_at(bits) for bits in grid.rungs.tolist()])
+        codec_s = np.array([self._codec_at(bits, own_codecs) for bits in grid.rungs.tolist()])
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
         return compute_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
 
@@ -118,7 +122,7 @@ class Timing(Struct, array_like=True):
             best = 0
         return float(rest[best]), float(knees[best])
 
-    def _codec_at(self, bits: float) -> float:
+    def _codec_at(self, bits: float, own_codecs: bool) -> float:
         """As measured; else as at the nearest rung, if possible of the same kind of codec."""
         if bits in self.codec_s:
             return self.codec_s[bits].value
@@ -128,7 +132,9 @@ class Timing(Struct, array_like=True):
         def distance(other: float) -> tuple[bool, float]:
             return _kind(other) != _kind(bits), abs(math.log(other / bits))
 
-        return self.codec_s[min(self.codec_s, key=distance)].value
+        nearest = min(self.codec_s, key=distance)
+        is_ranked = own_codecs and max(bits, nearest) < 1
+        return self.codec_s[nearest].value * math.pow(bits / nearest, _RANK_POWER * is_ranked)
 
 
 def _kind(bits: float) -> int:
