@@ -192,7 +192,7 @@ def test_the_trace_covers_a_long_run_in_bounded_room():
     job.step(loss=NAN)
     job.step(998, loss=1.0)
     world.settle()
-    spans = world.controller.jobs["job"].trace.between(0, 10**9)
+    spans = world.controller.jobs["job"].trace.spans()
     assert len(spans) <= MAX_SPANS + RECENT_STEPS
     assert [span.first for span in spans] == [1] + [span.last + 1 for span in spans[:-1]]
     assert (spans[-1].first, spans[-1].last) == (3000, 3000)

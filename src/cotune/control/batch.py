@@ -6,7 +6,7 @@ from cotune.control.records import KEPT_ENTRIES, FleetRecord, Memory
 from cotune.protocol.messages import Position
 
 # Small writes cost little more time than one large one, and far less of etcd's memory.
-_FULL_BYTES = 16_000
+_FULL_BYTES = 12_000
 
 
 class Batch:

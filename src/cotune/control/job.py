@@ -24,7 +24,8 @@ class Job:
         self.saved = self.latest = record
         self.trace = Trace()
         self.saved_position = self.trace.position
-        self.trace_parts = 0
+        # Steps since the trace was last written, and writes since it was last written whole.
+        self.untraced = self.trace_parts = 0
         # The newest measurement that the policy has been given.
         self.observed = ORIGIN
         # The policy's memory, while the policy does not hold the job.
@@ -168,6 +169,7 @@ class Job:
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
             self.trace.add(measurement)
+            self.untraced += 1
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)
             if diverged and not self.diverged:

@@ -10,9 +10,11 @@
     state/job/NAME/steps-N         the steps since that was saved
     entry/NAME/NUMBER              Entry; a job's last KEPT_ENTRIES are kept
 
-A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack.
+A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack,
+or the byte "z" and all that, deflated.
 """
 
+import zlib
 from typing import TypeVar
 from urllib.parse import quote, unquote
 
@@ -36,6 +38,8 @@ FLEET = STATE + "fleet"
 _JOBS = STATE + "job/"
 
 _FORMAT_BYTE = bytes([FORMAT])
+_DEFLATED = b"z"
+_WORTH_DEFLATING = 400
 _encoder = msgspec.msgpack.Encoder()
 Value = TypeVar("Value")
 
@@ -79,7 +83,14 @@ def encode(value: object) -> bytes:
     return _FORMAT_BYTE + _encoder.encode(value)
 
 
+def deflate(value: bytes) -> bytes:
+    """The same value in about half the room. The simulator has no need to spend time on it."""
+    return _DEFLATED + zlib.compress(value, 1) if len(value) >= _WORTH_DEFLATING else value
+
+
 def decode(key: str, value: bytes, kind: type[Value]) -> Value:
+    if value.startswith(_DEFLATED):
+        value = zlib.decompress(memoryview(value)[1:])
     if value[:1] != _FORMAT_BYTE:
         found = value[0] if value else "none"
         raise CotuneError(f"ledger key {key} has format {found}; this version reads {FORMAT}")

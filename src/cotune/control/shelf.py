@@ -34,13 +34,12 @@ def record_parts(job: Job) -> Iterator[tuple[str, object]]:
 
 def trace_part(job: Job) -> tuple[str, object]:
     """The key and value that save the job's trace up to its newest step."""
-    prefix, recent = records.job_prefix(job.name), job.trace.recent
-    unsaved = [span for span in recent if (span.generation, span.last) > job.saved_position]
-    if len(unsaved) == len(recent) or job.trace_parts == TRACE_PARTS:
+    prefix, unsaved, job.untraced = records.job_prefix(job.name), job.untraced, 0
+    if unsaved >= len(job.trace.recent) or job.trace_parts == TRACE_PARTS:
         job.trace_parts = 0
         return prefix + "trace", job.trace
     job.trace_parts += 1
-    return f"{prefix}steps-{job.trace_parts}", unsaved
+    return f"{prefix}steps-{job.trace_parts}", job.trace.last_steps(unsaved)
 
 
 def load_jobs(

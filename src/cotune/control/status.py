@@ -117,7 +117,7 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
 
 def job_status(job: Job, now: float) -> JobStatus:
     spec = job.saved.spec or (job.request.spec if job.request else None)
-    recent = job.trace.recent[-_LOSS_STEPS:]
+    recent = job.trace.last_steps(_LOSS_STEPS)
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
     return JobStatus(
         name=job.name,
@@ -151,7 +151,7 @@ def explain(
     entries = [entry for entry in entries if entry not in earlier[:-1]]
     return Explanation(
         job=job_status(job, now),
-        steps=tuple(map(_steps, job.trace.between(first, last))),
+        steps=tuple(_steps(s) for s in job.trace.spans() if s.last >= first and s.first <= last),
         entries=tuple(
             Choice(e.number, e.kind, e.configuration, e.checkpoint.step if e.checkpoint else None)
             for e in entries

@@ -6,6 +6,7 @@ The newest steps are kept one by one. The whole run is kept in spans, which wide
 from copy import copy
 from math import isfinite
 
+import msgspec
 from msgspec import Struct
 
 from cotune.core.configuration import Setting
@@ -53,11 +54,18 @@ class Span(Struct, array_like=True, gc=False):
         return self.loss is not None and not isfinite(self.loss)
 
 
+_pack = msgspec.msgpack.Encoder().encode
+_unpack = msgspec.msgpack.Decoder(Span).decode
+
+
 class Trace(Struct):
+    """Spans are held encoded, in a third of the memory."""
+
     position: Position = ORIGIN
-    recent: list[Span] = []
-    # Every step before `recent`, `width` to a span.
-    earlier: list[Span] = []
+    recent: list[bytes] = []
+    # Every step before `recent`, `width` to a span, of which the last is still `filling`.
+    earlier: list[bytes] = []
+    filling: Span | None = None
     width: int = 1
 
     def add(self, measurement: Measurement) -> None:
@@ -83,23 +91,29 @@ class Trace(Struct):
 
     def append(self, step: Span) -> None:
         self.position = (step.generation, step.last)
-        self.recent.append(step)
+        self.recent.append(_pack(step))
         if len(self.recent) > RECENT_STEPS:
-            self._age(self.recent.pop(0))
+            self._age(_unpack(self.recent.pop(0)))
 
-    def between(self, first: int, last: int) -> list[Span]:
-        """The spans that touch these steps, oldest first."""
-        spans = self.earlier + self.recent
-        return [copy(span) for span in spans if span.last >= first and span.first <= last]
+    def last_steps(self, count: int = RECENT_STEPS) -> list[Span]:
+        return list(map(_unpack, self.recent[-count:]))
 
-    def _age(self, span: Span) -> None:
-        earlier = self.earlier
-        if earlier and earlier[-1].steps < self.width:
-            earlier[-1].absorb(span)
+    def spans(self) -> list[Span]:
+        """All of them, oldest first."""
+        filling = [copy(self.filling)] if self.filling else []
+        return [*map(_unpack, self.earlier), *filling, *self.last_steps()]
+
+    def _age(self, step: Span) -> None:
+        filling = self.filling
+        if filling and filling.steps < self.width:
+            filling.absorb(step)
             return
-        if len(earlier) == MAX_SPANS:
-            for left, right in zip(earlier[::2], earlier[1::2], strict=True):
+        self.filling = step
+        if filling:
+            self.earlier.append(_pack(filling))
+        if len(self.earlier) == MAX_SPANS:
+            spans = list(map(_unpack, self.earlier))
+            for left, right in zip(spans[::2], spans[1::2], strict=True):
                 left.absorb(right)
-            del earlier[1::2]
+            self.earlier = list(map(_pack, spans[::2]))
             self.width *= 2
-        earlier.append(span)

@@ -143,7 +143,7 @@ class Tuner:
 
 def _cause(job: Job, request: GenerationRequest) -> StartCause:
     """A lead in a new process knows nothing of the generation before."""
-    recent = job.trace.recent
+    recent = job.trace.last_steps(1)
     if recent and recent[-1].diverged and recent[-1].generation == job.generation:
         return "diverged"
     return "lost-worker" if request.cause == "first" and job.generation else request.cause

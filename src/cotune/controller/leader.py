@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 import structlog
+from msgspec.structs import replace
 
 from cotune.control import records, status
 from cotune.control.controller import Controller
@@ -146,7 +147,9 @@ class Leader:
             case Send():
                 self._send(work)
             case Transaction():
-                outcome = self.term.commit(work)
+                put = {key: records.deflate(value) for key, value in work.put.items()}
+                self._metrics.written.inc(sum(map(len, put.values())))
+                outcome = self.term.commit(replace(work, put=put))
                 outcome.add_done_callback(partial(self._written, work, now()))
             case Collect():
                 self._collector.add(work)
@@ -163,7 +166,6 @@ class Leader:
         self._step(partial(self.controller.written, now(), transaction.id, outcome))
         if outcome is Outcome.SAVED:
             self._metrics.write_s.observe(now() - began)
-            self._metrics.written.inc(sum(map(len, transaction.put.values())))
             for key, value in transaction.put.items():
                 if entry := records.decode_entry(key, value):
                     self._note(entry)

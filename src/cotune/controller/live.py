@@ -94,7 +94,7 @@ def _figures(controller: Controller, now: float) -> list[Figure]:
 def _steps(job: Job, since: float) -> Iterator[StepPoint]:
     """Newest first. Leads report only durations, so these are laid back from the last report."""
     at = job.progress.heard_at
-    for span in reversed(job.trace.earlier + job.trace.recent):
+    for span in reversed(job.trace.spans()):
         if at <= since:
             return
         yield StepPoint(at, min(span.seconds, at - since), span.setting, span.loss)

@@ -50,7 +50,7 @@ class Metrics(Collector):
         self.leading = Gauge("cotune_leading", "1 on the replica that leads", registry=registry)
         self.terms = Counter("cotune_terms", "Times this replica took the lead", registry=registry)
         self.entries = Counter("cotune_entries", "Entries saved", ["kind"], registry=registry)
-        self.written = Counter("cotune_ledger_written_bytes", "Bytes saved", registry=registry)
+        self.written = Counter("cotune_ledger_written_bytes", "Bytes sent", registry=registry)
         self.errors = Counter(
             "cotune_errors", "Faults that were logged and survived", ["where"], registry=registry
         )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import resource
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -45,6 +46,9 @@ class ReplicaPlan:
 
 async def run_replica(plan: ReplicaPlan) -> None:
     """Until cancelled."""
+    # Each lead holds a connection, and a shell's usual limit is 1,024 files.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     replica = _Replica(plan)
     # Imported modules live for ever, and walking them would be most of each full collection.
     gc.freeze()
