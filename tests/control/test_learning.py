@@ -176,7 +176,7 @@ def test_a_new_leader_loads_the_very_trace_that_was_saved(step_s):
     world = World()
     job = world.start()
     for save in range(2 * TRACE_PARTS + 3):
-        job.step(round(SAVE_EVERY_S / step_s) + 1, step_s, loss=save)
+        job.step(round(SAVE_EVERY_S / step_s) + 1, step_s, loss=float(save))
         world.settle()
         world.tick()
         world.settle()
