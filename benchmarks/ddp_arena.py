@@ -113,7 +113,7 @@ class Arena:
             if result["violations"]:
                 sys.exit(f"the run broke a promise: {result['violations'][0]}")
             outcomes = {
-                job["name"]: _last_object(run / "logs" / f"job-{number}-rank-0.log") | job
+                job["name"]: job | _last_object(run / "logs" / f"job-{number}-rank-0.log")
                 for number, job in enumerate(result["jobs"])
             }
             if self.out:

@@ -1,0 +1,84 @@
+import json
+import math
+
+import pytest
+from typer.testing import CliRunner
+
+from cotune.cli.main import app
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
+from cotune.scenario.recording_csv import read_recording
+
+OWN_MODEL = """
+from dataclasses import replace
+from functools import partial
+import torch
+from cotune.workloads.workload import Workload
+
+inputs = torch.randn(4096, 64, generator=torch.Generator().manual_seed(0))
+
+def loss(model, batch):
+    return (model(batch) - batch.roll(1, 1)).square().mean(1).sum(), len(batch)
+
+SHIFT = Workload(
+    name="shift",
+    model=partial(torch.nn.Linear, 64, 64),
+    optimizer=torch.optim.SGD,
+    samples=4000,
+    batch=lambda numbers: inputs[numbers],
+    held_out=lambda: [inputs[4000:]],
+    loss=loss,
+    target_loss=0.1,
+    batch_size=32,
+    learning_rate=1.0,
+    warm_up_steps=0,
+)
+UNSTABLE = replace(SHIFT, learning_rate=1e6, max_grad_norm=None)
+"""
+
+
+@pytest.fixture
+def record(tmp_path, monkeypatch):
+    (tmp_path / "own_model.py").write_text(OWN_MODEL)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def run(arguments):
+        command = ["record", *arguments.split(), "--json"]
+        return json.loads(CliRunner().invoke(app, command, catch_exceptions=False).stdout)
+
+    return run
+
+
+def test_a_users_own_model_gives_a_recording_that_can_be_replayed(record, tmp_path):
+    result = record("own_model:SHIFT --out r.csv --bits 32 --bits 2 --accumulation 1 --accumulation 4")
+    steps = {(run["bits"], run["accumulation"]): run["steps"] for run in result["runs"]}
+    assert steps[32, 4] < 0.7 * steps[32, 1]
+    runs = {run.setting: run for run in read_recording(tmp_path / "r.csv").runs}
+    assert len(runs) == 4 and all(run.lowest_loss < 0.1 for run in runs.values())
+    assert runs[Setting(2, 1)].codec_errors[-1] == pytest.approx(0.135, rel=0.2)
+    # Each of the 64 inputs adds noise as large as the signal, in a batch of 32.
+    assert runs[Setting(32, 1)].noise_scales[-1] == pytest.approx(2, rel=0.5)
+
+
+def test_a_run_that_diverges_is_recorded_as_such(record, tmp_path):
+    result = record("own_model:UNSTABLE --out r.csv --bits 0.5 --accumulation 1")
+    assert result["runs"][0]["steps"] is None
+    assert read_recording(tmp_path / "r.csv").runs[0].diverges_at < math.inf
+
+
+def test_a_recording_is_added_to_but_never_overwritten(record, tmp_path):
+    record("own_model:SHIFT --out r.csv --bits 32 --accumulation 4")
+    before = (tmp_path / "r.csv").read_text()
+    with pytest.raises(InputError, match="--resume"):
+        record("own_model:SHIFT --out r.csv --bits 8 --accumulation 4")
+    record("own_model:SHIFT --out r.csv --bits 8 --accumulation 4 --resume")
+    assert set(before.splitlines()) < set((tmp_path / "r.csv").read_text().splitlines())
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"), [("--out r.csv --bits 3", "not a rung"), ("--out no/r.csv", "folder")]
+)
+def test_bad_options_are_refused_before_any_training(record, arguments, cause):
+    with pytest.raises(InputError, match=cause):
+        record(f"own_model:SHIFT {arguments}")

@@ -1,0 +1,67 @@
+import json
+import math
+import subprocess
+import sys
+from dataclasses import replace
+
+import pytest
+import torch
+
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
+from cotune.workloads.catalogue import WORKLOADS, find
+from cotune.workloads.emulation import EmulatedJob
+from cotune.workloads.judge import Judge
+
+
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_a_sample_is_the_same_in_any_batch(name):
+    workload = WORKLOADS[name]
+    together = workload.batch([7, workload.samples - 1])
+    alone = workload.batch([workload.samples - 1])
+    for both, one in zip(together, alone, strict=True):
+        torch.testing.assert_close(both[1:], one)
+    loss, count = workload.loss(workload.seeded_model(0), together)
+    assert workload.target_loss < loss.item() / count < 7
+
+
+def test_low_rank_learns_about_as_fast_as_fp32():
+    workload, losses = WORKLOADS["tiny-lm"], {}
+    for bits in (32, 0.5):
+        job = EmulatedJob(workload, Setting(bits, 1), seed=0)
+        for _ in range(80):
+            job.step()
+        losses[bits] = workload.held_out_loss(job.model)
+    assert losses[32] < 2.7 and losses[0.5] < losses[32] + 0.08
+
+
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [("wide", "give one of tiny-lm"), ("absent:x", "No module named"), ("os:sep", "is a str")],
+)
+def test_a_wrong_name_says_why(name, cause):
+    with pytest.raises(InputError, match=cause):
+        find(name)
+
+
+@pytest.mark.parametrize("curve", [lambda n: 5 * n**-0.16, lambda n: 1.2 + 400 / n])
+def test_the_judge_evaluates_seldom_and_yet_stops_within_3_percent(curve):
+    def loss(batches, _):
+        return torch.tensor(curve(batches.count)), 1
+
+    counter = torch.nn.Module()
+    judge = Judge(replace(WORKLOADS["tiny-lm"], loss=loss, held_out=lambda: [0], target_loss=1.6))
+    counter.count = 0
+    while not judge.reached:
+        counter.count += 1
+        judge.begin_step()
+        judge.end_step(counter, accumulation=1)
+    exact = next(n for n in range(1, 10_000) if curve(n) <= 1.6)
+    assert exact <= judge.batches <= math.ceil(1.03 * exact)
+    assert len(judge.outcome()["curve"]) <= 12
+
+
+def test_a_workload_trains_alone_from_the_command_line():
+    command = [sys.executable, "-m", "cotune.workloads", "tiny-lm", "--target-loss", "2.7"]
+    outcome = json.loads(subprocess.check_output(command))
+    assert outcome["reached"] and outcome["held_out_loss"] <= 2.7
