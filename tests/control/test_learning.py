@@ -180,9 +180,9 @@ def test_a_new_leader_loads_the_very_trace_that_was_saved(step_s):
         world.settle()
         world.tick()
         world.settle()
-        trace = world.controller.jobs["job"].trace
+        spans = world.controller.jobs["job"].trace.spans()
         world.elect()
-        assert world.controller.jobs["job"].trace == trace
+        assert world.controller.jobs["job"].trace.spans() == spans
 
 
 def test_the_trace_covers_a_long_run_in_bounded_room():
