@@ -57,3 +57,5 @@ class FleetSpec(Struct, frozen=True):
     seed: int = 0
     # The one pod that has the checkpoint store. None: every pod reaches it without the spine.
     store_pod: int | None = None
+    # Older ended jobs are forgotten, and their checkpoints deleted. None keeps them all.
+    ended_jobs_kept: int | None = None
