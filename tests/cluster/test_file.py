@@ -1,10 +1,12 @@
 import asyncio
+import os
 import re
 from pathlib import Path
 
 import pytest
 
 from cotune.cluster import create_cluster, find_cluster, issue_ticket
+from cotune.cluster.files import write_private
 from cotune.cluster.folder import check_file, new_secret
 from cotune.cluster.model import S3Key
 from cotune.core.errors import InputError
@@ -58,6 +60,15 @@ def test_a_generated_file_gives_back_its_fleet(tmp_path):
 def test_a_mistake_is_named(tmp_path, old, new, message):
     with pytest.raises(InputError, match=f"cluster.toml: .*{message}"):
         cluster_of(EXAMPLE.replace(old, new), tmp_path)
+
+
+def test_a_private_file_never_replaces_a_link_or_a_pipe(tmp_path):
+    (link := tmp_path / "link").symlink_to(target := tmp_path / "target")
+    write_private(link, b"ticket")
+    assert link.is_symlink() and target.read_bytes() == b"ticket"
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with pytest.raises(OSError, match="not a regular file"):
+        write_private(pipe, b"ticket")
 
 
 def test_a_secret_is_never_replaced(tmp_path):

@@ -12,7 +12,7 @@ from aetcd import rpc
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.copies import Copies, revision_of
-from cotune.cluster.files import PRIVATE_FILE, hold_lock, make_folder, publish
+from cotune.cluster.files import drafting, hold_lock, make_folder
 from cotune.cluster.folder import first_controller
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import ensure_programs
@@ -29,17 +29,16 @@ _BLOCK_BYTES = 1 << 20
 
 async def back_up(cluster: Cluster, path: Path) -> int:
     """Write every write saved so far to `path`, while the cluster runs; return its size."""
-    members, draft = Members(cluster.ledger), path.with_name(path.name + ".new")
+    members = Members(cluster.ledger)
     try:
         # The member that answers this has applied all that was saved before.
         await asyncio.wait_for(read_seat(members), _QUORUM_TIMEOUT_S)
         snapshot = members.preferred.maintenance.Snapshot
-        draft.touch(PRIVATE_FILE)
-        with draft.open("wb") as file:
+        with drafting(path) as draft, draft.open("wb") as file:
             async for part in snapshot(rpc.SnapshotRequest(), timeout=_SNAPSHOT_TIMEOUT_S):
                 file.write(part.blob)
-        _verify(draft)
-        publish(draft, path)
+            file.flush()
+            _verify(draft)
     except TimeoutError:
         raise CotuneError("no majority of the ledger's replicas answers") from None
     except grpc.RpcError as error:
@@ -47,8 +46,6 @@ async def back_up(cluster: Cluster, path: Path) -> int:
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from None
     finally:
-        if draft.is_file():
-            draft.unlink()
         await members.close()
     return path.stat().st_size
 

@@ -13,7 +13,7 @@ import structlog
 from msgspec import Struct
 
 from cotune.cluster.children import ProgramFailed, output_of
-from cotune.cluster.files import make_folder, publish, write_private
+from cotune.cluster.files import drafting, make_folder, write_private
 from cotune.cluster.programs import snapshot_tool
 from cotune.core.errors import CotuneError
 from cotune.protocol.rejoin import Position
@@ -93,7 +93,8 @@ class Copies:
         folder = self.draft()
         database = _database(folder)
         make_folder(database.parent)
-        publish(Path(shutil.copy(backup, folder)), database)
+        with drafting(database) as draft:
+            shutil.copyfile(backup, draft)
         self.seal(folder, epoch)
 
     def _folders(self) -> list[Path]:

@@ -1,29 +1,38 @@
 """Files that survive a power cut whole or not at all, and the lock on a running process."""
 
 import contextlib
+import errno
 import fcntl
 import os
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 from cotune.core.errors import CotuneError
 
-PRIVATE_FILE = 0o600
 PRIVATE_FOLDER = 0o700
 
 
 def write_private(path: Path, content: bytes) -> None:
-    draft = path.with_name(path.name + ".new")
-    draft.unlink(missing_ok=True)
-    draft.touch(PRIVATE_FILE)
-    draft.write_bytes(content)
-    publish(draft, path)
+    with drafting(path) as draft:
+        draft.write_bytes(content)
 
 
-def publish(draft: Path, path: Path) -> None:
-    sync(draft)
-    draft.replace(path)
-    sync(path.parent)
+@contextlib.contextmanager
+def drafting(path: Path) -> Iterator[Path]:
+    """A file that only its owner can read, which becomes `path` if the block succeeds."""
+    if path.exists() and not path.is_file():
+        raise OSError(errno.EINVAL, "it is not a regular file")
+    path = path.resolve()
+    descriptor, name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    try:
+        yield Path(name)
+        os.fsync(descriptor)
+        os.replace(name, path)
+        sync(path.parent)
+    finally:
+        os.close(descriptor)
+        Path(name).unlink(missing_ok=True)
 
 
 def make_folder(path: Path) -> None:

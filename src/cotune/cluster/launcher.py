@@ -15,7 +15,6 @@ from cotune.cluster.children import running
 from cotune.cluster.files import hold_lock, lock_holder, make_folder
 from cotune.cluster.folder import FILE_NAME, find_cluster
 from cotune.cluster.model import Cluster, Node
-from cotune.cluster.programs import ensure_programs
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError, InputError
 
@@ -50,7 +49,6 @@ def check_can_start(cluster: Cluster, nodes: Sequence[Node]) -> None:
 async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[str], None]) -> None:
     """Until cancelled. A node that ends is started again."""
     with hold_lock(cluster.folder / _LAUNCHER_LOCK, "the cluster"):
-        await ensure_programs()
         await race(*(_keep_one_running(cluster, node, say) for node in nodes))
 
 

@@ -51,7 +51,8 @@ class LedgerSupervisor:
         self._excused_until = 0.0
         self._reports: Sequence[NodeReport | Unreachable] = ()
         self._wait = rejoin.Wait("nothing-to-do")
-        self._failure = ""
+        # Why its member last stopped, until it serves again; and whether it is between two tries.
+        self._failure, self._resting = "", False
 
     async def run(self) -> None:
         pause = _FIRST_RETRY_S
@@ -65,7 +66,9 @@ class LedgerSupervisor:
                 self._failure = str(error) or "timed out"
                 _log.warning("member_stopped", why=self._failure)
             self._enter(Phase.STARTING)
+            self._resting = True
             await asyncio.sleep(pause)
+            self._resting = False
 
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
@@ -187,9 +190,10 @@ class LedgerSupervisor:
         fields: dict[str, Any] = {"ledger": self._report(), "etcd_cluster": self._etcd_cluster}
         if self._phase is Phase.SERVING:
             return NodeReport(state="serving", **fields)
+        if self._failure and self._resting:
+            return NodeReport(state="failing", detail=self._failure, **fields)
         if self._phase is Phase.STARTING:
-            detail = self._failure and f"trying again: {self._failure}"
-            return NodeReport(state="starting", detail=detail or "catching up", **fields)
+            return NodeReport(state="starting", detail="catching up", **fields)
         needs = self._wait.replicas if self._wait.why == "missing" else ()
         detail = self._explain_wait() + (self._failure and f" (its last try: {self._failure})")
         return NodeReport(state="waiting", detail=detail, needs=needs, **fields)

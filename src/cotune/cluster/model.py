@@ -1,6 +1,5 @@
 """A cluster as its folder describes it: the cluster file, and one secret."""
 
-import hashlib
 import re
 import sys
 from dataclasses import dataclass, field
@@ -126,7 +125,8 @@ class Cluster:
 
     def store_access(self, job: str, s3_key: S3Key | None = None) -> StoreAccess:
         """In Garage each job has its own bucket and key; in another service, its own prefix."""
-        name = f"job-{hashlib.sha256(job.encode()).hexdigest()[:32]}"
+        # From the secret, so that clusters that share a bucket never collect each other's shards.
+        name = "job-" + self.key(f"store-name:{job}").hex()[:32]
         if (s3 := self.file.checkpoints.s3) is None:
             endpoints = tuple(f"http://{table.address}" for table in self.file.stores)
             bucket, region, prefix = name, GARAGE_REGION, ""

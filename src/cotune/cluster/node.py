@@ -42,6 +42,8 @@ async def _run(cluster: Cluster, node: Node) -> None:
 def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
     from cotune.controller.replica import ReplicaPlan, run_replica
 
+    # A missing S3 key should fail now, not at the first collection.
+    cluster.store_access("")
     table = cluster.file.controllers[number]
     plan = ReplicaPlan(
         replica=number,

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 from pydantic import AfterValidator, Field, StringConstraints, model_validator
 
 from cotune.core.tickets import Address
-from cotune.scenario.files import Integer, PositiveSeconds, Rate, Table
+from cotune.scenario.files import AnyCase, Integer, PositiveSeconds, Rate, Table
 from cotune.scenario.schema import MAX_PODS, Fraction, Index, Period
 
 CONTROLLER_COUNTS = (3, 5)
@@ -126,7 +126,7 @@ class PodTable(Table):
 
 class FleetTable(Table):
     control_interval: Period = 1.0
-    policy: Text = "joint"
+    policy: Annotated[Text, AnyCase] = "joint"
     seed: Index = 0
     buffer: PositiveSeconds = 0.01
     protect_tenants: bool = False
