@@ -1,6 +1,7 @@
 """One job's checkpoints. An object's name holds its hash, so it is never rewritten differently."""
 
 import asyncio
+import logging
 import math
 import random
 import re
@@ -20,11 +21,14 @@ PATIENCE_S = 120.0
 
 _FIRST_PAUSE_S = 0.1
 _LONGEST_PAUSE_S = 2.0
+_WARN_EVERY_S = 30.0
 _FOLDER = "checkpoints-v1"
 _NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[^/]+$")
 _SYNCED = ".synced"
 
 T = TypeVar("T")
+
+_log = logging.getLogger(__name__)
 
 
 class Store:
@@ -94,7 +98,7 @@ class Store:
 
     async def _anywhere(self, action: str, attempt: Callable[[Bucket], Awaitable[T]]) -> T:
         clock = asyncio.get_running_loop().time
-        pause, deadline = _FIRST_PAUSE_S, None
+        pause, deadline, warn_at = _FIRST_PAUSE_S, None, clock() + _WARN_EVERY_S
         while True:
             failures: dict[str, Failure] = {}
             for bucket in tuple(self._buckets):
@@ -107,9 +111,12 @@ class Store:
                 self._buckets.remove(bucket)
                 self._buckets.append(bucket)
             deadline = deadline or clock() + self._patience
+            answers = "; ".join(f"{where}: {why}" for where, why in sorted(failures.items()))
             if clock() >= deadline or _waiting_is_no_cure(failures.values()):
-                answers = "; ".join(f"{where}: {why}" for where, why in sorted(failures.items()))
                 raise StoreError(f"cannot {action}: {answers}")
+            if clock() >= warn_at:
+                warn_at = clock() + _WARN_EVERY_S
+                _log.warning("still trying to %s: %s", action, answers)
             await asyncio.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_S)
 
