@@ -166,7 +166,7 @@ def emulate(options):
 
 
 def measure(options):
-    hosts, _tenant = emulate(options) if options.link else (None, None)
+    hosts, tenant = emulate(options) if options.link else (None, None)
     rungs = [*options.bits, None] if options.gloo else options.bits
     for workers, megabytes, bits in itertools.product(options.workers, options.megabytes, rungs):
         case = Case(options, hosts, workers, megabytes, bits)
@@ -176,6 +176,8 @@ def measure(options):
             free = options.link * 1e6 / 8 * (1 - options.load)
             row |= {"spine_kb": sent / 1000, "link_limit_s": sent * WIRE_OVERHEAD / free}
         yield row
+    if tenant:
+        tenant.close()
 
 
 def main():

@@ -36,11 +36,6 @@ def insistence(share_left: float) -> float:
     return float((2 * max(share_left, LEAST_SHARE_LEFT)) ** -INSISTENCE)
 
 
-# A direction that trails the other by this share of the transfer gets the most extra weight.
-_LARGEST_LAG = 0.05
-_LAG_E_FOLDS = 4.0
-
-
 class Progress:
     """How far a gateway is through one round's bytes, of which it gets as many as it sends."""
 
@@ -48,13 +43,14 @@ class Progress:
         self._expected = max(1, expected)
         self.delivered = self.received = 0
 
-    def weight(self, quantum: int) -> float:
-        """A round trip includes the queues of both directions, so the direction that happens to
-        lead would keep the other from filling its link. Whichever trails is therefore favoured.
-        """
-        lag = (self.received - self.delivered) / (_LARGEST_LAG * self._expected + 2 * quantum)
-        share_left = 1 - min(self.delivered, self.received) / self._expected
-        return insistence(share_left) * exp(_LAG_E_FOLDS * max(-1.0, min(lag, 1.0)))
+    @property
+    def share_left(self) -> float:
+        return 1 - min(self.delivered, self.received) / self._expected
+
+    @property
+    def lag(self) -> int:
+        """Bytes by which the outgoing direction trails the incoming one."""
+        return self.received - self.delivered
 
 
 # The queue that a sender aims for, as a share of the buffer, falls with the logarithm of its rate
@@ -95,6 +91,7 @@ class YieldingWindow:
         self._buffer_s = buffer_s
         self._pair = 2 * segment
         self._bytes = float(self._pair)
+        self._balance = 1.0
         self._starting = True
         self._least_rtt = least_rtt
         # The round trip with no queue, as the latest loss implies it, and when that was.
@@ -111,11 +108,11 @@ class YieldingWindow:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
         self._written_at, self._written = self._due(), 0
         self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
-        self._starting = True
+        self._balance, self._starting = 1.0, True
 
     def opens_at(self, in_flight: int) -> float:
         """When the next write may go; infinity if it must wait for an acknowledgement."""
-        return inf if in_flight >= self._bytes else self._due() - _TIMER_SLACK_S
+        return inf if in_flight >= self._bytes * self._balance else self._due() - _TIMER_SLACK_S
 
     def wrote(self, size: int, now: float) -> None:
         self._written_at = max(now - 2 * _TIMER_SLACK_S, min(self._due(), now + _TIMER_SLACK_S))
@@ -134,14 +131,22 @@ class YieldingWindow:
         least_rate = max(self.floor, self._pair / _LONGEST_PAUSE_S)
         self._bytes = max(min(self._bytes, _LARGEST_WINDOW), least_rate * rtt)
 
+    def trail(self, lag: int) -> None:
+        """Keep level with the opposite direction, which is `lag` bytes ahead.
+
+        A round trip includes the queues of both directions, so the one that happens to lead would
+        otherwise keep the other from filling its link.
+        """
+        windows = lag / max(self._bytes, 2 * self.quantum)
+        self._balance = exp(max(-_MOST_CHANGE, min(windows, _MOST_CHANGE)))
+
     def lost(self, now: float) -> None:
         """A loss shows that a queue is full, even to a sender that has never seen it empty."""
         self._loss = max(0.0, self.rtt - self._buffer_s), now
 
     def _due(self) -> float:
-        if self._written < self._bytes:
-            return self._written_at
-        return self._written_at + self._written * self.rtt / self._bytes
+        windows = self._written / (self._bytes * self._balance)
+        return self._written_at + (windows * self.rtt if windows >= 1 else 0.0)
 
     def _queue_s(self, now: float) -> float:
         implied, lost_at = self._loss

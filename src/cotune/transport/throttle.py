@@ -8,7 +8,7 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-from cotune.protocol.pacing import YieldingWindow
+from cotune.protocol.pacing import YieldingWindow, insistence
 from cotune.transport import tcp
 from cotune.transport.pacer import Pacer, wire_bytes
 
@@ -173,8 +173,9 @@ class Throttle:
         if not 0 < rtt <= now - last.at:
             rtt = now - last.at  # Someone has set the clock.
         self._window.floor = self._pacer.floor
-        self._window.weight = self._pacer.priority * progress.weight(self._window.quantum)
+        self._window.weight = self._pacer.priority * insistence(progress.share_left)
         self._window.acknowledged(size, max(rtt, _LEAST_RTT), now, self._held_back_at >= last.at)
+        self._window.trail(progress.lag)
 
     def _wait(self, seconds: float) -> int:
         self.close()
