@@ -35,7 +35,7 @@ def test_the_example_describes_a_fleet(tmp_path):
 
 def test_a_generated_file_gives_back_its_fleet(tmp_path):
     links = (LinkSpec(0, 1.25e6, 0.1, 5e5, monitored=False), LinkSpec(1, 1.25e6))
-    fleet = FleetSpec(links, 0.5, "fixed:2:4", 7, store_pod=1)
+    fleet = FleetSpec(links, 0.5, "fixed:2:4", 7, store_pod=1, ended_jobs_kept=20)
     assert create_cluster(tmp_path, fleet).fleet == fleet
 
 

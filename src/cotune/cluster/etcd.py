@@ -37,6 +37,8 @@ _SETTINGS = {
     "logger": "zap",
     "log-level": "warn",
 }
+# Most of etcd's heap is its last 5,000 writes, and by default Go lets a heap double.
+_GO_SETTINGS = {"GOGC": "25"}
 _TLS_FILES = ("trusted-ca-file", "cert-file", "key-file")
 # Time for a member that leads etcd to hand over.
 _GRACE_S = 0.5
@@ -97,7 +99,8 @@ class Etcd:
             settings[flag] = settings[f"peer-{flag}"] = path = self._home / f"{flag}.pem"
             write_private(path, content)
         command = [program("etcd"), *_flags(_SETTINGS | settings)]
-        return running("etcd", command, self._home / "etcd.log", clean_environment(), _GRACE_S)
+        environment = clean_environment() | _GO_SETTINGS
+        return running("etcd", command, self._home / "etcd.log", environment, _GRACE_S)
 
 
 async def await_snapshot(folder: Path) -> None:

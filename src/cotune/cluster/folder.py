@@ -148,6 +148,7 @@ def _fleet_keys(fleet: FleetSpec, buffer: float, protect_tenants: bool) -> dict[
         "control_interval": f"{fleet.control_interval!r} s",
         "policy": fleet.policy,
         "seed": fleet.seed,
+        "ended_jobs_kept": fleet.ended_jobs_kept,
         "buffer": f"{buffer!r} s",
         "protect_tenants": protect_tenants,
     }

@@ -103,7 +103,12 @@ class Cluster:
         )
         fleet, store_pod = self.file.fleet, self.file.checkpoints.pod
         return FleetSpec(
-            links, fleet.control_interval, fleet.policy, fleet.seed, store_pod=store_pod
+            links,
+            fleet.control_interval,
+            fleet.policy,
+            fleet.seed,
+            store_pod=store_pod,
+            ended_jobs_kept=fleet.ended_jobs_kept,
         )
 
     def key(self, identity: str) -> bytes:

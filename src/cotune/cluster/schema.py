@@ -128,6 +128,7 @@ class FleetTable(Table):
     control_interval: Period = 1.0
     policy: Annotated[Text, AnyCase] = "joint"
     seed: Index = 0
+    ended_jobs_kept: Annotated[Integer, Field(ge=1)] | None = None
     buffer: PositiveSeconds = 0.01
     protect_tenants: bool = False
     dscp: Annotated[Integer, Field(ge=0, le=63)] = 0
