@@ -1,14 +1,16 @@
 """When a snapshot is taken, published, acknowledged and collected."""
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.control import controller, records, retention
-from cotune.control.work import Collect, Seed
+from cotune.control.work import Cancel, Collect, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
+from cotune.history.check import check
 from cotune.protocol.lead import Acknowledged, Begin
 from cotune.tuning.policy import Decision
-from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, World
+from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of
 
 NEVER = 1e9
 
@@ -123,8 +125,9 @@ def test_a_forked_job_begins_from_its_seed(world):
             world.command(Seed(name, Manifest(0, 50, ())))
 
 
-def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
-    monkeypatch.setattr(retention, "KEPT_ENDED_JOBS", 3)
+def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 3)
+    world = World(replace(fleet_of(), ended_jobs_kept=5))
     stayer = world.start("stayer")
     sizes = []
     for index in range(120):
@@ -134,15 +137,45 @@ def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(world, monkeypatch):
         world.settle()
         world.kill(job)
         world.change(stayer, (FAST, SAFE)[index % 2])
+        if index % 7 == 0:
+            world.elect()
         sizes.append(sum("steps-" not in key for key in world.ledger))
     assert sizes[-1] == sizes[-40]
     assert set(world.controller.jobs) == {"stayer", "job/117", "job/118", "job/119"}
+    assert list(world.controller.archived) == ["job/115", "job/116"]
     assert set(world.policy.seen) == {"stayer"}
-    assert len({collect.job for collect in world.collected if not collect.keep}) == 117
+    assert len({collect.job for collect in world.collected if not collect.keep}) == 115
 
 
-def test_a_forgotten_name_is_free_only_once_its_objects_are_deleted(world, monkeypatch):
-    monkeypatch.setattr(retention, "KEPT_ENDED_JOBS", 1)
+def test_by_default_an_old_job_shrinks_but_keeps_its_last_checkpoint(world, monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 1)
+    last = {}
+    for name in ("a", "ab", "c", "d"):
+        job = world.start(name)
+        job.checkpoint()
+        last[name] = job.checkpoint()
+        world.command(Cancel(name)) if name == "ab" else job.finish()
+        world.settle()
+        world.kill(job)
+    assert [key for key in world.ledger if "/a/" in key] == ["state/archive/a/"]
+    assert Collect("a", (last["a"],)) in world.collected
+    assert all(collect.keep for collect in world.collected)
+    world.elect()
+    with pytest.raises(InputError, match="already a job"):
+        world.command(Seed("c", Manifest(0, 1, ())))
+    cancelled = world.submit("ab")
+    for _ in range(2):
+        job = world.start("a")
+        assert job.heard_of(Begin)[0].checkpoint == last["a"]
+        world.kill(job)
+        world.elect()
+    assert cancelled.stopped == "cancelled"
+    assert set(world.controller.archived) == {"ab", "c"}
+    assert not check(world.history).violations
+
+
+def test_a_forgotten_name_is_free_only_once_its_objects_are_deleted():
+    world = World(replace(fleet_of(), ended_jobs_kept=1))
     for name in ("old", "newer"):
         job = world.start(name)
         job.finish()

@@ -40,8 +40,8 @@ def show_overview(overview: Overview) -> None:
         return _say("\nNo jobs.")
     columns = ("job", "state", "step", "loss", "setting", "ceiling", "saved", "notes")
     _table(columns, map(_job_row, jobs))
-    if hidden:
-        _say(f"{len(hidden)} more jobs have ended; --json lists them.")
+    if more := len(hidden) + len(fleet.archived):
+        _say(f"{more} more jobs have ended; --json lists them.")
     for state, advice in _ADVICE.items():
         if any(job.state == state for job in jobs):
             _say(f"{state}: {advice}.")

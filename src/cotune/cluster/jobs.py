@@ -84,7 +84,8 @@ async def fork(
     asker = operator(cluster)
     manifest = await asker.ask(FindCheckpoint(source, step), Manifest)
     name = f"{source}-from-{manifest.step}" if name is None else name
-    if any(job.name == name for job in (await asker.ask(Status(), FleetStatus)).jobs):
+    fleet = await asker.ask(Status(), FleetStatus)
+    if name in fleet.archived or any(job.name == name for job in fleet.jobs):
         raise InputError(f"there is already a job named {name!r}; choose another with --name")
     ticket_path = ticket_path or Path(f"{quote(name, safe='')}.ticket.json")
     ticket = await issue_ticket(cluster, name, s3_key)

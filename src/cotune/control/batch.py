@@ -2,7 +2,8 @@
 
 from cotune.control import records, shelf
 from cotune.control.job import Job
-from cotune.control.records import KEPT_ENTRIES, FleetRecord, Memory
+from cotune.control.records import KEPT_ENTRIES, FleetRecord, JobRecord, Memory
+from cotune.control.work import Collect
 from cotune.protocol.messages import Position
 
 # Small writes cost little more time than one large one, and far less of etcd's memory.
@@ -16,7 +17,7 @@ class Batch:
         # For each job, the measurement up to which its lead may then forget.
         self.jobs: dict[Job, Position] = {}
         self.commands: list[int] = []
-        self.forgotten: list[str] = []
+        self.collections: dict[str, Collect] = {}
         self._bytes = 0
 
     @property
@@ -26,6 +27,9 @@ class Batch:
     def put_job(self, job: Job) -> None:
         for key, value in shelf.record_parts(job):
             self._put(key, value)
+        if job.archived:
+            self.delete.append(records.archive_key(job.name))
+            job.archived = False
         if job.latest.entry is not job.saved.entry and job.number > KEPT_ENTRIES:
             self.delete.append(records.entry_key(job.name, job.number - KEPT_ENTRIES))
         self.jobs[job] = job.saved_position
@@ -44,9 +48,17 @@ class Batch:
     def put_fleet(self, record: FleetRecord) -> None:
         self._put(records.FLEET, record)
 
-    def forget(self, job: str) -> None:
+    def archive(self, job: str, record: JobRecord) -> bytes:
         self.delete += (records.job_prefix(job), records.entry_prefix(job))
-        self.forgotten.append(job)
+        self._put(records.archive_key(job), record)
+        if record.checkpoints:
+            self.collections[job] = Collect(job, record.checkpoints)
+        return self.put[records.archive_key(job)]
+
+    def forget(self, job: str) -> None:
+        self.put.pop(records.archive_key(job), None)
+        self.delete.append(records.archive_key(job))
+        self.collections[job] = Collect(job, ())
 
     def _put(self, key: str, value: object) -> None:
         encoded = self.put[key] = records.encode(value)

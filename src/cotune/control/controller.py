@@ -4,7 +4,7 @@ One `Controller` is made from the ledger at each election, and is discarded with
 All that is owed goes out in one transaction at a time, and no lead hears of it until it is saved.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from math import inf
 
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from cotune.control.batch import Batch
 from cotune.control.commands import apply_command, unknown_job
 from cotune.control.job import Job
 from cotune.control.records import FleetRecord, JobRecord
-from cotune.control.retention import KEPT_ENDED_JOBS, Retention
+from cotune.control.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.control.rules import Links
 from cotune.control.shelf import load_jobs
 from cotune.control.tuner import Tuner
@@ -48,7 +48,7 @@ class Controller:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
         self._author = Author(self.links, self.jobs, self.tuner.open_generation)
-        self._retention = Retention(shared.uncollected)
+        self._retention = Retention(stored, shared.uncollected, fleet.ended_jobs_kept)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
@@ -58,9 +58,20 @@ class Controller:
         for index, job in enumerate(self.jobs.values()):
             job.trace_due_at = now + SAVE_EVERY_S * (index + 1) / len(self.jobs)
 
+    @property
+    def archived(self) -> Collection[str]:
+        return self._retention.archive.keys()
+
+    def find(self, now: float, name: str) -> Job | None:
+        """The job, which is brought back from the archive if it is there."""
+        job = self.jobs.get(name)
+        if job is None and (job := self._retention.revive(name, now, self.fleet.control_interval)):
+            self.jobs[name] = job
+        return job
+
     def report(self, now: float, name: str, report: Report) -> list[Work]:
         """A report from a lead that has proved to be of job `name`."""
-        job = self.jobs.get(name) or self._add(now, name)
+        job = self.find(now, name) or self._add(now, name)
         if report.witnessed > job.number or job.behind:
             return self._hear_witness(job, report)
         if report.entry:  # A late copy: that entry has been adopted since.
@@ -129,7 +140,7 @@ class Controller:
             self.tuner.frozen = command.frozen
             self._fleet_commands.append(command_id)
             return self._write(now)
-        if command.job not in self.jobs and not isinstance(command, Seed):
+        if not self.find(now, command.job) and not isinstance(command, Seed):
             raise unknown_job(command.job, self.jobs)
         if command.job in self._retention.uncollected:
             raise InputError(f"an old job named {command.job!r} is still being deleted")
@@ -178,7 +189,7 @@ class Controller:
         if repeated or job.name in self._retention.uncollected:
             return None
         fault = spec_fault(job.name, request.spec, self.links.specs)
-        if not job.live and len(self.jobs) > MAX_LIVE_JOBS + KEPT_ENDED_JOBS:
+        if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
             return Reason("refused", fault)
@@ -194,10 +205,9 @@ class Controller:
             del self._owing[job]
             self._stage(now, job, batch)
         if any(not job.live for job in batch.jobs):
-            for name in self._retention.expire(self.jobs, busy=self._owing):
-                batch.forget(name)
+            self._retention.expire(self.jobs, self._owing, batch)
         periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
-        if periodic or self.tuner.has_lesson or self._fleet_commands or batch.forgotten:
+        if periodic or self.tuner.has_lesson or self._fleet_commands or batch.collections:
             uncollected = tuple(self._retention.uncollected)
             batch.put_fleet(replace(self.tuner.fleet_record(), uncollected=uncollected))
             batch.commands += self._fleet_commands
@@ -245,5 +255,5 @@ class Controller:
             work.append(Send(job.name, job.update()))
             if job.request or job.finishing or job.decision or (job.cancelled and job.live):
                 self._owing[job] = None
-        work += [Collect(name, ()) for name in batch.forgotten]
+        work += batch.collections.values()
         return work + [Done(command_id) for command_id in batch.commands]

@@ -22,6 +22,8 @@ class Job:
         self.name = name
         # Leads hear only of `saved`. `latest` is ahead of it while a write is in flight.
         self.saved = self.latest = record
+        # The ledger holds it as one archived record, until it is next written.
+        self.archived = False
         self.trace = Trace()
         self.saved_position = self.trace.position
         # Steps since the trace was last written, and writes since it was last written whole.

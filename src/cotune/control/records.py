@@ -8,6 +8,7 @@
     state/job/NAME/memory          Memory
     state/job/NAME/trace           Trace
     state/job/NAME/steps-N         the steps since that was saved
+    state/archive/NAME/            in place of all those, the JobRecord of a job that ended long ago
     entry/NAME/NUMBER              Entry; a job's last KEPT_ENTRIES are kept
 
 A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack,
@@ -36,6 +37,7 @@ ENTRIES = "entry/"
 SERIAL = STATE + "serial"
 FLEET = STATE + "fleet"
 _JOBS = STATE + "job/"
+_ARCHIVE = STATE + "archive/"
 
 _FORMAT_BYTE = bytes([FORMAT])
 _DEFLATED = b"z"
@@ -112,6 +114,14 @@ def job_prefix(job: str) -> str:
 def job_of_record(key: str) -> str | None:
     name, _, part = key.removeprefix(_JOBS).partition("/")
     return unquote(name) if key.startswith(_JOBS) and part == "record" else None
+
+
+def archive_key(job: str) -> str:
+    return f"{_ARCHIVE}{quote(job, safe='')}/"
+
+
+def job_of_archive(key: str) -> str | None:
+    return unquote(key[len(_ARCHIVE) : -1]) if key.startswith(_ARCHIVE) else None
 
 
 def entry_prefix(job: str) -> str:

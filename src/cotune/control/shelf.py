@@ -24,9 +24,9 @@ def record_parts(job: Job) -> Iterator[tuple[str, object]]:
     entry = new.entry
     bare = entry and replace(entry, checkpoint=None)
     yield prefix + "record", replace(new, spec=None, entry=bare, checkpoints=())
-    if new.spec != old.spec:
+    if new.spec and (job.archived or new.spec != old.spec):
         yield prefix + "spec", new.spec
-    if new.checkpoints != old.checkpoints:
+    if job.archived or new.checkpoints != old.checkpoints:
         yield prefix + "checkpoints", new.checkpoints
     if entry and entry is not old.entry:
         yield records.entry_key(job.name, entry.number), _abridged(entry)

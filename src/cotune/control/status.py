@@ -69,6 +69,8 @@ class FleetStatus(Struct, frozen=True, kw_only=True):
     frozen: bool
     jobs: tuple[JobStatus, ...]
     links: tuple[LinkStatus, ...]
+    # Jobs that ended long ago. Each still has its last checkpoint.
+    archived: tuple[str, ...]
 
 
 class Choice(Struct, frozen=True):
@@ -112,6 +114,7 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
         frozen=controller.tuner.frozen,
         jobs=tuple(job_status(job, now) for _, job in sorted(controller.jobs.items())),
         links=tuple(_link_status(controller, pod, now) for pod in controller.links.specs),
+        archived=tuple(controller.archived),
     )
 
 
@@ -144,7 +147,7 @@ def explain(
     controller: Controller, now: float, name: str, first: int, last: int, log: Iterable[Entry]
 ) -> Explanation:
     """`log` is the job's kept entries, in order."""
-    job = find_job(controller, name)
+    job = find_job(controller, now, name)
     entries = [entry for entry in log if entry.configuration.effective_step <= last]
     # The last entry before the range is the one in force as the range begins.
     earlier = [entry for entry in entries if entry.configuration.effective_step < first]
@@ -160,9 +163,9 @@ def explain(
     )
 
 
-def kept_checkpoint(controller: Controller, name: str, step: int | None) -> Manifest:
+def kept_checkpoint(controller: Controller, now: float, name: str, step: int | None) -> Manifest:
     """The job's kept checkpoint of a step, or its newest."""
-    kept = find_job(controller, name).saved.checkpoints
+    kept = find_job(controller, now, name).saved.checkpoints
     if not kept:
         raise InputError(f"job {name!r} has no acknowledged checkpoint")
     for manifest in reversed(kept):
@@ -172,9 +175,9 @@ def kept_checkpoint(controller: Controller, name: str, step: int | None) -> Mani
     raise InputError(f"job {name!r} has no checkpoint of step {step}; it keeps steps {steps}")
 
 
-def find_job(controller: Controller, name: str) -> Job:
-    if name in controller.jobs:
-        return controller.jobs[name]
+def find_job(controller: Controller, now: float, name: str) -> Job:
+    if job := controller.find(now, name):
+        return job
     raise unknown_job(name, controller.jobs)
 
 

@@ -97,7 +97,7 @@ class Leader:
             case Explain(job, first, last):
                 return status.explain(self.controller, now(), job, first, last, self.log(job))
             case FindCheckpoint(job, step):
-                return status.kept_checkpoint(self.controller, job, step)
+                return status.kept_checkpoint(self.controller, now(), job, step)
         command_id = next(self._command_ids)
         self._step(partial(self.controller.command, now(), command_id, request))
         if self._over:
@@ -112,7 +112,7 @@ class Leader:
 
     def log(self, job: str) -> list[Entry]:
         """The job's entries that the ledger still holds."""
-        last = status.find_job(self.controller, job).number
+        last = status.find_job(self.controller, now(), job).number
         numbers = range(max(1, last - records.KEPT_ENTRIES), last + 1)
         keys = [records.entry_key(job, number) for number in numbers]
         values = self.term.values
