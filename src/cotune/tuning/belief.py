@@ -135,7 +135,7 @@ class Belief:
 
     def outlook(self, micro_batch_s: float) -> Outlook:
         timing = self.memory.timing
-        own_s, hidden_s = timing.own_and_hidden(self.grid, micro_batch_s, self.spec.own_codecs)
+        own_s, hidden_s = timing.own_and_hidden(self.grid, self.spec, micro_batch_s)
         log_rates = self._predict()
         progress = self.progress
         progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))

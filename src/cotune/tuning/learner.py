@@ -96,7 +96,14 @@ class Learner:
             self._scale = first, drop or 1.0
         progress = np.array([block.progress for block in rows.blocks])
         for _ in range(_MAX_ITERATIONS):
-            progress, moved = self._iterate(rows, progress, *self._scale)
+            try:
+                with np.errstate(over="raise", invalid="raise", divide="raise"):
+                    progress, moved = self._iterate(rows, progress, *self._scale)
+            except (FloatingPointError, np.linalg.LinAlgError):
+                # Losses that no curve comes near, as in a blow-up, teach nothing.
+                self._parameters = np.zeros_like(self._parameters)
+                self._explained, self._scale, self.curve = self._explained[:0], None, None
+                return
             if moved < _SMALL_STEP:
                 break
         for block, made in zip(rows.blocks, progress.tolist(), strict=True):

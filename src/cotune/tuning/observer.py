@@ -18,6 +18,8 @@ _BLOCK_SHARE, _BLOCK_S, _MIN_BLOCK_STEPS = 0.12, 15.0, 3
 # Signals are averaged over this share of the steps so far, within these bounds.
 _SIGNAL_SHARE, _SIGNAL_STEPS = 0.08, (3, 200)
 _LOSS_NOISE_STEPS = 100
+# A loss or signal past this has blown up, and its square soon would overflow.
+_LARGEST = 1e30
 # Errors drift slowly, so after the first few probes only some are read.
 _PROBES_IN_FULL, _PROBE_STRIDE = 30, 3
 
@@ -85,7 +87,7 @@ class Observer:
             self._recent_losses.clear()
         memory.step = step.step
         memory.trained_s += step.step_s
-        if step.skipped or math.isnan(step.signals.loss or 0.0):
+        if step.skipped or not abs(step.signals.loss or 0.0) < _LARGEST:
             memory.first_skipped = memory.first_skipped or step.setting
             return closed
         memory.first_skipped = None
@@ -131,7 +133,7 @@ class Observer:
     def _average_signals(self, signals: Signals, step: int) -> None:
         fewest, most = _SIGNAL_STEPS
         steps = min(max(_SIGNAL_SHARE * step, fewest), most)
-        if signals.noise_scale is not None and 0 < signals.noise_scale < math.inf:
+        if signals.noise_scale is not None and 0 < signals.noise_scale < _LARGEST:
             self.memory.noise_scale.add(signals.noise_scale, steps)
         if not signals.codec_errors:
             return
@@ -140,7 +142,7 @@ class Observer:
             return
         errors = self.memory.codec_errors
         for bits, error in signals.codec_errors:
-            if 0 < error < math.inf:
+            if 0 < error < _LARGEST and bits > 0:
                 mean = errors.get(bits) or errors.setdefault(bits, Mean())
                 mean.add(error, fewest + _SIGNAL_SHARE * mean.count)
 
@@ -152,7 +154,7 @@ class Observer:
         block.steps += 1
         block.progress += rate
         loss = step.signals.loss
-        if loss is not None and math.isfinite(loss):
+        if loss is not None:
             block.losses += 1
             block.loss += (loss - block.loss) / block.losses
             self._recent_losses.append(loss)

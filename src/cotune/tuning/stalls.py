@@ -17,13 +17,13 @@ from cotune.tuning.trace import PROGRESS_OFFSET, Block, Trace
 _LOOK_BACK, _ANCHOR = 0.8, 0.3
 # A healthy run keeps at least this share of that slope, and in a unit of phase sheds at least this
 # share of its distance to the target.
-_HEALTHY_SHARE, _HEALTHY_SHARE_OF_GAP = 0.6, 0.2
+_HEALTHY_SHARE, _HEALTHY_SHARE_OF_GAP = 0.55, 0.2
 # With a target still ahead, it also keeps this share of its mean slope since it began.
 _HEALTHY_SHARE_OF_MEAN = 0.08
 # A stall keeps at most this share of the least healthy slope.
 _STALLED_SHARE = 0.1
 # The logarithm of the odds by which no slope must beat the least healthy one.
-_LOG_ODDS = 3.0
+_LOG_ODDS = 3.8
 # Healthy runs rest, for longest early on. A flat stretch must outlast this many steps, and either
 # this many seconds or this much phase.
 _RESTING_STEPS, _RESTING_S, _RESTING_PHASE = 10, 50.0, 0.9
@@ -34,7 +34,7 @@ _REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
 # Each earlier stall nearby makes a rest less likely, and a plateau more: it is awaited for longer.
 _REST_AGAIN, _PATIENCE_GROWTH, _MOST_PATIENCE = 0.3, 1.15, 16.0
 # Evidence against one of several settings that is enough for a verdict, and enough for a doubt.
-_CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.7, 10.0
+_CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.9, 10.0
 # The odds, before any evidence, that a setting which a job leaves had stalled.
 _STALL_ODDS = 0.1
 # A point's variance over the median square of its distance from its neighbours' line.

@@ -1,7 +1,8 @@
 """How long a job's steps take at any setting, from the steps that it has made.
 
-    step = accumulation * micro-batch + codec + rest + max(crossing, hidden)
+    step = micro-batch * (a + straggle * sqrt(a)) + codec + rest + max(crossing, hidden)
 
+A step waits for its slowest worker, whose lag grows only as the root of the accumulation a.
 `hidden` is the part of the crossing that runs beside other work: shortening it buys nothing.
 """
 
@@ -23,6 +24,8 @@ _MAX_BINS = 14
 _HIDDEN_EVIDENCE = 0.5
 _HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
+# The slowest of n workers lags their mean by this times log(n) times its own mean deviation.
+_LAG_PER_SCATTER, _MOST_STRAGGLE, _SCATTER_STEPS = 1.45, 0.3, 60
 # Our low-rank codec's time grows as this power of its bits.
 _RANK_POWER = 0.75
 
@@ -42,7 +45,11 @@ class Mean(Struct, array_like=True):
 
 
 class Timing(Struct, array_like=True):
+    # The slowest worker's time over the accumulation, and 1 / sqrt(accumulation) in those steps.
     micro_batch_s: Mean
+    inverse_root: Mean
+    # How far that time strays from its mean, as a share, at accumulation 1.
+    scatter: Mean
     step_s: Mean
     busy_s: Mean
     sent_bytes: Mean
@@ -54,7 +61,7 @@ class Timing(Struct, array_like=True):
 
     @classmethod
     def unmeasured(cls) -> "Timing":
-        return cls(Mean(), Mean(), Mean(), Mean(), Mean(), {}, {})
+        return cls(Mean(), Mean(), Mean(), Mean(), Mean(), Mean(), Mean(), {}, {})
 
     def observe(self, step: Measurement, nominal_bytes: float) -> None:
         if step.attempts > 1:
@@ -69,10 +76,20 @@ class Timing(Struct, array_like=True):
             self.overhead.add(sent / nominal_bytes)
         # The first step of a real job also builds its caches, so the second replaces it.
         memory = 1 if self.micro_batch_s.count == 1 else _MEMORY_STEPS
-        self.micro_batch_s.add(step.compute_s / step.setting.accumulation, memory)
+        self._observe_compute(step, memory)
         self.codec_s.setdefault(step.setting.bits, Mean()).add(step.codec_s, memory)
         if self.micro_batch_s.count > 1:
             self._observe_exchange(busy_s, step.step_s - step.compute_s - step.codec_s)
+
+    def _observe_compute(self, step: Measurement, memory: int) -> None:
+        micro_batch_s = step.compute_s / step.setting.accumulation
+        inverse_root = 1 / math.sqrt(step.setting.accumulation)
+        is_settled = abs(inverse_root - self.inverse_root.value) < 0.2 * inverse_root
+        if is_settled and self.micro_batch_s.count > 2 and self.micro_batch_s.value > 0:
+            stray = abs(micro_batch_s / self.micro_batch_s.value - 1) / inverse_root
+            self.scatter.add(min(stray, _MOST_STRAGGLE), _SCATTER_STEPS)
+        self.micro_batch_s.add(micro_batch_s, memory)
+        self.inverse_root.add(inverse_root, memory)
 
     def _observe_exchange(self, busy_s: float, exchange_s: float) -> None:
         key = round(_BINS_PER_E * math.log(busy_s + 1e-4))
@@ -92,12 +109,17 @@ class Timing(Struct, array_like=True):
         return min(self.busy_s.value / step_s, 1.0), self.sent_bytes.value / step_s
 
     def own_and_hidden(
-        self, grid: Grid, micro_batch_s: float, own_codecs: bool
+        self, grid: Grid, spec: JobSpec, micro_batch_s: float
     ) -> tuple[Reals, float]:
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
         rest_s, hidden_s = self._rest_and_hidden()
-        codec_s = np.array([self._codec_at(bits, own_codecs) for bits in grid.rungs.tolist()])
+        codec_s = np.array([self._codec_at(bits, spec.own_codecs) for bits in grid.rungs.tolist()])
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
+        if self.scatter.count:
+            lag_per_scatter = _LAG_PER_SCATTER * math.log(max(spec.workers, 1))
+            straggle = min(lag_per_scatter * self.scatter.value, _MOST_STRAGGLE)
+            measured = max(1 - straggle * self.inverse_root.value, 0.5)
+            compute_s *= measured + straggle / np.sqrt(grid.accumulation)
         return compute_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
 
     def _rest_and_hidden(self) -> tuple[float, float]:
