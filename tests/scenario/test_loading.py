@@ -90,9 +90,9 @@ def test_loads_add_up_and_repeat(tmp_path):
     loads += background((0, '"10%"'), extra="pods = [1]")
     scenario = sample(tmp_path, rest=loads)
     times = (0, 10, 25, 31, 45, 3020)
-    assert list(map(scenario.load_curve(0).at, times)) == [0, 0.5, 0.2, 0, 0.5, 0.2]
+    assert list(map(scenario.load_curve(0).at, times)) == [0, 0.5, 0.2, 0.2, 0.5, 0.2]
     assert scenario.load_curve(1).at(10) == pytest.approx(0.6)
-    assert scenario.load_curve(0).segments(15, 32) == [(5, 0.5), (10, 0.2), (2, 0)]
+    assert scenario.load_curve(0).segments(15, 42) == [(5, 0.5), (20, 0.2), (2, 0.5)]
 
 
 def test_bursts_have_their_mean_lengths_and_follow_the_seed(tmp_path):

@@ -35,9 +35,8 @@ class Background(Struct, frozen=True, kw_only=True):
             return _bursts(self.burst)
         if self.repeat is None:
             return iter(self.points)
-        cycle = self.points if self.points[0][0] == 0 else ((0.0, 0.0), *self.points)
         starts = (lap * self.repeat for lap in itertools.count())
-        return ((start + at, load) for start in starts for at, load in cycle)
+        return ((start + at, load) for start in starts for at, load in self.points)
 
 
 def _bursts(burst: Burst) -> Iterator[tuple[float, float]]:

@@ -15,7 +15,7 @@ from cotune.scenario.recording import Recording, Run
 from cotune.scenario.text import read_text
 from cotune.scenario.units import parse_number
 
-MAX_RECORDING_BYTES = 64_000_000
+MAX_RECORDING_BYTES = 32_000_000
 MAX_SETTINGS = 1024
 MAX_TITLE_LINES = 50
 
