@@ -27,6 +27,7 @@ LARKSPUR = Path(__file__).parents[1] / "scenarios" / "larkspur.toml"
 DAY_S = 86400
 FAULT_EVERY_S = 1800
 CHECK_AFTER_S = 600
+ENDED_JOBS_KEPT = 200
 
 
 def long_scenario(days: float, arrival_s: float, seed: int) -> Scenario:
@@ -46,7 +47,13 @@ def long_scenario(days: float, arrival_s: float, seed: int) -> Scenario:
         actions=("kill", "pause", "isolate", "wipe", "rollback"),
         kinds=("controller", "store", "monitor"),
     ).draw(seed, {"controller": 3, "store": 3, "monitor": 2}, {})
-    return replace(larkspur, jobs=tuple(jobs), faults=tuple(faults), deadline=(days + 1) * DAY_S)
+    return replace(
+        larkspur,
+        jobs=tuple(jobs),
+        faults=tuple(faults),
+        ended_jobs_kept=ENDED_JOBS_KEPT,
+        deadline=(days + 1) * DAY_S,
+    )
 
 
 def weight(root: object) -> int:

@@ -59,7 +59,7 @@ def _figures(outcome: Results) -> Iterator[Figure]:
     worst_window = f"{outcome.tenants_kept_worst_10s:.1%} in the worst 10 s"
     yield Figure("Other tenants kept", f"{outcome.tenants_kept:.1%}", worst_window)
     reversals = f"{outcome.herding.reversals_per_job_minute:.2f} reversals a job-minute"
-    yield Figure("Most jobs moved at once", f"{outcome.herding.largest_move:.0%}", reversals)
+    yield Figure("Largest move", f"{outcome.herding.largest_move:.0%}", reversals)
     checked = f"{count(len(outcome.promises_checked), 'promise')} checked"
     yield Figure("Violations", str(len(outcome.violations)), checked, bad=bool(outcome.violations))
 

@@ -52,6 +52,7 @@ class _Loader:
             control_interval=file.control_interval,
             controllers=file.controllers,
             deadline=file.deadline,
+            ended_jobs_kept=file.ended_jobs_kept,
             network=self._network,
             backgrounds=tuple(self._background(*each) for each in enumerate(file.background)),
             jobs=tuple(jobs.values()),

@@ -108,6 +108,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
     control_interval: float
     controllers: int
     deadline: float
+    ended_jobs_kept: int | None
     network: Network
     backgrounds: tuple[Background, ...]
     jobs: tuple[ReplayJob | ModelJob, ...]
@@ -139,7 +140,12 @@ class Scenario(Struct, frozen=True, kw_only=True):
             for pod in range(network.pods)
         )
         return FleetSpec(
-            links, self.control_interval, policy, self.seed, store_pod=network.store_pod
+            links,
+            self.control_interval,
+            policy,
+            self.seed,
+            store_pod=network.store_pod,
+            ended_jobs_kept=self.ended_jobs_kept,
         )
 
     def backgrounds_on(self, pod: int) -> list[Background]:

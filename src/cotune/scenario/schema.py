@@ -187,6 +187,7 @@ class ScenarioTable(Table):
     control_interval: Period = 1.0
     controllers: Annotated[Integer, Field(ge=1, le=7)] = 3
     deadline: PositiveSeconds = 48 * 3600.0
+    ended_jobs_kept: Annotated[Integer, Field(ge=1)] | None = None
     network: NetworkTable
     background: tuple[BackgroundTable, ...] = ()
     jobs: tuple[JobTable, ...]
