@@ -50,7 +50,7 @@ def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
         assert all(rank in peers[peer] for peer in peers[rank])
         assert plan.share(rank) or all(pod_of[peer] == pod_of[rank] for peer in peers[rank])
     for pod in plan.pods.values():
-        assert sum(plan.share(rank) or 0 for rank in pod.ranks) == (len(plan.pods) > 1)
+        assert sum(plan.share(rank) or 0 for rank in pod.ranks) == 1
 
 
 @pytest.mark.parametrize("pod_size", [16, 40, 128])

@@ -41,7 +41,8 @@ def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
                 assert error <= tolerance
                 assert all(report.finite and not report.foreign_stamps for report in reports)
                 gateways = sum(report.transfer is not None for report in reports)
-                assert gateways == members.plan.gateways_per_pod * len(members.plan.pods)
+                pods = len(members.plan.pods)
+                assert gateways == (members.plan.gateways_per_pod * pods if pods > 1 else 0)
             assert not any(member.troubles for member in members)
 
     asyncio.run(run())

@@ -68,13 +68,13 @@ class Plan:
         }
         smallest = min(Counter(pod_of).values())
         wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
-        self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 0
+        self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
 
     def pod(self, rank: int) -> Pod:
         return self.pods[self.pod_of[rank]]
 
     def gateways(self, pod: int) -> tuple[int, ...]:
-        """None if the job has one pod. The first is the pod's head."""
+        """The first is the pod's head. A job in one pod has one too, for a store in another."""
         return self.pods[pod].ranks[: self.gateways_per_pod]
 
     def share(self, rank: int) -> float | None:
@@ -119,7 +119,9 @@ class Plan:
         peers = {*self.vote_children(rank), *self.counterparts(rank)}
         if (parent := self.vote_parent(rank)) is not None:
             peers.add(parent)
+        pod, gateways = self.pod(rank), self.gateways(self.pod_of[rank])
         if not stand_in:
-            pod, gateways = self.pod(rank), self.gateways(self.pod_of[rank])
-            peers |= pod.neighbours(rank) | set(pod.ranks if rank in gateways else gateways)
+            peers |= pod.neighbours(rank)
+            if len(self.pods) > 1:
+                peers.update(pod.ranks if rank in gateways else gateways)
         return peers - {rank}

@@ -3,11 +3,10 @@
 import asyncio
 from typing import Protocol
 
-import numpy as np
-
 from cotune.collective.inbox import Inbox, Kind, Label, Ruling
 from cotune.core.configuration import Stamp
 from cotune.exchange.attempt import Attempt, Seat
+from cotune.exchange.memory import Pool
 from cotune.exchange.stand_in import FILLER_FRAME_BYTES
 from cotune.transport.frames import BadFrame
 
@@ -28,6 +27,7 @@ class Arrivals:
     def __init__(self, events: Events) -> None:
         self.attempt: Attempt | None = None
         self.on_message, self.on_link = events.on_message, events.on_link
+        self.memory = Pool()
         self._events = events
         self._inbox = Inbox[tuple[int, memoryview]]()
 
@@ -63,7 +63,7 @@ class Arrivals:
             if out.nbytes != size:
                 raise BadFrame(f"{label} has {size} bytes, not {out.nbytes}")
             return out.data.cast("B")
-        return np.empty(size, np.uint8).data
+        return self.memory.take(size)
 
     def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
         ruling = self._inbox.offer(stamp, label, (peer, payload))

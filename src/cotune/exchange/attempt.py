@@ -207,7 +207,7 @@ class Attempt:
             self._seat.mesh.links[peer].send_frame(frame)
 
     def _transfer(self) -> Transfer | None:
-        if self._seat.pacer is None:
+        if self._seat.pacer is None or len(self._seat.plan.pods) == 1:
             return None
         usage, pod = self._seat.pacer.usage, self._seat.plan.pod_of[self._seat.rank]
         capped_s = min(usage.capped.seconds, usage.busy.seconds)

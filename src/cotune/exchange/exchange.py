@@ -1,5 +1,6 @@
 """One worker's end of the collective, for one generation."""
 
+import sys
 from collections.abc import Mapping
 
 from cotune.codecs import ladder
@@ -9,6 +10,7 @@ from cotune.collective.costs import round_cost, spine_bytes
 from cotune.collective.duties import assign
 from cotune.collective.plan import Plan
 from cotune.core.configuration import FULL_BITS, Grant, Stamp
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, Ticket
 from cotune.exchange.arrivals import Arrivals, Events
 from cotune.exchange.attempt import Attempt, Buffers, Seat
@@ -41,6 +43,8 @@ class Exchange:
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         """Start connecting. `addresses` needs only this worker's peers of lower rank."""
         rank, ticket, buffers = self._rank, self._ticket, self._buffers
+        if plan.counterparts(rank) and sys.platform != "linux":
+            raise CotuneError("a job that spans pods needs Linux, for its reports on TCP")
         if (share := plan.share(rank)) is not None:
             buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
@@ -104,6 +108,7 @@ class Exchange:
         """New coders start with no residual."""
         plan, stand_in = self._seat.plan, self._buffers.stand_in
         self._bits, self._coders = bits, {}
+        self._arrivals.memory.clear()
         if stand_in is not None:
             self._cost = round_cost(stand_in, bits, [len(pod.ranks) for pod in plan.pods.values()])
             self._spine_bytes = self._cost.spine_bytes

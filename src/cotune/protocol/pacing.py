@@ -107,7 +107,8 @@ class YieldingWindow:
     def restart(self) -> None:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
         self._written_at, self._written = self._due(), 0
-        self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
+        if not self._starting:  # Else the window has never been large enough to make a queue.
+            self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
         self._balance, self._starting = 1.0, True
 
     def opens_at(self, in_flight: int) -> float:

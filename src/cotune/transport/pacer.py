@@ -1,12 +1,10 @@
 """Holds all that one gateway sends over the spine to its share of the job's grant."""
 
 import asyncio
-import sys
 import time
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
-from cotune.core.errors import CotuneError
 from cotune.protocol.pacing import Progress, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
@@ -49,8 +47,6 @@ class Pacer:
     """Shared by the gateway's connections and by its checkpoint uploads."""
 
     def __init__(self, share: float, interval: float, buffer_s: float) -> None:
-        if sys.platform != "linux":
-            raise CotuneError("a job that spans pods needs Linux, for its reports on TCP")
         self.share = share
         # However long the control interval, peers must hear from us well within their patience.
         self.interval = min(interval, 1.0)
