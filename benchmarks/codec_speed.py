@@ -14,7 +14,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 
-from cotune.codecs import ladder, rotated
+from cotune.codecs import kernels, ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.codec import Into
 from cotune.codecs.probe import probe
@@ -70,7 +70,7 @@ def main():
     shapes = transformer(options.width, options.layers)
     gradient = np.random.default_rng(0).standard_normal(split(shapes)[-1].stop, np.float32)
     result = {
-        "native": rotated.NATIVE,
+        "native": kernels.NATIVE,
         "gradient_bytes": gradient.nbytes,
         "probe_s": seconds(lambda step: probe(gradient, shapes, ladder.RUNGS, step)),
         # At 32 bits a payload is the gradient itself, so there is nothing to time.

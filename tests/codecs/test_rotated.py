@@ -25,11 +25,11 @@ def round_trip(values, bits, seed):
     return out
 
 
-@pytest.mark.parametrize("bits", WIDTHS)
+@pytest.mark.parametrize("bits", (*WIDTHS, 16))
 @pytest.mark.parametrize("count", [1, 255, 256, 257, 10_000])
 def test_the_c_module_gives_the_same_bits_as_numpy(bits, count):
     native = pytest.importorskip("cotune.codecs._native")
-    size = -(-count // 256) * reference.block_layout(bits).itemsize
+    size = 2 * count if bits == 16 else -(-count // 256) * reference.block_layout(bits).itemsize
     for seed in (0, 1, 2**32 - 1):
         values = awkward_values(count, seed)
         payload, expected = np.empty((2, size), np.uint8)

@@ -1,4 +1,4 @@
-/* The hot loops of rotated quantisation. reference.py states the same in numpy, and explains it.
+/* The hot loops of the rungs from 16 bits to 1. reference.py states and explains them in numpy.
  *
  * Both give the same bits on every processor: only single IEEE operations are used, in a fixed
  * order, so this must be built with -ffp-contract=off and without fast-math.
@@ -27,7 +27,7 @@ typedef uint32_t Words __attribute__((vector_size(4 * LANES)));
 #define FOR_EACH_PROCESSOR
 #endif
 
-static const uint32_t SIGN = 0x80000000u;
+static const uint32_t SIGN = 0x80000000u, INFINITE = 0x7F800000u, QUIET_NAN = 0x7FC00000u;
 static const float SMALLEST_MEAN = 1e-30f;
 
 INLINE float steps_per_mean(int bits) {
@@ -77,7 +77,17 @@ INLINE Floats choose(Ints mask, Floats yes, Floats no) {
 INLINE uint16_t to_bfloat16(float value) {
     uint32_t word;
     memcpy(&word, &value, sizeof word);
-    return value != value ? 0x7FC0 : (word + 0x7FFF + (word >> 16 & 1)) >> 16;
+    uint32_t nearest = word + 0x7FFF + (word >> 16 & 1);
+    return ((word & ~SIGN) > INFINITE ? QUIET_NAN : nearest) >> 16;
+}
+
+INLINE float from_bfloat16(const char *source) {
+    uint16_t half;
+    memcpy(&half, source, sizeof half);
+    uint32_t word = (uint32_t)half << 16;
+    float value;
+    memcpy(&value, &word, sizeof value);
+    return value;
 }
 
 INLINE void encode_block(const char *values, char *payload, int bits, Words signs) {
@@ -113,11 +123,7 @@ INLINE void encode_block(const char *values, char *payload, int bits, Words sign
 }
 
 INLINE void decode_block(const char *payload, char *out, int bits, Words signs, int sign) {
-    uint16_t half;
-    memcpy(&half, payload + bits * sizeof(Words), SCALE_BYTES);
-    uint32_t word = (uint32_t)half << 16;
-    float scale;
-    memcpy(&scale, &word, sizeof scale);
+    float scale = from_bfloat16(payload + bits * sizeof(Words));
     if (sign < 0) scale = -scale;
 
     const uint32_t top = (1u << bits) - 1;
@@ -166,20 +172,37 @@ INLINE void code_blocks(Work work, int bits) {
     }
 }
 
+INLINE void code_bfloat16(Work work) {
+    float *values = (float *)work.values, sign = work.sign;
+    if (!work.decoding) {
+        for (size_t i = 0; i < work.count; i++) {
+            uint16_t half = to_bfloat16(values[i]);
+            memcpy(work.payload + 2 * i, &half, sizeof half);
+        }
+    } else if (work.sign) {
+        for (size_t i = 0; i < work.count; i++)
+            values[i] += sign * from_bfloat16(work.payload + 2 * i);
+    } else {
+        for (size_t i = 0; i < work.count; i++) values[i] = from_bfloat16(work.payload + 2 * i);
+    }
+}
+
 /* One copy of the loops for each width, so that shifts and masks are constants. */
 FOR_EACH_PROCESSOR static void code(Work work, int bits) {
     if (bits == 1) code_blocks(work, 1);
     else if (bits == 2) code_blocks(work, 2);
     else if (bits == 4) code_blocks(work, 4);
-    else code_blocks(work, 8);
+    else if (bits == 8) code_blocks(work, 8);
+    else code_bfloat16(work);
 }
 
 static PyObject *run(Py_buffer *values, Py_buffer *payload, int bits, Work work) {
     work.values = values->buf;
     work.count = values->len / sizeof(float);
     work.payload = payload->buf;
-    int valid = (bits == 1 || bits == 2 || bits == 4 || bits == 8)
-        && (size_t)payload->len == (work.count + BLOCK - 1) / BLOCK * block_bytes(bits);
+    size_t blocks = (work.count + BLOCK - 1) / BLOCK;
+    int valid = (bits == 1 || bits == 2 || bits == 4 || bits == 8 || bits == 16)
+        && (size_t)payload->len == (bits == 16 ? 2 * work.count : blocks * block_bytes(bits));
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
         code(work, bits);

@@ -51,7 +51,7 @@ class Codec(ABC):
 
 
 @np.errstate(invalid="ignore", over="ignore")
-def write(values: NDArray[np.generic], out: Floats, into: Into) -> None:
+def write(values: Floats, out: Floats, into: Into) -> None:
     if into is Into.REPLACE:
         np.copyto(out, values)
     else:

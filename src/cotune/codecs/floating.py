@@ -5,26 +5,39 @@ from collections.abc import Sequence
 import numpy as np
 
 from cotune.codecs.codec import Bytes, Codec, Into, write
+from cotune.codecs.kernels import decode, encode
 from cotune.core.gradients import Floats
 
 
-class Floating(Codec):
-    def __init__(self, count: int, dtype: type[np.generic]) -> None:
-        self._dtype = np.dtype(dtype)
-        self.size = count * self._dtype.itemsize
+class Float32(Codec):
+    def __init__(self, count: int) -> None:
+        self.size = 4 * count
 
     def encode(self, values: Floats, seed: int) -> Bytes:
-        """In fp32 this is a view of `values`, not a copy."""
-        return values.astype(self._dtype, copy=False).view(np.uint8)
+        """A view of `values`, not a copy."""
+        return values.view(np.uint8)
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
-        write(payload.view(self._dtype), out, into)
+        write(payload.view(np.float32), out, into)
 
     @np.errstate(invalid="ignore", over="ignore")
     def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
         """The first two in one pass over memory."""
-        first, *others = (payload.view(self._dtype) for payload in payloads)
+        total, *others = (payload.view(np.float32) for payload in payloads)
         if not others:
-            write(first, out, Into.REPLACE)
+            np.copyto(out, total)
         for values in others:
-            first = np.add(first, values, out=out, dtype=np.float32)
+            total = np.add(total, values, out=out)
+
+
+class BFloat16(Codec):
+    def __init__(self, count: int) -> None:
+        self.size = 2 * count
+
+    def encode(self, values: Floats, seed: int) -> Bytes:
+        payload = np.empty(self.size, np.uint8)
+        encode(values, payload, 16, seed)
+        return payload
+
+    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
+        decode(payload, out, 16, 0, into)

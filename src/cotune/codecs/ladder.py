@@ -2,12 +2,9 @@
 
 from math import prod
 
-import numpy as np
-from ml_dtypes import bfloat16
-
 from cotune.codecs.chunks import split
 from cotune.codecs.codec import Codec
-from cotune.codecs.floating import Floating
+from cotune.codecs.floating import BFloat16, Float32
 from cotune.codecs.interface import Coder
 from cotune.codecs.lowrank import LowRank
 from cotune.codecs.reference import STEPS_PER_MEAN
@@ -24,7 +21,7 @@ def codec(bits: float, shapes: Shapes) -> Codec:
         raise ValueError(f"bits must be above 0, not {bits}")
     count = sum(map(prod, shapes))
     if bits >= 16:
-        return Floating(count, np.float32 if bits >= 32 else bfloat16)
+        return Float32(count) if bits >= 32 else BFloat16(count)
     if bits >= 1:
         return Rotated(count, max(width for width in STEPS_PER_MEAN if width <= bits))
     return LowRank(shapes, bits)

@@ -1,8 +1,9 @@
-"""Rotated quantisation in plain numpy: the definition of the format, and the fallback for `_native`.
+"""The rungs from 16 bits to 1 in plain numpy: their definition, and the fallback for `_native`.
 
-Each block of 256 values gets random signs and a Hadamard transform, which makes it about Gaussian.
-It is then rounded to evenly spaced levels. The block's scale is the one that makes the decoded
-values unbiased (Vargaftik et al., EDEN, 2022), not the one with the least error.
+At 16 bits each value is rounded to bfloat16, which has the range of fp32. Below that, each block of
+256 values gets random signs and a Hadamard transform, which makes it about Gaussian, and is rounded
+to evenly spaced levels. The block's scale is the one that makes the decoded values unbiased, as in
+EDEN, and not the one with the least error.
 
 A block is 32 rows of 8 lanes. Its payload is `bits` rows of 32-bit words, each word holding the
 codes of consecutive rows of one lane, and then the scale in bfloat16.
@@ -29,6 +30,23 @@ def block_layout(bits: int) -> np.dtype[np.void]:
 
 @np.errstate(all="ignore")
 def encode(values: Floats, payload: Bytes, bits: int, seed: int, /) -> None:
+    if bits == 16:
+        payload.view(bfloat16)[:] = np.where(np.isnan(values), np.nan, values)
+    else:
+        _encode_blocks(values, payload, bits, seed)
+
+
+@np.errstate(all="ignore")
+def decode(payload: Bytes, out: Floats, bits: int, seed: int, sign: int, /) -> None:
+    """Replaces `out` if `sign` is 0, and else adds to it or subtracts from it."""
+    if bits == 16:
+        values = payload.view(bfloat16).astype(np.float32)
+    else:
+        values = _decode_blocks(payload, bits, seed)[: len(out)]
+    out[:] = out + sign * values if sign else values
+
+
+def _encode_blocks(values: Floats, payload: Bytes, bits: int, seed: int) -> None:
     blocks = payload.view(block_layout(bits))
     padded = np.pad(values, (0, len(blocks) * BLOCK - len(values))).reshape(-1, ROWS, LANES)
     rotated = _hadamard(np.divide(padded * _signs(seed, len(blocks)), BLOCK))
@@ -47,14 +65,12 @@ def encode(values: Floats, payload: Bytes, bits: int, seed: int, /) -> None:
     blocks["scale"] = np.where(usable, scale, np.where(np.isfinite(mean), 0, np.nan))
 
 
-@np.errstate(all="ignore")
-def decode(payload: Bytes, out: Floats, bits: int, seed: int, sign: int, /) -> None:
+def _decode_blocks(payload: Bytes, bits: int, seed: int) -> Floats:
     blocks = payload.view(block_layout(bits))
     top = 2**bits - 1
     codes = (blocks["words"] >> _shifts(bits) & top).astype(np.float32).reshape(-1, ROWS, LANES)
     scale = blocks["scale"].astype(np.float32)[:, None, None]
-    values = (_hadamard(codes - top / 2) * _signs(seed, len(blocks)) * scale).ravel()[: len(out)]
-    out[:] = out + sign * values if sign else values
+    return np.ravel(_hadamard(codes - top / 2) * _signs(seed, len(blocks)) * scale)
 
 
 def _shifts(bits: int) -> NDArray[np.uint32]:

@@ -6,14 +6,9 @@ import numpy as np
 
 from cotune.codecs import reference
 from cotune.codecs.codec import Bytes, Codec, Into
+from cotune.codecs.kernels import decode, encode
 from cotune.core.gradients import Floats
 
-try:
-    from cotune.codecs._native import decode, encode
-except ImportError:  # installed without a C compiler
-    from cotune.codecs.reference import decode, encode
-
-NATIVE = encode is not reference.encode
 SEED_BYTES = 4
 # Above this the error is too small to be worth a second copy of the gradient.
 MOST_BITS_WITH_FEEDBACK = 2

@@ -15,6 +15,8 @@ FIRST_EVALUATION = 100
 # and within these multiples of the batches so far.
 STRIDE = 0.7
 SOONEST, LATEST = 1.03, 2.0
+# The loss is noisy, so its slope is taken over at least this ratio of batches.
+SLOPE_SPAN = 1.5
 
 
 class Judge:
@@ -64,9 +66,10 @@ class Judge:
 
     def _growth(self, loss: float) -> float:
         """Takes the loss to fall in a straight line against the logarithm of the batches."""
-        first_batches, first_loss = self._curve[0]
-        if not loss < first_loss:
-            return LATEST
-        slope = (first_loss - loss) / log(self.batches / first_batches)
+        well_before = [point for point in self._curve if point[0] * SLOPE_SPAN <= self.batches]
+        earlier_batches, earlier_loss = well_before[-1] if well_before else self._curve[0]
+        if not loss < earlier_loss:
+            return LATEST if len(self._curve) == 1 else SLOPE_SPAN
+        slope = (earlier_loss - loss) / log(self.batches / earlier_batches)
         remaining = (loss - self._workload.target_loss) / slope
         return max(SOONEST, exp(min(STRIDE * remaining, log(LATEST))))
