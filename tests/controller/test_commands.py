@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import aiohttp
 import pytest
 from typer.testing import CliRunner
 
@@ -14,6 +15,7 @@ from cotune.checkpoints.store import Store
 from cotune.cli.main import app
 from cotune.cli.operate import parse_steps
 from cotune.cluster import create_cluster, issue_ticket, wait_until_ready
+from cotune.controller.web import authorization
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
@@ -87,6 +89,11 @@ async def test_a_night_with_a_job_whose_loss_looks_wrong(cluster, tmp_path):
     first = told["steps"][0]
     assert (first["loss"], first["codec_error"], first["learning_rate"]) == (2.0, 0.25, 0.001)
     assert "an operator pinned the job" in await cotune("explain", NAME)
+
+    viewer = await cotune("viewer", "--json")
+    headers = {"Authorization": authorization(viewer["password"])}
+    async with aiohttp.request("GET", viewer["urls"][viewer["leader"]], headers=headers) as page:
+        assert "an operator pinned the job" in await page.text()
 
     await cotune("unfreeze")
     await cotune("unpin", NAME)

@@ -178,14 +178,18 @@ def adopt(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) ->
 @app.command()
 def viewer(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Print the addresses and read-only password of the live report and the metrics."""
-    from cotune.cluster import find_cluster
+    import asyncio
+
+    from cotune.cluster import find_cluster, health
     from cotune.controller.web import VIEWER, viewer_password
 
     cluster = find_cluster(folder)
     urls = [f"http://{table.web}/" for table in cluster.file.controllers]
     password = viewer_password(cluster.secret)
-    text = "\n".join([*urls, f"user: {VIEWER}", f"password: {password}"])
-    _tell({"urls": urls, "user": VIEWER, "password": password}, text, json)
+    leader = asyncio.run(health(cluster)).leader
+    lines = [f"{url} (leads)" if number == leader else url for number, url in enumerate(urls)]
+    text = "\n".join([*lines, f"user: {VIEWER}", f"password: {password}"])
+    _tell({"urls": urls, "leader": leader, "user": VIEWER, "password": password}, text, json)
 
 
 def parse_steps(text: str) -> tuple[int, int]:

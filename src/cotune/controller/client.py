@@ -1,6 +1,7 @@
 """The operator's end of a request. It travels on the signed channel, so no key is ever sent."""
 
 import asyncio
+import os
 from collections.abc import Sequence
 from typing import NamedTuple, TypeVar
 
@@ -31,7 +32,10 @@ class Operator(NamedTuple):
 
     async def command(self, command: Command) -> None:
         """Return once it is saved."""
-        await self.ask(command, type(None))
+        try:
+            await self.ask(command, type(None))
+        except NoLeader as error:
+            raise NoLeader(f"{error}; the command is unconfirmed, and safe to repeat") from None
 
     async def ask(self, request: Request, kind: type[Value]) -> Value:
         """Ask whichever replica leads, waiting out a failover. `kind` is the answer's type."""
@@ -72,12 +76,18 @@ class Operator(NamedTuple):
                 finally:
                     channel.abort()
             except OSError as error:
-                troubles[address] = error.strerror or str(error) or "it fell silent"
+                troubles[address] = _describe(error)
                 if isinstance(error, Refused):
                     refusals.add(address)
                     if len(refusals) == len(self.replicas):
                         raise
             await asyncio.sleep(_RETRY_S)
+
+
+def _describe(error: OSError) -> str:
+    return (
+        os.strerror(number) if (number := error.errno or 0) > 0 else str(error) or "it fell silent"
+    )
 
 
 async def _converse(channel: Channel, request: Request) -> Answer | Rejection:

@@ -53,7 +53,7 @@ async def serve_web(
 
     def leader() -> Leader:
         if switchboard.leader is None:
-            raise web.HTTPServiceUnavailable(text="This replica stands by; ask the one that leads.")
+            raise web.HTTPServiceUnavailable(text="This replica stands by; see `cotune viewer`.")
         return switchboard.leader
 
     async def show_metrics(_: web.Request) -> web.Response:

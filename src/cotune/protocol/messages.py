@@ -77,7 +77,7 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     saved: Position = ORIGIN
     # The controller lacks earlier measurements.
     resend: bool = False
-    # A risky change waits for a checkpoint.
+    # The policy wants a checkpoint soon, or a risky change waits for one.
     wants_checkpoint: bool = False
     # The highest `witnessed` that this controller has heard. Above `entry`, it has lost entries.
     heard_of: int = 0
