@@ -51,7 +51,9 @@ def record(tmp_path, monkeypatch):
 
 
 def test_a_users_own_model_gives_a_recording_that_can_be_replayed(record, tmp_path):
-    result = record("own_model:SHIFT --out r.csv --bits 32 --bits 2 --accumulation 1 --accumulation 4")
+    result = record(
+        "own_model:SHIFT --out r.csv --bits 32 --bits 2 --accumulation 1 --accumulation 4"
+    )
     steps = {(run["bits"], run["accumulation"]): run["steps"] for run in result["runs"]}
     assert steps[32, 4] < 0.7 * steps[32, 1]
     runs = {run.setting: run for run in read_recording(tmp_path / "r.csv").runs}

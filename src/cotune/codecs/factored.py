@@ -6,17 +6,18 @@ it costs no bytes, since every pod holds those results. journal/low-rank.md has 
 """
 
 from collections.abc import Sequence
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
 from ml_dtypes import bfloat16
+from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.codecs.product import exact_product
 from cotune.codecs.reference import SMALLEST_MEAN, STEPS_PER_MEAN
 from cotune.core.gradients import Floats
 
-FACTOR_BITS = 2
 WEIGHT_BYTES = 2
 # Scales forget over about 1 / (1 - SCALE_DECAY) steps.
 SCALE_DECAY = 0.9
@@ -24,112 +25,123 @@ SCALE_DECAY = 0.9
 SMALLEST_ENERGY = 1e-3
 # Directions weaker than this, in energy relative to the strongest, are rounding error.
 FAINTEST_DIRECTION = 1e-12
-PASSES = 4
+# Keeps least squares solvable when rounding has made two of a factor's rows alike.
+RIDGE = 1e-4
 
 
-class Factors(NamedTuple):
-    """The matrix `left.T @ right`."""
+class Layout(NamedTuple):
+    """A payload is a weight for each pair of factor rows, and then the codes' bit planes."""
 
-    left: Floats
-    right: Floats
+    rows: int
+    columns: int
+    rank: int
+    factor_bits: int
+
+    @property
+    def entries(self) -> int:
+        return self.rank * (self.rows + self.columns)
+
+    @property
+    def size(self) -> int:
+        return WEIGHT_BYTES * self.rank + self.factor_bits * ceil(self.entries / 8)
 
 
-def payload_size(rows: int, columns: int, rank: int) -> int:
-    return WEIGHT_BYTES * rank + FACTOR_BITS * -(-rank * (rows + columns) // 8)
+class _Memory(NamedTuple):
+    """What earlier results left behind. The first two hold the rows and then the columns."""
+
+    energies: NDArray[np.float64]
+    scales: Floats
+    # A left factor of the last result, where the next search starts.
+    start: Floats
 
 
 class Factored(Codec):
-    """The payload is a weight for each pair of factor rows, and then the codes' bit planes."""
+    """The matrix is `left.T @ right`, so each factor has `rank` rows."""
 
     feedback = True
 
-    def __init__(self, rows: int, columns: int, rank: int) -> None:
-        self._shape, self._rank = (rows, columns), rank
-        self.size = payload_size(rows, columns, rank)
-        self._energies = [np.zeros(side) for side in self._shape]
-        self._scales = [np.ones(side, np.float32) for side in self._shape]
-        # The last result's levels, where the next search starts.
-        self._start: Floats = np.zeros((rank, rows + columns), np.float32)
-        self._pending: tuple[Factors, Bytes] | None = None
+    def __init__(self, layout: Layout) -> None:
+        self._layout, self.size = layout, layout.size
+        rows, columns, rank, _ = layout
+        start = np.zeros((rank, rows), np.float32)
+        self._memory = _Memory(np.zeros(rows + columns), np.ones(rows + columns, np.float32), start)
+        self._next_memory = self._memory
 
     @np.errstate(all="ignore")
     def encode(self, values: Floats, seed: int) -> Bytes:
-        """Two rounds of subspace iteration; the scales go on the factors, which are far smaller."""
-        matrix, (row_scales, column_scales) = values.reshape(self._shape), self._scales
-
-        def to_left(right: Floats) -> Floats:
-            return (right / column_scales) @ matrix.T / row_scales
-
-        def to_right(left: Floats) -> Floats:
-            return (left / row_scales) @ matrix / column_scales
-
-        start = (
-            self._start + np.random.default_rng(seed).random(self._start.shape, np.float32) - 0.5
-        )
+        """Subspace iteration in three passes; the scales go on the far smaller factors."""
+        rows, columns, rank, bits = self._layout
+        matrix = values.reshape(rows, columns)
+        row_scales, column_scales = self._sides(self._memory.scales)
+        # Without the noise, a start that has lost a direction would never regain it.
+        left = self._memory.start + np.random.default_rng(seed).random((rank, rows), np.float32)
         try:
-            left, right = np.split(start, self._shape[:1], axis=1)
-            if PASSES == 4:
-                left = _orthonormal(to_left(right))
-            if PASSES >= 3:
-                right = to_right(left)
-            left_levels, _ = _rounded(_orthonormal(to_left(_orthonormal(right))))
-            # Least squares for the left factor as rounded, so that the right makes up for it.
-            inverse = np.linalg.pinv(left_levels @ left_levels.T, 1e-4, hermitian=True)
-            right_levels, weights = _rounded(inverse @ to_right(left_levels))
+            right = _orthonormal((left - 0.5) / row_scales @ matrix / column_scales)
+            left = _orthonormal(right / column_scales @ matrix.T / row_scales)
         except FloatingPointError:
-            return _pack(np.full(self._rank, np.nan, np.float32), np.ones_like(start))
-        return _pack(weights, np.hstack([left_levels, right_levels]))
+            return self._pack(np.full(rank, np.nan), np.zeros((rank, rows + columns)))
+        left, _ = _rounded(left, bits)
+        # Least squares for the left factor as rounded, so that the right makes up for the rounding.
+        solver = np.linalg.inv(left @ left.T + RIDGE * rows * np.eye(rank)).astype(np.float32)
+        right, weights = _rounded(solver @ left / row_scales @ matrix / column_scales, bits)
+        return self._pack(weights, np.hstack([left, right]))
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
-        exact_product(*self._factors([payload]), out, into)
+        _, factors = self._unpack([payload])
+        exact_product(*self._sides(factors), out, into)
 
     def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
-        exact_product(*self._factors(payloads), out, Into.REPLACE)
+        _, factors = self._unpack(payloads)
+        exact_product(*self._sides(factors), out, Into.REPLACE)
 
     def deliver(self, payloads: Sequence[Bytes], out: Floats) -> None:
-        factors = self._factors(payloads)
-        exact_product(*factors, out, Into.REPLACE)
-        self._pending = factors, payloads[0].copy()
+        levels, factors = self._unpack(payloads)
+        exact_product(*self._sides(factors), out, Into.REPLACE)
+        start = levels[: self._layout.rank, : self._layout.rows].copy()
+        self._next_memory = _Memory(*self._followed_scales(factors), start)
 
     def advance(self) -> None:
-        if self._pending is None:
-            return
-        (factors, payload), self._pending = self._pending, None
-        self._start = self._levels(payload).astype(np.float32)
-        squares = [np.square(factor) for factor in factors]
-        for side, energies in enumerate(self._energies):
-            partners = squares[1 - side].sum(axis=1, keepdims=True)
-            top = partners.max()
-            energies *= SCALE_DECAY
-            if top > 0:
-                energies += np.float64(top) * (squares[side] * (partners / top)).sum(axis=0)
-            if mean := energies.mean():
-                self._scales[side] = np.sqrt(energies / mean + SMALLEST_ENERGY).astype(np.float32)
+        self._memory = self._next_memory
 
-    def _levels(self, payload: Bytes) -> Floats:
-        planes = payload[WEIGHT_BYTES * self._rank :].reshape(FACTOR_BITS, -1)
-        codes, *lower = np.unpackbits(planes, axis=1, count=self._rank * sum(self._shape))
-        for plane in lower:
-            codes = codes + codes + plane
-        return (codes - np.float32((2**FACTOR_BITS - 1) / 2)).reshape(self._rank, -1)
+    def _sides(self, both: Floats) -> tuple[Floats, Floats]:
+        return both[..., : self._layout.rows], both[..., self._layout.rows :]
+
+    @np.errstate(all="ignore")
+    def _followed_scales(self, factors: Floats) -> tuple[NDArray[np.float64], Floats]:
+        """All pods must agree on these to the bit, so nothing here goes through BLAS."""
+        left, right = (np.square(side, dtype=np.float64) for side in self._sides(factors))
+        lengths = left.sum(axis=1, keepdims=True), right.sum(axis=1, keepdims=True)
+        latest = [(left * lengths[1]).sum(axis=0), (right * lengths[0]).sum(axis=0)]
+        energies = SCALE_DECAY * self._memory.energies + np.concatenate(latest)
+        if not energies.any():
+            return energies, self._memory.scales
+        sides = np.split(energies, [self._layout.rows])
+        shares = np.concatenate([side / side.mean() for side in sides])
+        return energies, np.sqrt(shares + SMALLEST_ENERGY).astype(np.float32)
+
+    def _pack(self, weights: NDArray[np.floating], levels: NDArray[np.floating]) -> Bytes:
+        bits = self._layout.factor_bits
+        codes = (levels.ravel() + 2 ** (bits - 1)).astype(np.uint8)
+        planes = [np.packbits(codes & 1 << bit) for bit in reversed(range(bits))]
+        return np.concatenate([weights.astype(bfloat16).view(np.uint8), *planes])
 
     @np.errstate(invalid="ignore", over="ignore")
-    def _factors(self, payloads: Sequence[Bytes]) -> Factors:
-        """Of the payloads' sum. Each side takes the root of the weight, which balances the two."""
-        both = np.vstack([self._levels(payload) for payload in payloads])
-        weights = np.concatenate([payload[: WEIGHT_BYTES * self._rank] for payload in payloads])
-        both *= np.sqrt(weights.view(bfloat16).astype(np.float32))[:, None]
-        both *= np.concatenate(self._scales)
-        return Factors(*np.split(both, self._shape[:1], axis=1))
+    def _unpack(self, payloads: Sequence[Bytes]) -> tuple[Floats, Floats]:
+        """The levels and the factors of the payloads' sum, with left and right side by side."""
+        layout = self._layout
+        weights, planes = np.split(np.stack(payloads), [WEIGHT_BYTES * layout.rank], axis=1)
+        planes = planes.reshape(len(payloads), layout.factor_bits, -1).swapaxes(0, 1)
+        codes, *lower_planes = np.unpackbits(planes, axis=2, count=layout.entries)
+        for plane in lower_planes:
+            codes = codes + codes + plane
+        levels = codes.reshape(-1, layout.rows + layout.columns).astype(np.float32)
+        levels -= (2**layout.factor_bits - 1) / 2
+        # Each side takes the root of the weight, as `exact_product` wants the two balanced.
+        roots = np.sqrt(weights.ravel().view(bfloat16).astype(np.float32))
+        return levels, levels * roots[:, None] * self._memory.scales
 
 
-def _pack(weights: Floats, levels: Floats) -> Bytes:
-    codes = (levels.ravel() + 2 ** (FACTOR_BITS - 1)).astype(np.uint8)
-    planes = [np.packbits(codes & 1 << bit) for bit in reversed(range(FACTOR_BITS))]
-    return np.concatenate([weights.astype(bfloat16).view(np.uint8), *planes])
-
-
-def _orthonormal(factor: Floats) -> Floats:
+def _orthonormal(factor: NDArray[np.floating]) -> Floats:
     """The same span, along its principal axes. It is much quicker than QR for thin factors."""
     wide = factor.astype(np.float64)
     gram = wide @ wide.T
@@ -137,15 +149,14 @@ def _orthonormal(factor: Floats) -> Floats:
         raise FloatingPointError
     energies, axes = np.linalg.eigh(gram)
     kept = energies > max(FAINTEST_DIRECTION * energies[-1], SMALLEST_MEAN**2)
-    return (axes * np.where(kept, energies**-0.5, 0)).T.astype(np.float32) @ factor
+    turn = (axes * np.where(kept, energies**-0.5, 0)).T.astype(np.float32)
+    return np.asarray(turn @ factor, np.float32)
 
 
-def _rounded(factor: Floats) -> tuple[Floats, Floats]:
+def _rounded(factor: NDArray[np.floating], bits: int) -> tuple[Floats, Floats]:
     """Each row as levels of ±1/2, ±3/2 and so on, and the weight that brings them nearest to it."""
     magnitudes = np.abs(factor)
-    steps = (STEPS_PER_MEAN | {3: 1.3616})[FACTOR_BITS] / (
-        magnitudes.mean(axis=1, keepdims=True) + 1e-37
-    )
-    levels = np.fmin(np.floor(magnitudes * steps), 2 ** (FACTOR_BITS - 1) - 1) + 0.5
+    steps_per_unit = STEPS_PER_MEAN[bits] / (magnitudes.mean(axis=1, keepdims=True) + SMALLEST_MEAN)
+    levels = np.floor(magnitudes * steps_per_unit).clip(0, 2 ** (bits - 1) - 1) + 0.5
     weights = np.vecdot(levels, magnitudes) / np.vecdot(levels, levels)
     return np.copysign(levels, factor), weights

@@ -7,7 +7,6 @@ from cotune.codecs.codec import Codec
 from cotune.codecs.floating import BFloat16, Float32
 from cotune.codecs.interface import Coder
 from cotune.codecs.lowrank import LowRank
-from cotune.codecs.reference import STEPS_PER_MEAN
 from cotune.codecs.rotated import Rotated
 from cotune.codecs.summing import SummingCoder
 from cotune.core.gradients import Shapes
@@ -23,7 +22,7 @@ def codec(bits: float, shapes: Shapes) -> Codec:
     if bits >= 16:
         return Float32(count) if bits >= 32 else BFloat16(count)
     if bits >= 1:
-        return Rotated(count, max(width for width in STEPS_PER_MEAN if width <= bits))
+        return Rotated(count, int(max(rung for rung in RUNGS if rung <= bits)))
     return LowRank(shapes, bits)
 
 

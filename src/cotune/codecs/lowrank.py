@@ -8,8 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cotune.codecs.codec import Bytes, Codec, Into
-from cotune.codecs import factored
-from cotune.codecs.factored import Factored, payload_size
+from cotune.codecs.factored import Factored, Layout
 from cotune.codecs.rotated import Rotated
 from cotune.core.gradients import Floats, Shapes
 
@@ -19,14 +18,16 @@ LARGEST_RANK = 256
 SMALLEST_RANK = 2
 
 
-def rank_for(bits: float, shape: tuple[int, ...]) -> int | None:
-    """The rank that spends `bits` a value on a tensor, or None if it is not worth factoring."""
+def layout_for(bits: float, shape: tuple[int, ...]) -> Layout | None:
+    """The factors that spend `bits` a value on a tensor, or None if it is not worth factoring."""
     if len(shape) != 2:
         return None
     rows, columns = shape
-    rank = round(bits * rows * columns / (factored.FACTOR_BITS * (rows + columns)))
-    rank = min(max(rank, SMALLEST_RANK), LARGEST_RANK)
-    return rank if 8 * payload_size(rows, columns, rank) < rows * columns else None
+    # Coarser factors learn a little faster for their bytes, but their higher rank costs time.
+    factor_bits = 4 if bits >= 1 / 4 else 3 if bits >= 1 / 8 else 2
+    rank = round(bits * rows * columns / (factor_bits * (rows + columns)))
+    layout = Layout(rows, columns, min(max(rank, SMALLEST_RANK), LARGEST_RANK), factor_bits)
+    return layout if 8 * layout.size < VECTOR_BITS * rows * columns / 2 else None
 
 
 class _Part(NamedTuple):
@@ -72,9 +73,9 @@ class LowRank(Codec):
 
 def _codecs(shapes: Shapes, bits: float) -> Iterator[tuple[int, Codec]]:
     """Neighbouring small tensors share a codec, and so its padding."""
-    for rank, alike in groupby(shapes, lambda shape: rank_for(bits, shape)):
-        if rank is None:
+    for layout, alike in groupby(shapes, lambda shape: layout_for(bits, shape)):
+        if layout is None:
             count = sum(map(prod, alike))
             yield count, Rotated(count, VECTOR_BITS)
         else:
-            yield from ((rows * columns, Factored(rows, columns, rank)) for rows, columns in alike)
+            yield from ((prod(shape), Factored(layout)) for shape in alike)

@@ -12,13 +12,13 @@ import numpy as np
 from cotune.codecs.chunks import split
 from cotune.codecs.codec import Into
 from cotune.codecs.ladder import codec
-from cotune.codecs.lowrank import VECTOR_BITS, rank_for
+from cotune.codecs.lowrank import VECTOR_BITS, layout_for
 from cotune.core.gradients import Floats, Shapes
 
 SAMPLE_VALUES = 4096
-SAMPLE_SIDE = 128
-# Of what its directions hold, a low-rank payload keeps this much after rounding both factors.
-KEPT_BY_ROUNDING = 0.88**2
+SAMPLE_SHAPE = (256, 128)
+# The share of a Gaussian factor's energy that is left after rounding it, by bits.
+KEPT_BY_ROUNDING = {2: 0.881, 3: 0.963, 4: 0.988}
 
 
 def probe(
@@ -34,10 +34,10 @@ def probe(
     spectrum = _Spectrum(corner, piece.shape)
 
     def error(bits: float) -> float:
-        rank = rank_for(bits, piece.shape) if bits < 1 else None
-        if rank is None:
+        layout = layout_for(bits, piece.shape) if bits < 1 else None
+        if layout is None:
             return _coding_error(sample, bits if bits >= 1 else VECTOR_BITS, step)
-        return 1 - KEPT_BY_ROUNDING * (1 - spectrum.beyond(rank))
+        return 1 - KEPT_BY_ROUNDING[layout.factor_bits] ** 2 * (1 - spectrum.beyond(layout.rank))
 
     return tuple((bits, error(bits)) for bits in rungs)
 
@@ -52,27 +52,32 @@ def _piece_at(gradient: Floats, shapes: Shapes, position: int) -> Floats:
 
 def _submatrix(piece: Floats, random: np.random.Generator) -> Floats:
     matrix = np.atleast_2d(piece)
-    picks = (random.choice(side, min(side, SAMPLE_SIDE), replace=False) for side in matrix.shape)
+    sides = zip(matrix.shape, SAMPLE_SHAPE, strict=True)
+    picks = (random.choice(side, min(side, most), replace=False) for side, most in sides)
     return matrix[np.ix_(*picks)]
 
 
 class _Spectrum:
-    """A matrix's singular values, as far as those of a submatrix tell."""
+    """How much of a matrix lies in its strongest directions, as far as a submatrix tells.
+
+    Directions come from half of the sampled rows and are judged on the others, since in so small
+    a sample they would otherwise seem to hold much of what is only noise.
+    """
 
     def __init__(self, submatrix: Floats, shape: tuple[int, ...]) -> None:
-        wide = submatrix.astype(np.float64)
-        energies = np.linalg.eigvalsh(wide @ wide.T).clip(0)
-        self._tails = np.cumsum(energies)[::-1] / energies.sum()
-        self._sampled, self._shape = submatrix.shape, shape
+        fitted, judged = np.array_split(submatrix.astype(np.float64), 2)
+        _, directions = np.linalg.eigh(fitted.T @ fitted)
+        weakest_first = np.cumsum(np.square(judged @ directions).sum(axis=0))
+        self._tails = weakest_first[::-1] / (weakest_first[-1] or 1)
+        self._shape = shape
 
     def beyond(self, rank: int) -> float:
         """The share of the energy outside the strongest `rank` directions."""
-        seen = min(rank, min(self._sampled) // 2)
-        # Each direction also soaks up one row's and one column's worth of the rest, which is a
-        # larger share of the submatrix than of the matrix.
-        left = prod(1 - rank / side for side in self._shape)
-        left_here = prod(1 - seen / side for side in self._sampled)
-        return min(1.0, float(self._tails[seen]) * left / left_here)
+        columns = len(self._tails)
+        seen = min(rank, columns // 2)
+        # Any direction also takes its even share of the rest: more in the sample than in the whole.
+        even_shares = prod(1 - rank / side for side in self._shape) / (1 - seen / columns)
+        return min(1.0, float(self._tails[seen]) * even_shares)
 
 
 def _coding_error(sample: Floats, bits: float, step: int) -> float:

@@ -19,7 +19,7 @@ from cotune.core.gradients import Floats
 LANES, ROWS = 8, 32
 BLOCK = LANES * ROWS
 # Mean magnitude of a Gaussian over the level spacing that rounds it best, by bits.
-STEPS_PER_MEAN = {1: 0.5, 2: 0.8013, 4: 2.3803, 8: 25.905}
+STEPS_PER_MEAN = {1: 0.5, 2: 0.8013, 3: 1.3616, 4: 2.3803, 8: 25.905}
 # Smaller blocks are sent as zero, so that decoding never meets a subnormal number.
 SMALLEST_MEAN = 1e-30
 
@@ -55,7 +55,7 @@ def _encode_blocks(values: Floats, payload: Bytes, bits: int, seed: int) -> None
 
     top = 2**bits - 1
     steps_per_unit = STEPS_PER_MEAN[bits] / mean
-    steps = rotated * steps_per_unit[:, None, None]
+    steps: Floats = np.multiply(rotated, steps_per_unit[:, None, None])
     codes = np.floor(np.clip(steps + 2 ** (bits - 1), 0, top))
     scale = _add_up(steps * steps) / _add_up(steps * (codes - top / 2)) / steps_per_unit
 

@@ -1,4 +1,4 @@
-"""Makes up for the delay of the low-rank rungs, by keeping the weights a little ahead.
+"""Makes up for the delay of error feedback, by keeping the weights a little ahead.
 
 A direction that waits in a codec's residual reaches the optimizer late, and momentum makes it later
 still, so the weights overshoot and oscillate. As in Nesterov's method, gradients are therefore
@@ -12,6 +12,8 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
+
+from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 
 # Momentum m delays a gradient by m / (1 - m) steps, and the best lead is about a quarter of that.
 SHARE_OF_DELAY = 0.25
@@ -31,7 +33,7 @@ class Lookahead:
             for parameter, lead in self._leads.items():
                 parameter.sub_(lead)
                 lead.copy_(parameter)
-            led = dict(self._led_parameters()) if bits < 1 else {}
+            led = dict(self._led_parameters()) if bits <= MOST_BITS_WITH_FEEDBACK else {}
             before = {p: self._leads[p] if p in self._leads else p.clone() for p in led}
         self._optimizer.step()
         with torch.no_grad():
