@@ -113,7 +113,8 @@ def main():
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     spin = [sys.executable, "-c", "while True: pass"]
-    spinners = [subprocess.Popen(spin) for _ in range(options.busy)]
+    # Each in its own session, like the nodes, since Linux shares the CPU between sessions first.
+    spinners = [subprocess.Popen(spin, start_new_session=True) for _ in range(options.busy)]
     try:
         with (
             tempfile.TemporaryDirectory(prefix="cotune-ledger-") as folder,
