@@ -243,3 +243,19 @@ def test_an_oversized_frame_is_refused_before_its_payload_is_read():
             assert "the limit is" in members[0].troubles[0][2]
 
     asyncio.run(run())
+
+
+def test_bytes_stuck_in_a_socket_are_dropped_after_a_cut_and_never_burst_out():
+    async def run():
+        cable = Cable()
+        async with crew([0, 1], ((2000, 2000), (2000, 2000)), detour=cable) as members:
+            sock = members[0].exchange._mesh.links[1].connection._socket
+            cable.open.clear()
+            members.begin(Stamp(1, 1, 0, 1), 32.0)
+            await until(lambda: tcp.unacknowledged(sock) > 10_000)
+            await asyncio.sleep(0.5)
+            members[0].exchange.obey(Grant(10_000, 0))
+            await until(lambda: members[0].troubles)
+            assert "new grant" in members[0].troubles[0][2] and sock.fileno() < 0
+
+    asyncio.run(run())
