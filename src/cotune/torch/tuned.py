@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -26,6 +27,9 @@ T = TypeVar("T")
 # Of weights; the optimizer's state adds about twice that.
 SHARD_BYTES = 32_000_000
 CLOSING_S = 5.0
+# Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
+# exchange beside a tokenizer takes ten times as long.
+SWITCH_INTERVAL_S = 0.0005
 
 
 @dataclass(frozen=True)
@@ -117,6 +121,7 @@ class Tuned:
         self._thread = Thread(
             target=self._run, args=(placement, spec, trainer), name="cotune", daemon=True
         )
+        sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         self._thread.start()
 
     def next_step(self) -> Setting | None:
