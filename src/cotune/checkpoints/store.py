@@ -70,7 +70,7 @@ class Store:
 
         async def get_verified(bucket: Bucket) -> bytes:
             data = await bucket.get(shard.key)
-            if len(data) != shard.size or await _digest(data) != shard.digest:
+            if not await is_intact(shard, data):
                 raise Corrupt("its copy is corrupt")
             return data
 
@@ -119,6 +119,10 @@ class Store:
                 _log.warning("still trying to %s: %s", action, answers)
             await asyncio.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_S)
+
+
+async def is_intact(shard: Shard, data: bytes) -> bool:
+    return len(data) == shard.size and await _digest(data) == shard.digest
 
 
 def _waiting_is_no_cure(failures: Iterable[Failure]) -> bool:
