@@ -12,7 +12,7 @@ from cotune.core.errors import CotuneError
 from cotune.scenario.loading import load
 from cotune.scenario.model import ReplayJob
 from cotune.simulator.comparison import run_policy
-from cotune.testbed.sandbox import NoNamespaces
+from cotune.testbed.sandbox import CannotRunLive
 
 
 def demonstrate(path: Path) -> bool:
@@ -21,7 +21,7 @@ def demonstrate(path: Path) -> bool:
     replayed = replace(scenario, jobs=tuple(j for j in scenario.jobs if isinstance(j, ReplayJob)))
     try:
         clean = play(scenario, "joint", out)
-    except NoNamespaces as why:
+    except CannotRunLive as why:
         console.print(f"This cannot run live: {why}.", style="yellow")
         console.print("The simulator runs it instead, without the real model.", style="yellow")
         run_policy(replayed, "joint", out)

@@ -8,6 +8,7 @@ hands in its history.
 
 import asyncio
 import hashlib
+import itertools
 import os
 import socket
 import zlib
@@ -29,6 +30,7 @@ KEY_VARIABLE = "COTUNE_RUN_KEY"
 _VXLAN_PORT = 4789
 _MEETING_POINT = Address(str(block(NO_POD_ZONE, 0)[1]), 7000)
 _MEETING_TIMEOUT_S = 600.0
+_SILENCE_S = 60.0
 _RETRY_S = 0.5
 _CHUNK_BYTES = 8 << 20
 
@@ -79,10 +81,12 @@ class _Briefing(msgspec.Struct, frozen=True):
 
 
 class _Report(msgspec.Struct, frozen=True):
-    """Some compressed history; the last report has none."""
+    """Machine 0 answers each with its number. While the jobs run, they are empty heartbeats."""
 
-    history: bytes
-    clean: bool
+    number: int
+    compressed_history: bytes = b""
+    # Set in the last one: False if a worker failed with no fault to blame.
+    clean: bool | None = None
 
 
 class Others:
@@ -120,14 +124,20 @@ class Others:
 async def _collect(channel: Channel, out: Path) -> bool:
     with (out / f"{channel.identity.replace(' ', '-')}.jsonl").open("ab") as history:
         while True:
-            try:
-                report = msgspec.msgpack.decode(await channel.receive(), type=_Report)
-            except ChannelClosed:
-                raise CotuneError(f"{channel.identity} left the run") from None
-            channel.send(b"")
-            if not report.history:
+            message = await _receive(channel, channel.identity, _SILENCE_S)
+            report = msgspec.msgpack.decode(message, type=_Report)
+            channel.send(msgspec.msgpack.encode(report.number))
+            if report.compressed_history:
+                history.write(zlib.decompress(report.compressed_history))
+            if report.clean is not None:
                 return report.clean
-            history.write(zlib.decompress(report.history))
+
+
+async def _receive(channel: Channel, sender: str, patience: float) -> bytes:
+    try:
+        return await asyncio.wait_for(channel.receive(), patience)
+    except (ChannelClosed, TimeoutError):
+        raise CotuneError(f"{sender} left the run") from None
 
 
 class First:
@@ -136,24 +146,27 @@ class First:
     def __init__(self, machines: Machines) -> None:
         self._machines = machines
         self._channel: Channel
+        self._numbers = itertools.count()
 
     async def await_start(self, scenario: Scenario) -> list[Ticket]:
         self._channel = await self._connect()
-        briefing = msgspec.msgpack.decode(await self._receive(), type=_Briefing)
+        message = await _receive(self._channel, _identity(0), _MEETING_TIMEOUT_S)
+        briefing = msgspec.msgpack.decode(message, type=_Briefing)
         if briefing.scenario_digest != _digest(scenario):
             raise InputError("machine 0 has another scenario, seed or scale; give all the same")
         return briefing.tickets
 
-    async def watch(self) -> None:
-        """Raises if machine 0 goes, which sends nothing while the jobs run."""
-        await self._receive()
+    async def keep_in_touch(self) -> None:
+        while True:
+            await self._report()
+            await asyncio.sleep(_RETRY_S)
 
     async def hand_in(self, out: Path, clean: bool) -> None:
         for path in out.glob("*.jsonl"):
             with path.open("rb") as history:
                 while chunk := history.read(_CHUNK_BYTES):
-                    await self._send(_Report(zlib.compress(chunk, level=1), clean))
-        await self._send(_Report(b"", clean))
+                    await self._report(zlib.compress(chunk, level=1))
+        await self._report(clean=clean)
 
     async def _connect(self) -> Channel:
         identity = _identity(self._machines.this)
@@ -168,15 +181,12 @@ class First:
                 await retry
         raise CotuneError(f"machine 0 did not answer on UDP port {_VXLAN_PORT}")
 
-    async def _send(self, report: _Report) -> None:
+    async def _report(self, compressed_history: bytes = b"", clean: bool | None = None) -> None:
+        report = _Report(next(self._numbers), compressed_history, clean)
         self._channel.send(msgspec.msgpack.encode(report))
-        await self._receive()
-
-    async def _receive(self) -> bytes:
-        try:
-            return await self._channel.receive()
-        except ChannelClosed:
-            raise CotuneError("machine 0 left the run") from None
+        answer = msgspec.msgpack.encode(report.number)
+        while await _receive(self._channel, _identity(0), _SILENCE_S) != answer:
+            pass
 
 
 def _identity(machine: int) -> str:

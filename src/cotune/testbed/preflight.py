@@ -7,7 +7,7 @@ import sys
 
 from cotune.cluster.programs import ensure_programs
 from cotune.cluster.schema import CONTROLLER_COUNTS
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.scenario.model import ModelJob, Scenario
 from cotune.testbed import sandbox
 from cotune.testbed.jobs import workload_command
@@ -20,8 +20,12 @@ def prepare(scenario: Scenario) -> None:
         raise InputError(f"controllers: a live run needs 3 or 5, not {scenario.controllers}")
     if scenario.network.pods > MOST_PODS:
         raise InputError(f"network.pods: a live run can have {MOST_PODS} at most")
+    sandbox.require_tools()
     _check_workloads(scenario)
-    asyncio.run(ensure_programs())
+    try:
+        asyncio.run(ensure_programs())
+    except CotuneError as error:
+        raise sandbox.CannotRunLive(str(error)) from None
     sandbox.enter()
 
 

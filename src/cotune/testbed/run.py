@@ -144,7 +144,7 @@ async def _run_workers_only(stage: Stage, fit: sizing.Fit, machines: Machines) -
     async with _beside([workforce.forks.serve()]):
         tickets = await first.await_start(stage.scenario)
         stage.origin = time.monotonic()
-        async with _beside([first.watch(), *workforce.helpers()]):
+        async with _beside([first.keep_in_touch(), *workforce.helpers()]):
             await workforce.train(tickets)
     await first.hand_in(stage.out, workforce.clean)
     return workforce.clean

@@ -26,8 +26,12 @@ _SET_PARENT_DEATH_SIGNAL = 1
 _FORWARDED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 
 
-class NoNamespaces(CotuneError):
-    """This machine cannot emulate links; the message says why."""
+class CannotRunLive(CotuneError):
+    """This machine lacks something; the message says what."""
+
+
+class NoNamespaces(CannotRunLive):
+    """It cannot emulate links."""
 
 
 def system_call(name: str, *arguments: object) -> None:
@@ -43,7 +47,7 @@ def enter() -> None:
     Like a daemon's start, this returns in a descendant. The calling process only forwards signals
     to it, and exits with its status.
     """
-    _require_tools()
+    require_tools()
     sys.stdout.flush()
     sys.stderr.flush()
     complaint, complain = os.pipe()
@@ -66,7 +70,7 @@ def enter() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
-def _require_tools() -> None:
+def require_tools() -> None:
     if sys.platform != "linux":
         raise NoNamespaces("emulated links need Linux")
     # Debian keeps `tc` off an ordinary user's PATH.
