@@ -9,10 +9,12 @@ from cotune.control.controller import Controller
 from cotune.control.work import Collect, Send, StepDown
 from cotune.core.configuration import Grant, Reason
 from cotune.core.entries import Shard
+from cotune.core.tickets import Address
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision
+from cotune.worker import relay
 from tests.explorer.loop import CURRENT, Process
 from tests.explorer.network import CONTROLLER, STORE
 
@@ -226,3 +228,43 @@ class Store:
         await asyncio.sleep(10 * network.delay())
         while not network.is_open(CURRENT.get().node, STORE):
             await asyncio.sleep(0.5)
+
+
+async def is_intact(shard, data):
+    return shard.key.endswith(data.hex())
+
+
+class Relay(relay.Relay):
+    """Takes shards straight from its source's memory, if it can reach it."""
+
+    def __init__(self, network, directory, context):
+        super().__init__(context)
+        self._network, self._directory = network, directory
+        self._process, self._closed = CURRENT.get(), False
+
+    def listen(self):
+        self._directory.append(self)
+        return Address("relay", len(self._directory) - 1)
+
+    def close(self):
+        self._closed = True
+        super().close()
+
+    async def _take(self, source, shard):
+        await asyncio.sleep(self._network.delay())
+        source = self._directory[source.port]
+        reachable = self._network.is_open(source._process.node, self._process.node)
+        if not (reachable and source._process.running and source._started.is_set()):
+            raise TimeoutError
+        if source._closed:
+            raise ConnectionRefusedError
+        answer = asyncio.get_running_loop().create_future()
+        source._process.after(0, lambda: asyncio.create_task(source._answer(shard, answer)))
+        async with asyncio.timeout(5):
+            return await answer
+
+    async def _answer(self, shard, answer):
+        if not self._closed:
+            data = await self.get(shard)
+            if not answer.done():
+                answer.set_result(data)

@@ -54,9 +54,7 @@ class Network:
         else:
             self._waiting.append((source, target, callback, *args))
 
-    async def serve(self, address, key_for, handle, dscp=0, ports=None):
-        if not address.port:
-            address = address._replace(port=len(self._servers))
+    async def serve(self, address, key_for, handle, dscp=0):
         self._servers[address] = Server(address, handle)
         return self._servers[address]
 

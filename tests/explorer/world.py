@@ -13,7 +13,7 @@ from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.history.events import FORMAT, RunStarted, SpineCounted
 from cotune.worker import run_worker
 from cotune.worker.placement import Placement
-from tests.explorer.cluster import Cluster, Store, Uplink
+from tests.explorer.cluster import Cluster, Relay, Store, Uplink, is_intact
 from tests.explorer.exchange import Exchange
 from tests.explorer.loop import Process, VirtualLoop
 from tests.explorer.network import Network
@@ -166,8 +166,8 @@ class World:
         stack = contextlib.ExitStack()
         for name, stand_in in {
             "member.connect": self.network.connect,
-            "relay.connect": self.network.connect,
-            "relay.serve": self.network.serve,
+            "steps.Relay": partial(Relay, self.network, []),
+            "relay.is_intact": is_intact,
             "job_lead.serve": self.network.serve,
             "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "rounds.Exchange": partial(Exchange, self.network, self.exchanges),

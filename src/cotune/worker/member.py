@@ -102,7 +102,7 @@ class Member:
         if self._present is None or self._present.call != call.call:
             await self._leave_generation()
             self._generation = Generation(self._context, self._lead)
-            ports = await self._generation.listen()
+            ports = self._generation.listen()
             self._present = Present(call.call, self._placement.pod, ports, self._last_generation)
         self._send(self._present)
 

@@ -1,27 +1,25 @@
 """Hands a checkpoint down a binary tree in each pod, so that the store sends it once a pod.
 
-Every worker needs all of it, and the store is much slower than a pod's own network.
+Every worker needs all of it, and a store's speed does not grow with the number of workers. A caller
+gives a shard's key as its identity, and gets the bare bytes, which it checks against the manifest.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
-import msgspec
-
+from cotune.checkpoints import is_intact
 from cotune.collective.plan import Plan
 from cotune.core.entries import Shard
-from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.transport import Channel, Server, connect, serve
+from cotune.transport.handshake import Session
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.worker.context import Context
 
-_PIECE_BYTES = 1 << 20
-# Enough to keep both ends busy, and far below a channel's limit on unsent bytes.
-_PIECES_AHEAD = 4
-_MORE = b""
 # Few, so that the first shards are far down the tree while the store still sends the last.
 _SHARDS_AT_ONCE = 3
+# A source that is silent for this long may be waiting for the store, or may be gone for good.
+_SILENCE_S = 120.0
 
 Read = Callable[[Shard], Awaitable[bytes]]
 
@@ -38,18 +36,20 @@ class Relay:
 
     def __init__(self, context: Context) -> None:
         self._placement, self._tasks = context.placement, context.tasks
-        self._server: Server | None = None
+        self._loop = asyncio.get_running_loop()
+        self._listener: Listener | None = None
         self._started = asyncio.Event()
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
         self._fetches: dict[Shard, asyncio.Task[bytes]] = {}
+        self._gifts: list[asyncio.Task[None]] = []
 
-    async def listen(self) -> Address:
+    def listen(self) -> Address:
         ticket, address = self._placement.ticket, Address(self._placement.host, 0)
-        keys = {ticket.job: ticket.key}
-        self._server = await serve(address, keys.get, self._give, ports=ticket.ports)
-        return self._server.address
+        self._listener = Listener(address, lambda _: ticket.key, self._on_caller, ticket.ports)
+        return self._listener.address
 
-    def start(self, source: Address | None, from_store: Read) -> None:
+    def start(self, shards: Iterable[Shard], source: Address | None, from_store: Read) -> None:
+        self._shards = {shard.key: shard for shard in shards}
         self._source, self._from_store = source, from_store
         self._started.set()
 
@@ -60,38 +60,42 @@ class Relay:
         return await asyncio.shield(self._fetches[shard])
 
     def close(self) -> None:
-        if self._server:
-            self._server.close()
-            self._server = None
-        while self._fetches:
-            self._fetches.popitem()[1].cancel()
+        if self._listener:
+            self._listener.close()
+        for task in (*self._fetches.values(), *self._gifts):
+            task.cancel()
+        self._fetches, self._gifts = {}, []
 
     async def _fetch(self, shard: Shard) -> bytes:
-        await self._started.wait()
         async with self._turn:
             if self._source:
                 with contextlib.suppress(OSError):
-                    return await self._take(self._source, shard)
+                    data = await self._take(self._source, shard)
+                    if await is_intact(shard, data):
+                        return data
             return await self._from_store(shard)
 
     async def _take(self, source: Address, shard: Shard) -> bytes:
-        """The store's client has checked the shard's hash, and each channel signs what it sends."""
-        ticket = self._placement.ticket
-        with contextlib.closing(await connect(source, ticket.job, ticket.key)) as channel:
-            channel.send(msgspec.msgpack.encode(shard))
-            pieces = []
-            for start in range(0, shard.size, _PIECE_BYTES):
-                pieces.append(await channel.receive())
-                if start + _PIECES_AHEAD * _PIECE_BYTES < shard.size:
-                    channel.send(_MORE)
-            return b"".join(pieces)
+        session = await dial(source, shard.key, self._placement.ticket.key, HANDSHAKE_TIMEOUT_S)
+        data = bytearray(shard.size)
+        rest = memoryview(data)
+        with session.socket:
+            while rest:
+                async with asyncio.timeout(_SILENCE_S):
+                    count = await self._loop.sock_recv_into(session.socket, rest)
+                if not count:
+                    raise ConnectionResetError("the source hung up")
+                rest = rest[count:]
+        return bytes(data)
 
-    async def _give(self, channel: Channel) -> None:
-        try:
-            data = await self.get(msgspec.msgpack.decode(await channel.receive(), type=Shard))
-        except CotuneError:
-            return  # The failed fetch ends this worker, with the store's own words.
-        for number, start in enumerate(range(0, len(data), _PIECE_BYTES)):
-            if number >= _PIECES_AHEAD:
-                await channel.receive()
-            channel.send(data[start : start + _PIECE_BYTES])
+    def _on_caller(self, session: Session) -> None:
+        gift = self._tasks.start(self._give(session))
+        gift.add_done_callback(lambda _: session.socket.close())
+        self._gifts.append(gift)
+
+    async def _give(self, session: Session) -> None:
+        await self._started.wait()
+        if shard := self._shards.get(session.identity):
+            data = await self.get(shard)
+            with contextlib.suppress(OSError):
+                await self._loop.sock_sendall(session.socket, data)

@@ -34,8 +34,8 @@ class Generation:
         self.training: asyncio.Task[None] | None = None
         self.finished = False
 
-    async def listen(self) -> Ports:
-        relay = await self._relay.listen() if self._placement.keeps_checkpoints else None
+    def listen(self) -> Ports:
+        relay = self._relay.listen() if self._placement.keeps_checkpoints else None
         return Ports(self._rounds.exchange.address, relay)
 
     def start(self, start: Start, report: Callable[[Uploaded], None]) -> None:
@@ -44,7 +44,8 @@ class Generation:
         if self._lead:
             self._lead.relay_cuts(self._rounds.cut)
         self._shards = Shards(self._context, plan, self._rounds.exchange.pacer, report)
-        self._relay.start(start.checkpoint_source, self._shards.download)
+        stored = start.checkpoint.shards if start.checkpoint else ()
+        self._relay.start(stored, start.checkpoint_source, self._shards.download)
         self.training = self._context.tasks.start(self._train(start.checkpoint, self._shards))
 
     def close(self) -> None:
