@@ -29,6 +29,7 @@ MODELS = [
     (SwitchModel, {"steps": 5, "versions": 3, "failovers": 0, "crashes": 0}),
     (SwitchModel, {"steps": 4, "versions": 2, "failovers": 1, "crashes": 0}),
     (SwitchModel, {"steps": 2, "versions": 2, "failovers": 1, "crashes": 1}),
+    (SwitchModel, {"steps": 3, "versions": 2, "failovers": 0, "crashes": 1}),
 ]
 
 

@@ -18,7 +18,7 @@ def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
         return list(range(len(plan.pod_of)))
     if store_pod in plan.pods:
         return list(plan.pods[store_pod].ranks)
-    return [rank for pod in plan.pods for rank in plan.gateways(pod)] or [0]
+    return [rank for pod in plan.pods for rank in plan.gateways(pod)]
 
 
 class Shards:
