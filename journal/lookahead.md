@@ -1,0 +1,56 @@
+# Making up for the delay of error feedback
+
+## The problem
+
+The best low-rank codec at 0.13 bits still left `deep-lm` at a held-out loss of 1.85 where fp32 was
+at 1.64 (accumulation 2, 320 steps; the method and the lab are in [low-rank](low-rank.md)). Quality
+of approximation was not the cause: four rounds of iteration in place of two gained 0.004. But
+lowering Adam's first beta from 0.9 to 0.6 gained 0.11. A direction waits in the residual, then
+waits again in the momentum, and the weights oscillate.
+
+## What was tried
+
+| option, at 0.13 bits | loss |
+| --- | --- |
+| nothing | 1.852 |
+| beta of 0.6 (3-bit factors; 1.812 without) | 1.698 |
+| add the gradient's change since the last step, once | 1.737 |
+| the same, measured against a running mean (3-bit factors) | 1.746 to 1.780 |
+| the change added once, and the learning rate raised by as much as that swells Adam's denominator | 1.658 |
+| the same with the change added twice | 1.629 |
+| **keep the weights ahead by 2 updates** | **1.629** |
+| by 4, by 7 | 1.635, 1.731 |
+
+Filtering the gradient helped less than it should have, and at first we did not see why. The filter
+more than doubles the gradient's size, Adam divides by that size, and the steps shrink. Correcting
+the learning rate repairs that, but the correction must then track Adam's second moment through
+every switch and restart, and clipping needs it too.
+
+Moving the same filter behind the optimizer needs none of that. The optimizer sees the plain decoded
+gradient. The weights sit at its own path plus 2.25 times its last update, and the lead is taken
+back before each update, so switching it off leaves nothing behind. It changes none of the owner's
+settings, which lowering beta would. It costs one copy of the weights and about 2% of a step.
+
+The lead is a quarter of the momentum's own delay, and nothing without momentum. For SGD (`glyphs`,
+fp32 at 0.575) a lead of 2.25 gave 0.513 and a lead of 4 gave 0.608. At 1 bit it took `deep-lm` from
+1.704 to 1.630, so every rung with error feedback uses it.
+
+## It is also a better optimizer
+
+With the same lead, fp32 reaches 1.544 and not 1.639. So the lookahead does more than undo the
+codec's harm, and rungs of 2 bits and below can need fewer steps than fp32. We leave it off at 4
+bits and above, where a job must train exactly as its owner wrote it. Stock DDP has no such thing,
+so it is part of our lead over DDP, and docs/ddp.md says how large a part.
+
+## Hiding the whole exchange behind the next step
+
+If a lead makes up for delay, it might pay for applying each gradient one step late. It does not.
+With a lead of 4, at 0.13 bits:
+
+| | on time | one step late |
+| --- | --- | --- |
+| accumulation 1, 600 steps | 1.600 | 1.759 |
+| accumulation 2, 320 steps | 1.635 | 2.054 |
+
+That is about 50% more steps at best. Streaming during the backward pass already hides most of an
+exchange this small, exactly, so there was little left to gain.

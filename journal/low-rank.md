@@ -1,0 +1,87 @@
+# How to code a gradient in less than a bit a value
+
+## The problem
+
+On Larkspur's spine a gradient in fp32 takes about 75 micro-batches to cross, so one bit a value
+still takes more than two. Stock PowerSGD is best at about 0.7 to 1.4 bits. To be twice as fast as
+that, a codec must cost no extra steps at about an eighth of a bit.
+
+## Method
+
+All figures are real training with two pods emulated in one process, one seed. They are the held-out
+loss of `deep-lm` at accumulation 2, averaged over the last 15% of 320 steps. fp32 gives **1.639**
+(1.673 with a second seed, so compare runs of one seed and ignore gaps under 0.01). Near there 0.08
+of loss is about 50 steps. The lab, with every option below, is `benchmarks/codec_lab.py` in commit
+82bf05c.
+
+## What was tried
+
+First at 0.066 bits. The base has each pod factor its own matrix into 2-bit factors, with one round
+of subspace iteration and error feedback.
+
+| change | loss | verdict |
+| --- | --- | --- |
+| base | 2.202 | |
+| factors of 1, 4, 8 bits, at the same bytes | 3.136, 2.132, 2.264 | 1 bit fails outright |
+| two phases with a shared left factor, as in PowerSGD (2 and 4 bits) | 2.186, 2.169 | no better: one phase kept |
+| a random start in place of the last factor | 2.603 | the warm start matters most |
+| a second round of iteration | 2.096 | kept, in part |
+| rows and columns divided by their size | 2.084 | kept |
+| more rank for small matrices | 2.189 | nothing |
+| the residual decayed by 0.97, 0.9, 0.7 a step | 2.194, 2.192, 2.202 | nothing |
+| sending 1.5 times the approximation | 2.123 | helps alone, hurts with a lead (1.784 to 1.851 at 1.3) |
+| coding the difference from a running mean of past results | 2.538 | adds delay |
+| adding the change since the last result | 1.986 | the largest gain: see [lookahead](lookahead.md) |
+
+Our first guess was that the coarsest factors would win, since feedback repays their error. With one
+round of iteration they lose: a few directions hold nearly all the energy, and their rounding noise
+drowns the rest. With scales and a better search, 2 bits came level with 3 and ahead of 4.
+
+Then at 0.13 bits, where plain 4-bit factors give 1.932.
+
+| design | loss |
+| --- | --- |
+| scales, two rounds, a lead of 1 | 1.784 |
+| the same with 3-bit factors, flat or graded from 6 bits to 2 (both sent at 1.3 times) | 1.827, 1.857 |
+| **transform coding**: a dense unbiased core in the eigenvectors of past results, and a low-rank rest | 1.779 to 1.880 |
+| the same with the true gradients' eigenvectors, given free | 1.783 |
+
+Transform coding was the design that we expected to win, as it sends a hundred directions a side in
+the bytes of six. It only tied, with ten times the arithmetic and a basis that all pods must compute
+alike, and a lead made it worse. It is the `Transform` class of the lab.
+
+With a lead of 1 and 3-bit factors (1.759):
+
+| change | loss | verdict |
+| --- | --- | --- |
+| no scales | 1.819 | |
+| scales from the pod's own gradient, which would have to be sent | 1.747 | |
+| scales from past results, which cost nothing | 1.752 | kept |
+| embeddings in fp32 | 1.756 | they need no special case |
+| one other kind of matrix in fp32 | 1.716 to 1.744 | no kind is the bottleneck |
+| vectors at 8 bits, at 1 bit | 1.756, 1.765 | 2 bits kept |
+
+## Time
+
+Coding costs about `(passes + 3) * 2 * rank` operations a value. With the lookahead in place:
+
+| bits | factor bits | passes | loss |
+| --- | --- | --- | --- |
+| 0.13 | 2 | 4 | 1.629 |
+| 0.13 | 2 | 3 | 1.635 |
+| 0.13 | 3 | 4 | 1.634 |
+| 0.13 | **3** | **3** | 1.643 |
+| 0.26 | 2 | 4 | 1.585 |
+| 0.26 | **4** | **3** | 1.604 |
+| 0.26 | 4 | 2 | 1.608 |
+
+The bold rows need about half the arithmetic of the best for 1 to 3% more steps, and coding is a
+tenth of a step. So factors have 4 bits from a quarter of a bit up, 3 at an eighth, and 2 below.
+Orthonormalising through the Gram matrix replaced QR, which is slow for thin factors.
+
+## The same bits on every processor
+
+`P @ Q.T` rounds differently in different BLAS kernels, and replicas would drift apart. A product
+written in C with a fixed order would give up BLAS's speed. Instead the factors are rounded so that
+every partial sum is exact in fp32 (`codecs/product.py`); that costs about 0.1% of error, which goes
+into the residual. One phase also means that no pod depends on another's orthogonalisation.
