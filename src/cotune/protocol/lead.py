@@ -16,7 +16,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import Configuration, Grant, Reason
+from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.entries import Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -82,6 +82,7 @@ class Lead:
         self._taken: Configuration | None = None
         self._missed = False
         self._committed_version = 0
+        self._committed_setting: Setting | None = None
         self._cut_version = 0
         self._committed_step = 0
         # The newest steps that were risky, and that showed a sign of divergence.
@@ -98,6 +99,17 @@ class Lead:
     @property
     def unsaved_measurements(self) -> int:
         return len(self._backlog)
+
+    @property
+    def would_repeat_setting(self) -> bool:
+        """Whether a restart now would begin with a pending version that keeps the setting.
+
+        So a diverged job runs on while this holds: a few wasted steps, and no second divergence.
+        """
+        newest = self._entry.configuration if self._entry else None
+        if newest is None or newest.version <= self._committed_version:
+            return False
+        return newest.setting == self._committed_setting
 
     @property
     def _witnessed(self) -> int:
@@ -139,8 +151,10 @@ class Lead:
         urgent = measurement.version > self._committed_version
         if urgent:
             self._committed_version = measurement.version
+            self._committed_setting = measurement.setting
         loss = measurement.signals.loss
         if measurement.skipped or (loss is not None and not isfinite(loss)):
+            urgent |= self._unhealthy_step < measurement.step - 1
             self._unhealthy_step = measurement.step
         if self._uploaded and self._publish():
             urgent = True
