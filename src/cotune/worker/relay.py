@@ -8,8 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 
-import xxhash
-
+from cotune.checkpoints import is_intact
 from cotune.collective.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.tickets import Address
@@ -23,10 +22,6 @@ _SHARDS_AT_ONCE = 3
 _SILENCE_S = 120.0
 
 Read = Callable[[Shard], Awaitable[bytes]]
-
-
-async def is_intact(shard: Shard, data: bytes) -> bool:
-    return await asyncio.to_thread(xxhash.xxh3_128_hexdigest, data) == shard.digest
 
 
 def source_rank(plan: Plan, rank: int) -> int | None:
