@@ -14,12 +14,16 @@ from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory, Observer
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.stalls import blame, find_flat
+from cotune.tuning.stalls import blame, find_flat, wariness
 from cotune.tuning.timing import nominal_bytes
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
 # A setting this likely to fail is ruled out.
 _RULED_OUT = 0.7
+# One this likely to fail is taken to have stalled on slight evidence.
+_SUSPECT = 0.5
+# The slope at a failure is read this much phase before it, where the failure has not bent it.
+_SLOPE_LAG = 0.2
 # What a failure costs: the time to notice it, and a share of the run for the work that is undone.
 _FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
 # A choice lasts a while, so it is made for a phase this far ahead.
@@ -84,6 +88,8 @@ class Belief:
         if closed:
             self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
         self._unseen += max(_OUTLOOK_STEPS / (step.step + 2), step.step_s / _OUTLOOK_S)
+        if memory.wariness and memory.wariness.pop(step.setting, None):
+            self._unseen = math.inf
         if trial := memory.trial:
             trial.observe(step, rate)
             if trial.progress <= 0 or trial.waited_s > _TRIAL_WAIT_S + 3 * step.step_s:
@@ -97,13 +103,21 @@ class Belief:
         flat = find_flat(memory.trace, curve, self.spec.target_loss, step_s, earlier)
         if flat is None:
             return
-        verdicts = list(blame(flat, memory.trace.blocks[flat.onset :], memory.setting, earlier))
+        blocks = memory.trace.blocks[flat.onset :]
+        for setting in {block.setting for block in blocks} - {memory.setting}:
+            if wariness(flat) > memory.wariness.get(setting, 0.0):
+                memory.wariness[setting], self._unseen = wariness(flat), math.inf
+        suspects = self._failure_chance()[[self.grid.index.get(b.setting, -1) for b in blocks]]
+        if flat.is_suggestive and suspects.min() > _SUSPECT:
+            flat = flat._replace(is_stall=True)
+        verdicts = list(blame(flat, blocks, memory.setting, earlier))
         if flat.is_stall:
             # Those steps made no progress, so the fit must not see them.
             del memory.trace.blocks[flat.onset :]
             memory.open_block = None
+        level = np.average([b.loss for b in blocks], weights=[b.losses + 1e-9 for b in blocks])
         for setting, kind, doubt in verdicts:
-            self._fail(setting, kind, doubt)
+            self._fail(setting, kind, doubt, float(level))
 
     def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
@@ -142,6 +156,8 @@ class Belief:
         seconds_left = progress_left * float(((own_s + hidden_s) / np.exp(log_rates)).min())
         chance = self._failure_chance()
         hazard = np.log1p(chance * (_FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)))
+        if wary := self.memory.wariness:
+            hazard += [wary.get(setting, 0.0) for setting in self.grid.settings]
         self._alarms, self._fits, self._unseen = self.family.alarms, self.family.fits, 0.0
         return Outlook(
             log_steps=hazard - log_rates,
@@ -166,12 +182,20 @@ class Belief:
             related = Reason("suspect", f"it is too like {' and '.join(map(str, direct))}")
             yield setting, direct.get(setting, related)
 
-    def _fail(self, setting: Setting, kind: FailureKind, doubt: float = 0.0) -> Failure:
-        memory, after = self.memory, None
-        if kind == "diverged" and memory.healthy_steps <= _AT_ONCE_STEPS:
-            after = memory.healthy_before
-        phase = phase_of(self.progress)
-        failure = Failure(self.spec.name, setting, kind, memory.step, phase, doubt, after)
+    def _fail(
+        self, setting: Setting, kind: FailureKind, doubt: float = 0.0, loss: float | None = None
+    ) -> Failure:
+        memory, curve, phase = self.memory, self.family.learner.curve, phase_of(self.progress)
+        slope = float(curve.slope(phase - _SLOPE_LAG)) if curve else math.inf
+        if loss is None:
+            # The last block's mean lies above where the job had got to.
+            losses = [block.loss for block in memory.trace.blocks if block.losses]
+            loss = losses[-1] - _SLOPE_LAG * slope if losses and curve else math.inf
+        at_once = kind == "diverged" and memory.healthy_steps <= _AT_ONCE_STEPS
+        after = memory.healthy_before if at_once else None
+        failure = Failure(
+            self.spec.name, setting, kind, memory.step, phase, loss, slope, doubt, after
+        )
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
         memory.failures = [*others, failure][-_MAX_FAILURES:]
         if memory.trial and memory.trial.setting == setting:

@@ -5,7 +5,9 @@ rung, one setting, or a plateau that no setting would pass. Other failures suppo
 explains them too. Healthy training under a setting that a cause would have broken refutes it.
 """
 
+import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Literal
 
 import numpy as np
@@ -13,7 +15,7 @@ from msgspec import Struct
 
 from cotune.core.configuration import Reason, Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
-from cotune.tuning.trace import Trace, phase_of
+from cotune.tuning.trace import Trace
 
 FailureKind = Literal["stalled", "diverged", "doubtful", "interrupted"]
 _VERBS: dict[FailureKind, str] = {
@@ -31,11 +33,9 @@ _ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.01
 _COINCIDENCE = 0.05
 # The odds that a clear failure says nothing about its setting.
 _FLUKE = 0.02
-# A cause's odds shrink by e for each such span of phase that contradicts it.
-_REFUTING_PHASE = 0.15
-# Training that was healthy earlier in the run says little, as a fault may appear late.
-_EARLIER_HEALTH = 0.03
-_ONSET_SLACK, _UNJUDGED_BLOCKS = 0.15, 4
+# A cause's odds shrink by e for each fall in loss, worth this much phase, that contradicts it.
+_REFUTING_PHASE = 0.08
+_SURE_DEVIATIONS = 3.0
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -43,7 +43,10 @@ class Failure(Struct, frozen=True, array_like=True):
     setting: Setting
     kind: FailureKind
     step: int
+    # Where on the curve it came, and how steeply a healthy loss would be falling there.
     phase: float
+    loss: float
+    slope: float
     # The odds that it was no failure at all.
     doubt: float = 0.0
     # If it came at once on a switch: the setting that had been doing well until then.
@@ -66,7 +69,7 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
     if not failures:
         return chance
     causes, prior = _causes(grid)
-    spans = _Spans(grid, traces)
+    falls = _Falls(grid, traces)
     explains = causes[:, grid.indices(failure.setting for failure in failures)]
     doubts = np.array([failure.doubt for failure in failures])
     support = -np.log(np.minimum(_COINCIDENCE + doubts, 1.0))
@@ -74,7 +77,7 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
     for index, failure in enumerate(failures):
         odds = prior * explains[:, index] / (prior @ explains[:, index])
         alike = (diverged == diverged[index]) & (np.arange(len(failures)) != index)
-        contradiction = causes @ spans.healthy(failure.phase) / _REFUTING_PHASE
+        contradiction = causes @ falls.below(failure.loss) / (_REFUTING_PHASE * failure.slope)
         odds *= np.exp(explains @ (support * alike) - contradiction)
         if failure.after and failure.after in grid.index:
             odds *= np.where(causes[:, grid.index[failure.after]], _COINCIDENCE, 1.0)
@@ -105,24 +108,30 @@ def _causes(grid: Grid) -> tuple[Mask, Reals]:
     return masks, np.concatenate([total * each / (each.sum() or 1) for _, each, total in kinds])
 
 
-class _Spans:
-    """The stretches of phase that jobs have covered at each setting."""
+class _Falls:
+    """How far the loss has fallen from each block to the next at the same setting."""
 
     def __init__(self, grid: Grid, traces: Sequence[Trace]) -> None:
-        rows = []
-        for owner, trace in enumerate(traces):
-            progress = trace.origin
-            # The newest blocks may be a stall that has not been noticed yet.
-            for block in trace.blocks[:-_UNJUDGED_BLOCKS]:
-                cell = owner * len(grid) + grid.index[block.setting]
-                rows.append((cell, phase_of(progress), phase_of(progress + block.progress)))
-                progress += block.progress
-        cells, self._starts, self._ends = np.array(rows).reshape(-1, 3).T
+        rows = [
+            (
+                owner * len(grid) + grid.index[block.setting],
+                before.loss,
+                block.loss,
+                trace.loss_variance / (block.losses * block.setting.accumulation),
+            )
+            for owner, trace in enumerate(traces)
+            for before, block in pairwise(trace.blocks)
+            if before.setting == block.setting and before.losses and block.losses
+        ]
+        cells, self._from, self._to, self._variance = np.array(rows).reshape(-1, 4).T
         self._cells, self._shape = cells.astype(np.intp), (max(1, len(traces)), len(grid))
 
-    def healthy(self, phase: float) -> Reals:
-        """For each setting, the most phase that one job has covered with it from `phase` on."""
-        weight = np.where(self._starts >= phase + _ONSET_SLACK, 1.0, _EARLIER_HEALTH)
-        weight *= (self._ends - self._starts) * (self._ends > phase - 1)
-        covered = np.bincount(self._cells, weight, self._shape[0] * self._shape[1])
-        return np.asarray(covered.reshape(self._shape).max(axis=0))
+    def below(self, loss: float) -> Reals:
+        """For each setting, the most that one job has surely fallen under `loss` with it."""
+        fall = np.minimum(self._from, loss) - np.minimum(self._to, loss)
+        size, counts = math.prod(self._shape), self._to < loss
+        fallen = np.bincount(self._cells, fall, size)
+        variance = np.bincount(self._cells, self._variance * counts, size)
+        variance /= np.maximum(np.bincount(self._cells, counts, size), 1)
+        sure = np.maximum(fallen - _SURE_DEVIATIONS * np.sqrt(variance), 0.0)
+        return np.asarray(sure.reshape(self._shape).max(axis=0))

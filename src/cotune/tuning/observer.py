@@ -55,6 +55,8 @@ class JobMemory(Struct, array_like=True):
     codec_errors: dict[float, Mean] = {}
     loss_variance: Mean = field(default_factory=Mean)
     failures: list[Failure] = []
+    # The cost of going back to each setting that the job left while its loss was flat.
+    wariness: dict[Setting, float] = {}
     trial: Trial | None = None
     setting: Setting | None = None
     # The setting under which the present run of skipped steps began.

@@ -37,6 +37,7 @@ _REST_AGAIN, _PATIENCE_GROWTH, _MOST_PATIENCE = 0.3, 1.15, 16.0
 _CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.9, 10.0
 # The odds, before any evidence, that a setting which a job leaves had stalled.
 _STALL_ODDS = 0.1
+_WARINESS = 0.02
 # A point's variance over the median square of its distance from its neighbours' line.
 _VARIANCE_PER_MEDIAN = 1.5
 
@@ -52,6 +53,10 @@ class Flat(NamedTuple):
     rest: float
     # Whether it is sure and long enough to act on.
     is_stall: bool
+
+    @property
+    def is_suggestive(self) -> bool:
+        return self.evidence >= _SOME_EVIDENCE
 
 
 def find_flat(
@@ -128,6 +133,11 @@ def blame(
             yield setting, "stalled", rest + math.exp(1 - evidence)
         elif evidence >= _SOME_EVIDENCE and setting != current:
             yield setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS
+
+
+def wariness(flat: Flat) -> float:
+    """What a return to a setting that was left during a flat stretch is charged, as a share."""
+    return _WARINESS * min(flat.evidence, _MOST_EVIDENCE) ** 2 * flat.is_suggestive
 
 
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:

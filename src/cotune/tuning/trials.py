@@ -27,7 +27,7 @@ _ALONE, _WITH_RELATIVES = (4.0, 0.2), (2.5, 0.1)
 # An answer goes out of date, and matters less to relatives, whose steps and links differ.
 _SHELF_LIFE, _RELATIVES_SHARE = 0.6, 0.5
 # The least net gain, as a share of the job's whole run.
-_WORTH_IT = 0.01
+_WORTH_IT = 0.02
 # A rung below this, and below any that the family has used, may do harm for this long unnoticed.
 _RISKY_BITS, _RISKY_S = 1.0, 120.0
 _TRYING_SHARE = 0.15
@@ -64,6 +64,7 @@ def begin_trials(
             relatives_left += board.progress_left[board.row[relative.spec.name]]
             if other := relative.memory.trial:
                 extra_cost[belief.grid.bits == other.setting.bits] = math.inf
+        extra_cost[[each in belief.memory.wariness for each in belief.grid.settings]] = math.inf
         trial = best_trial(belief, outlook, board.choice[row], extra_cost, relatives_left)
         if trial and planner.move(row, belief.grid.index[trial.setting]):
             belief.memory.trial, room = trial, room - 1
