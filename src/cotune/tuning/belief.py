@@ -88,7 +88,7 @@ class Belief:
         if closed:
             self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
         self._unseen += max(_OUTLOOK_STEPS / (step.step + 2), step.step_s / _OUTLOOK_S)
-        if memory.wariness and memory.wariness.pop(step.setting, None):
+        if memory.wariness and memory.wariness.pop(step.setting, 0.0):
             self._unseen = math.inf
         if trial := memory.trial:
             trial.observe(step, rate)

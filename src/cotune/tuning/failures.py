@@ -131,7 +131,7 @@ class _Falls:
         fall = np.minimum(self._from, loss) - np.minimum(self._to, loss)
         size, counts = math.prod(self._shape), self._to < loss
         fallen = np.bincount(self._cells, fall, size)
-        variance = np.bincount(self._cells, self._variance * counts, size)
-        variance /= np.maximum(np.bincount(self._cells, counts, size), 1)
+        blocks = np.maximum(np.bincount(self._cells, counts, size), 1)
+        variance = np.bincount(self._cells, self._variance * counts, size) / blocks
         sure = np.maximum(fallen - _SURE_DEVIATIONS * np.sqrt(variance), 0.0)
         return np.asarray(sure.reshape(self._shape).max(axis=0))

@@ -49,7 +49,7 @@ class Granter:
             reason = moves.get(seat.name)
             if reason is None and held.risky and not risky:
                 reason = Reason("kept", f"{held.setting} has done no harm on trial")
-            # A version that is pending when a job diverges would carry its setting into the restart.
+            # A version that is pending when a job diverges carries its setting into the restart.
             if reason is None and not belief.memory.first_skipped and regrants < _MOST_REGRANTS:
                 reason = _regrant(held.grant, due, priority)
                 regrants += reason is not None

@@ -3,8 +3,9 @@
 Everything here is a logarithm, as a mean and a standard deviation; NaN means no signal.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,17 +26,41 @@ _BROKEN_SHARE = 0.2
 PENALTY_SPREAD = 1.1
 # Early gradients have few directions, which suits low rank; a quantiser's noise hurts most then.
 _YOUTH_PHASES, _YOUNG_LOW_RANK, _YOUNG_QUANTISER = (2.8, 5.5), -1.0, 0.9
-_LOW_RANK_LAG, _QUANTISER_LAG = 0.6, 0.1
 
-# Extra steps, as a share, that a rung typically costs at the reference accumulation, and the error
-# that it typically reports. With error feedback, 1 bit reads 7 and yet is nearly free.
-_QUANTISER_BITS = (1, 2, 4, 8, 16, 32)
-_QUANTISER_PENALTIES = (0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6)
-_QUANTISER_ERRORS = (7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6)
-# Below 1 bit a recording may hold any codec; cotune's own low rank is known to do far better.
-_LOW_BITS = (1 / 64, 1 / 16, 1 / 8, 1 / 2, 1)
-_ANY_PENALTIES, _ANY_ERRORS = (8.0, 2.6, 1.5, 0.35, 0.085), (3.1, 3.1, 1.9, 0.73, 0.45)
-_OWN_PENALTIES, _OWN_ERRORS = (1.5, 0.3, 0.1, 0.03, 0.02), (0.8, 0.6, 0.5, 0.3, 0.25)
+
+class _Usual(NamedTuple):
+    """What is typical of one kind of codec, at some of its rungs."""
+
+    bits: tuple[float, ...]
+    # Extra steps as a share, at the reference accumulation.
+    penalties: tuple[float, ...]
+    errors: tuple[float, ...]
+    lag: float
+
+    def at(self, bits: Reals) -> Reals:
+        """Three rows: the penalty's logarithm, the error's, and the lag."""
+        logs = [np.interp(np.log(bits), np.log(self.bits), np.log(y)) for y in self[1:3]]
+        return np.array([*logs, np.full_like(bits, self.lag)])
+
+
+# A recording may hold any codec. With error feedback, 1 bit reads 7 and yet is nearly free.
+_ANY_QUANTISER = _Usual(
+    bits=(1, 2, 4, 8, 16, 32),
+    penalties=(0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6),
+    errors=(7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6),
+    lag=0.1,
+)
+_ANY_BELOW_ONE_BIT = _Usual(
+    bits=(1 / 64, 1 / 16, 1 / 8, 1 / 2, 1),
+    penalties=(8.0, 2.6, 1.5, 0.35, 0.085),
+    errors=(3.1, 3.1, 1.9, 0.73, 0.45),
+    lag=0.6,
+)
+# Ours are known better. At 2 bits and below they look ahead, which more precise rungs lose by.
+_OWN_QUANTISER = _ANY_QUANTISER._replace(penalties=(0.1, 0.02, 0.04, 0.04, 0.04, 0.04))
+_OWN_LOW_RANK = _ANY_BELOW_ONE_BIT._replace(
+    penalties=(2.0, 0.3, 0.11, 0.025, 0.02), errors=(0.8, 0.6, 0.5, 0.3, 0.25), lag=0.9
+)
 
 _PENALTY_PER_ERROR = 0.9
 _LARGEST_ERROR_SHIFT = 2.0
@@ -66,21 +91,11 @@ class Rungs:
 
     def __init__(self, bits: Reals, own_codecs: bool) -> None:
         self._low_rank = bits < 1
-        self.lag = np.where(self._low_rank, _LOW_RANK_LAG, _QUANTISER_LAG)
-        self._youth = np.where(self._low_rank, _YOUNG_LOW_RANK, _YOUNG_QUANTISER)
-        penalties, errors = (
-            (_OWN_PENALTIES, _OWN_ERRORS) if own_codecs else (_ANY_PENALTIES, _ANY_ERRORS)
+        self._youth = np.where(self._low_rank, _YOUNG_LOW_RANK, _YOUNG_QUANTISER * (not own_codecs))
+        low, high = (
+            (_OWN_LOW_RANK, _OWN_QUANTISER) if own_codecs else (_ANY_BELOW_ONE_BIT, _ANY_QUANTISER)
         )
-        self._penalty = np.where(
-            self._low_rank,
-            _look_up(bits, _LOW_BITS, penalties),
-            _look_up(bits, _QUANTISER_BITS, _QUANTISER_PENALTIES),
-        )
-        self._error = np.where(
-            self._low_rank,
-            _look_up(bits, _LOW_BITS, errors),
-            _look_up(bits, _QUANTISER_BITS, _QUANTISER_ERRORS),
-        )
+        self._penalty, self._error, self.lag = np.where(self._low_rank, low.at(bits), high.at(bits))
 
     def penalty(self, rung: Indices, codec_error: Reals, phase: Reals) -> Reals:
         """The extra steps that a rung costs, as a share: the usual, moved by an unusual error."""
@@ -103,8 +118,4 @@ def error_bias(codec_errors: Mapping[float, float]) -> float:
 
 @lru_cache(maxsize=256)
 def _quantiser_error(bits: float) -> float:
-    return float(_look_up(np.array(bits), _QUANTISER_BITS, _QUANTISER_ERRORS))
-
-
-def _look_up(bits: Reals, known_bits: Sequence[float], values: Sequence[float]) -> Reals:
-    return np.asarray(np.interp(np.log(bits), np.log(known_bits), np.log(values)))
+    return float(_ANY_QUANTISER.at(np.array([float(bits)]))[1, 0])
