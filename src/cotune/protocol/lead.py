@@ -22,6 +22,7 @@ from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.backlog import Backlog
 from cotune.protocol.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
+from cotune.protocol.snapshots import Snapshots
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
@@ -84,17 +85,7 @@ class Lead:
         self._committed_version = 0
         self._committed_setting: Setting | None = None
         self._cut_version = 0
-        self._committed_step = 0
-        # The newest steps that were risky, and that showed a sign of divergence.
-        self._risky_step = 0
-        self._unhealthy_step = 0
-        self._snapshot_at = 0.0
-        self._snapshot_wanted = False
-        # A snapshot is first uploading, then uploaded, then published until acknowledged.
-        self._uploading = False
-        self._uploaded_step = 0
-        self._uploaded: Manifest | None = None
-        self._published: Manifest | None = None
+        self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
 
     @property
     def unsaved_measurements(self) -> int:
@@ -142,51 +133,42 @@ class Lead:
         if taken.effective_step == step:
             self._in_force = in_force = taken
         if in_force.risky:
-            self._risky_step = step
+            self._snapshots.risky_step = step
         return in_force
 
     def committed(self, now: float, measurement: Measurement) -> list[Work]:
         self._backlog.unsent.append(measurement)
-        self._committed_step = measurement.step
+        snapshots = self._snapshots
+        snapshots.committed_step = measurement.step
         urgent = measurement.version > self._committed_version
         if urgent:
             self._committed_version = measurement.version
             self._committed_setting = measurement.setting
         loss = measurement.signals.loss
         if measurement.skipped or (loss is not None and not isfinite(loss)):
-            urgent |= self._unhealthy_step < measurement.step - 1
-            self._unhealthy_step = measurement.step
-        if self._uploaded and self._publish():
-            urgent = True
+            urgent |= snapshots.unhealthy_step < measurement.step - 1
+            snapshots.unhealthy_step = measurement.step
+        urgent |= self._phase == "running" and snapshots.publish(finished=False)
         if urgent or now - self._reported_at >= REPORT_GAP * self._interval:
             return self._report(now)
         return []
 
     def snapshot_due(self, now: float, step: int, every: float) -> bool:
         """Whether to snapshot the state after `step`. If so, `uploaded` must follow."""
-        if not (self._snapshot_wanted or now - self._snapshot_at >= every):
-            return False
-        if self._uploading or self._uploaded or self._published:
-            return False
-        if self._risky_step >= step or 0 < self._unhealthy_step >= step - 1:
-            return False
-        self._uploading, self._snapshot_at, self._snapshot_wanted = True, now, False
-        return True
+        return self._snapshots.due(now, step, every)
 
     def uploaded(self, now: float, manifest: Manifest | None) -> list[Work]:
         """The store holds all of a snapshot. None: the upload failed."""
-        if manifest and manifest.generation != self._generation:
+        if self._phase == "between" or (manifest and manifest.generation != self._generation):
             return []
-        self._uploading = False
-        if manifest is None or self._phase == "between" or manifest.step <= self._uploaded_step:
-            return []
-        self._uploaded, self._uploaded_step = manifest, manifest.step
-        return self._report(now) if self._publish() else []
+        self._snapshots.uploaded(manifest)
+        return self._report(now) if self._snapshots.publish(self._phase == "finished") else []
 
     def finish(self, now: float) -> list[Work]:
         """Training is over. `Stop` follows once the ledger has recorded that."""
+        if self._phase == "running":
+            self._snapshots.publish(finished=True)
         self._phase = "finished"
-        self._publish()
         return self._report(now)
 
     def connected(self, now: float) -> list[Work]:
@@ -195,8 +177,9 @@ class Lead:
 
     def tick(self, now: float) -> list[Work]:
         """Repeats whatever has gone unanswered."""
-        waiting = self._request or self._published or self._missed or self._phase == "finished"
-        if (waiting or self._backlog.unsent) and now - self._reported_at >= self._interval:
+        waiting = self._request or self._missed or self._phase == "finished"
+        unsent = self._backlog.unsent or self._snapshots.published
+        if (waiting or unsent) and now - self._reported_at >= self._interval:
             return self._report(now)
         return []
 
@@ -214,7 +197,7 @@ class Lead:
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update.token)
         if entry and entry == self._entry:
-            self._snapshot_wanted = update.wants_checkpoint
+            self._snapshots.wanted = update.wants_checkpoint
         if update.resend:
             work += self.connected(now)
         return work
@@ -241,9 +224,9 @@ class Lead:
     def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
         self._entry = entry
         work: list[Work] = []
-        if self._published and entry.checkpoint == self._published:
-            work.append(Acknowledged(self._published))
-            self._published = None
+        if entry.checkpoint and entry.checkpoint == self._snapshots.published:
+            work.append(Acknowledged(entry.checkpoint))
+            self._snapshots.published = None
         generation = entry.configuration.generation
         if self._request:
             if token == self._request.token:
@@ -279,35 +262,19 @@ class Lead:
 
     def _begin(self, now: float, entry: Entry) -> Begin:
         configuration = entry.configuration
-        self._request = self._published = None
+        self._request = None
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
-        self._committed_step = self._uploaded_step = self._announced - 1
-        self._risky_step = self._announced if configuration.risky else 0
-        self._unhealthy_step = 0
-        self._snapshot_at = now
+        self._snapshots = Snapshots(now, self._announced - 1, HEALTHY_STEPS)
+        self.announce(self._announced)
         return Begin(configuration, entry.checkpoint)
 
     def _leave_generation(self) -> None:
         self._phase = "between"
-        self._request = self._uploaded = None
-        self._missed = self._uploading = False
-
-    def _publish(self) -> bool:
-        """Publish the uploaded snapshot, if the steps since then vouch for it."""
-        manifest = self._uploaded
-        if manifest is None:
-            return False
-        if self._phase == "finished":
-            vouched = self._unhealthy_step < self._committed_step
-        else:
-            in_doubt_until = max(manifest.step, self._risky_step, self._unhealthy_step)
-            vouched = self._committed_step - in_doubt_until >= HEALTHY_STEPS
-        if vouched:
-            self._published, self._uploaded = manifest, None
-        return vouched
+        self._request = None
+        self._missed = False
 
     def _alarm(self, reason: Reason) -> list[Work]:
         repeated, self._alarmed = reason == self._alarmed, reason
@@ -339,7 +306,7 @@ class Lead:
                     follows=follows,
                     more=more,
                     request=self._request,
-                    checkpoint=self._published,
+                    checkpoint=self._snapshots.published,
                 )
             )
         return reports
