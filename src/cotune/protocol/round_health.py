@@ -10,7 +10,7 @@ NON_FINITE_LIMIT = 4
 # The same for skips with a finite loss. A loss scaler halves 2^16 once a skip until it fits.
 SKIP_LIMIT = 25
 # Divergences from one checkpoint under one setting after which another try is pointless. Not two:
-# a pending version may rerun a bad setting once, and the harm may first show under a good one.
+# the harm that a trial does may first show under the good setting that follows it.
 REPEAT_LIMIT = 4
 
 
@@ -29,14 +29,16 @@ class Health:
         self._restored_step = restored_step
         self._skipped = self._non_finite = 0
 
-    def diverged(self, measurement: Measurement) -> str | None:
-        """Call for each step. Says why the generation must end, if it must."""
+    def diverged(self, measurement: Measurement, wait: bool = False) -> str | None:
+        """Call for each step. Says why the generation must end, if it must and need not `wait`."""
         if not (self._non_finite or self._skipped):
             self._suspect = measurement.setting
         loss = measurement.signals.loss
         finite = not measurement.skipped if loss is None else math.isfinite(loss)
         self._non_finite = 0 if finite else self._non_finite + 1
         self._skipped = self._skipped + 1 if measurement.skipped else 0
+        if wait:
+            return None
         if self._non_finite >= NON_FINITE_LIMIT:
             sign = f"the loss was not finite in {self._non_finite} steps in a row"
         elif self._skipped >= SKIP_LIMIT:

@@ -131,15 +131,18 @@ class JobLead:
         measurement = _measure(self._spec.name, self._vote, setting, step_s, applied)
         self._recorder.measured(measurement)
         self._perform(self._lead.committed(self._clock(), measurement))
-        if applied.finished:
-            if self._placement.keeps_checkpoints:
-                self._uploads.expect(measurement.step)
-        elif why := self._health.diverged(measurement):
-            if self._health.hopeless or not self._placement.ticket.controllers:
-                self.end_job(Stop(why))
-            else:
-                self._gathering.post(self._roster.end_generation("diverged", why))
-                self._perform(self._lead.end_generation(self._clock()))
+        wait = self._lead.would_repeat_setting and not applied.finished
+        if why := self._health.diverged(measurement, wait):
+            self._on_divergence(why)
+        elif applied.finished and self._placement.keeps_checkpoints:
+            self._uploads.expect(measurement.step)
+
+    def _on_divergence(self, why: str) -> None:
+        if self._health.hopeless or not self._placement.ticket.controllers:
+            self.end_job(Stop(why))
+        else:
+            self._gathering.post(self._roster.end_generation("diverged", why))
+            self._perform(self._lead.end_generation(self._clock()))
 
     def _request_generation(self) -> None:
         answers = self._roster.gathered()
