@@ -9,7 +9,8 @@ from cotune.scenario.cursor import Failure
 from cotune.scenario.replay import Replay
 from cotune.simulator.world import World
 
-# A job is given up once it has wasted both this time and this many steps with no new best loss.
+# A job is given up once it has wasted, with no new best loss, this time, this many steps, and as
+# much time as it has ever spent well.
 WASTE_LIMIT_S = 1800.0
 WASTE_LIMIT_STEPS = 200
 
@@ -20,16 +21,18 @@ class Setbacks:
         self._replay = replay
         self._recorded: set[tuple[Setting, Failure]] = set()
         self._best_loss = math.inf
-        self._wasted_s = 0.0
+        self._useful_s = self._wasted_s = 0.0
         self._wasted_steps = 0
 
     @property
     def hopeless(self) -> bool:
-        return self._wasted_s > WASTE_LIMIT_S and self._wasted_steps > WASTE_LIMIT_STEPS
+        enough_steps = self._wasted_steps > WASTE_LIMIT_STEPS
+        return enough_steps and self._wasted_s > max(WASTE_LIMIT_S, self._useful_s)
 
     def observe(self, step: Measurement) -> None:
         if self._replay.cursor.best_loss < self._best_loss:
             self._best_loss = self._replay.cursor.best_loss
+            self._useful_s += step.step_s
             self._wasted_s, self._wasted_steps = 0.0, 0
             return
         failure = self._replay.failure
