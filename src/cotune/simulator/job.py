@@ -212,7 +212,7 @@ class JobActor:
         snapshot_due = lead.snapshot_due(now, step, self.job.checkpoint_every)
         following = lead.announce(step + 1)
         self._perform(lead.committed(now, measurement))
-        if why := self._health.diverged(measurement):
+        if why := self._health.diverged(measurement, wait=lead.would_repeat_setting):
             self._recover(why)
         elif self._setbacks.hopeless:
             self.give_up(f"its loss has long stood still, now at {current.setting}")
