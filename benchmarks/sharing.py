@@ -115,7 +115,7 @@ def make_jobs(options, capacity):
             index,
             int(around(options.kilobytes * 1000)),
             around(options.compute),
-            Grant(inf, floor, next(priorities)),
+            Grant(capacity, floor, next(priorities)),
         )
         for index in range(options.jobs)
     ]

@@ -34,6 +34,7 @@ class Buffers(Protocol):
 
 
 class Report(Struct, frozen=True):
+    # Coding that the step waited for; not what ran while the gradient was still being computed.
     codec_s: float
     # What this worker sent over the spine, if it is a gateway.
     transfer: Transfer | None
@@ -183,7 +184,8 @@ class Attempt:
             await asyncio.sleep(0)
             began = time.perf_counter()
             returned = call(*arguments)
-            self._codec_s += time.perf_counter() - began
+            if len(self._tasks) == len(self._seat.duties):
+                self._codec_s += time.perf_counter() - began
             return returned
 
     async def _receive(self, label: Label) -> memoryview:

@@ -68,6 +68,9 @@ _LONGEST_PAUSE_S = 0.5
 _QUANTUM_SCALE = 12_800
 # On a fast link, each write costs more than its burst does, so a window has few.
 _MOST_WRITES = 4
+_GRAINS_PER_BUFFER = 40
+# After a pause TCP sends ten segments a round trip. More would take two, and look like a queue.
+_MOST_PAIRS = 5
 _LARGEST_WINDOW = 1 << 24
 # Timers are coarser than this, so a write that is due so soon goes now.
 _TIMER_SLACK_S = 0.0005
@@ -86,7 +89,7 @@ class YieldingWindow:
 
     def __init__(self, buffer_s: float, segment: int, least_rtt: float) -> None:
         self.weight = 1.0
-        self.floor = 0.0
+        self.floor, self.ceiling = 0.0, inf
         self.rtt = least_rtt
         self._buffer_s = buffer_s
         self._pair = 2 * segment
@@ -102,13 +105,19 @@ class YieldingWindow:
     def quantum(self) -> int:
         """Bytes in one write. Pairs of segments are acknowledged without delay."""
         size = max(sqrt(_QUANTUM_SCALE * self._bytes), self._bytes / _MOST_WRITES)
-        return self._pair * max(1, int(size / self._pair))
+        return self._pair * int(max(size, self._grain) / self._pair)
+
+    @property
+    def _grain(self) -> float:
+        """The smallest write. No ceiling is above the link's rate, so this is small for its queue."""
+        buffer_bytes = self.ceiling * self._buffer_s if self.ceiling < inf else 0.0
+        return max(self._pair, min(buffer_bytes / _GRAINS_PER_BUFFER, _MOST_PAIRS * self._pair))
 
     def restart(self) -> None:
         """Begin a transfer small, and double until a queue forms: the link may have filled."""
         self._written_at, self._written = self._due(), 0
         if not self._starting:  # Else the window has never been large enough to make a queue.
-            self._bytes = min(self._bytes, max(self._pair, self._bytes * _RESTART_SHARE))
+            self._bytes = min(self._bytes, max(self._grain, self._bytes * _RESTART_SHARE))
         self._balance, self._starting = 1.0, True
 
     def opens_at(self, in_flight: int) -> float:

@@ -172,7 +172,7 @@ class Throttle:
             rtt = stamped_at - last.unix_time
         if not 0 < rtt <= now - last.at:
             rtt = now - last.at  # Someone has set the clock.
-        self._window.floor = self._pacer.floor
+        self._window.floor, self._window.ceiling = self._pacer.floor, self._pacer.bucket.rate
         self._window.weight = self._pacer.priority * insistence(progress.share_left)
         self._window.acknowledged(size, max(rtt, _LEAST_RTT), now, self._held_back_at >= last.at)
         self._window.trail(progress.lag)
