@@ -109,7 +109,7 @@ class YieldingWindow:
 
     @property
     def _grain(self) -> float:
-        """The smallest write. No ceiling is above the link's rate, so this is small for its queue."""
+        """The smallest write. No ceiling is above its link's rate, so the queue holds many."""
         buffer_bytes = self.ceiling * self._buffer_s if self.ceiling < inf else 0.0
         return max(self._pair, min(buffer_bytes / _GRAINS_PER_BUFFER, _MOST_PAIRS * self._pair))
 
