@@ -158,3 +158,11 @@ def test_a_damaged_history_is_refused_by_file_and_line(tmp_path):
     (tmp_path / "run.jsonl").write_text('{"event": "RunEnded", "at": 1}\nnonsense\n')
     with pytest.raises(InputError, match=r"run\.jsonl, line 2"):
         read_history(tmp_path)
+
+
+def test_odd_job_names_get_files_of_their_own_inside_the_folder(tmp_path):
+    names = ["a/../../b", "a_.._.._b", "\0", "ü" * 200]
+    for name in names:
+        HistoryWriter(tmp_path / "run", name).write(ev.Note(0, name))
+    assert len(list(tmp_path.rglob("*.jsonl"))) == len(names)
+    assert sorted(event.text for event in read_history(tmp_path / "run")) == sorted(names)

@@ -1,5 +1,7 @@
 """A history on disk: a folder of JSON Lines files, one for each process that wrote."""
 
+import hashlib
+import re
 from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
@@ -8,6 +10,8 @@ import msgspec
 
 from cotune.core.errors import InputError
 from cotune.history.events import FORMAT, AnyEvent, Event, RunStarted
+
+_LONGEST_NAME = 200
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(AnyEvent)
@@ -18,7 +22,7 @@ class HistoryWriter:
 
     def __init__(self, folder: Path, name: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._file = (folder / f"{name}.jsonl").open("ab", buffering=0)
+        self._file = (folder / f"{_file_name(name)}.jsonl").open("ab", buffering=0)
 
     def write(self, event: Event) -> None:
         self.write_all((event,))
@@ -28,6 +32,12 @@ class HistoryWriter:
 
     def close(self) -> None:
         self._file.close()
+
+
+def _file_name(name: str) -> str:
+    """A job's name may hold anything, so an odd one becomes its safe letters and a hash."""
+    safe = re.sub(r"[^A-Za-z0-9_.-]", "_", name)[:_LONGEST_NAME]
+    return name if safe == name else f"{safe}-{hashlib.sha256(name.encode()).hexdigest()[:12]}"
 
 
 def read_file(path: Path) -> Iterator[AnyEvent]:
