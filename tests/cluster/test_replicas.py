@@ -7,7 +7,7 @@ import pytest
 from cotune.cluster import admin, health
 from cotune.cluster.backup import back_up, restore
 from cotune.cluster.copies import Copies
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.ledger import Ledger, LedgerUnavailable
 from tests.cluster.rig import Rig, eventually
 from tests.cluster.scribe import lost_writes, saved_writes
@@ -38,12 +38,14 @@ def test_a_write_survives_on_the_one_good_disk_that_has_it(rig):
 def test_safety_waits_for_a_missing_replica_until_the_operator_overrides(rig):
     async def waiting():
         now = await health(rig.cluster)
-        return now.waiting_for and now
+        return now.overridable and now
 
     async def run():
         await rig.start()
         rig[1].kill()
         rig[2].kill()
+        with pytest.raises(CotuneError, match="fewer than a majority"):
+            await admin.override(rig.cluster, rig.nodes[1:])
         rig[1].start()
         now = await eventually(waiting)
         assert now.waiting_for == ("controller:2",)

@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
 from cotune.cluster.model import Cluster, Node, S3Key
-from cotune.cluster.status import health, supervised_reports
+from cotune.cluster.status import can_go_on_without, health, supervised_reports
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Ticket
 
@@ -73,14 +73,17 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
             raise InputError(f"nothing ever waits for {node}")
         if isinstance(reports[node], NodeReport):
             raise InputError(f"{node} answers, so there is nothing to override")
+        if not can_go_on_without(node, reports):
+            raise CotuneError(
+                f"fewer than a majority of the {node.kind} nodes answer, so they could save nothing"
+                " anyway; start more first, with empty disks if need be"
+            )
     told = []
     for node, report in reports.items():
         numbers = tuple(each.number for each in lost if each.kind == node.kind)
         if numbers and isinstance(report, NodeReport):
             await call(cluster, node, Excuse(numbers), REPORT_TIMEOUT_S)
             told.append(node)
-    if not told:
-        raise CotuneError("no other node of that kind answers; start them first")
     return told
 
 

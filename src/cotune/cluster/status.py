@@ -23,6 +23,8 @@ class Health(Struct, frozen=True):
     leader: int | None
     # Missing nodes without which others cannot safely go on.
     waiting_for: tuple[str, ...]
+    # Those of them that the operator may override.
+    overridable: tuple[str, ...] = ()
 
     def lines(self) -> list[str]:
         leader = f"controller:{self.leader}"
@@ -32,11 +34,10 @@ class Health(Struct, frozen=True):
             for each in self.nodes
         ]
         if self.waiting_for:
-            names = " ".join(self.waiting_for)
-            lines.append(
-                f"Safety waits for {names}. Bring back what is missing, or if it is lost for good,"
-                f" run `cotune override {names}`."
-            )
+            lines.append(f"Safety waits for {', '.join(self.waiting_for)}.")
+        if self.overridable:
+            names = " ".join(self.overridable)
+            lines.append(f"To go on without what is lost for good: `cotune override {names}`")
         return lines
 
 
@@ -51,8 +52,15 @@ async def health(cluster: Cluster) -> Health:
     nodes = tuple(_summarise(cluster, node, report) for node, report in reports.items())
     serving = [each.state == "serving" for each in nodes[: len(cluster.controllers)]]
     leader = await _leader(cluster) if 2 * sum(serving) > len(serving) else None
-    missing = (node for node in sorted(needed) if isinstance(reports[node], Unreachable))
-    return Health(nodes, leader, tuple(map(str, missing)))
+    missing = [node for node in sorted(needed) if isinstance(reports[node], Unreachable)]
+    overridable = (node for node in missing if can_go_on_without(node, reports))
+    return Health(nodes, leader, tuple(map(str, missing)), tuple(map(str, overridable)))
+
+
+def can_go_on_without(lost: Node, reports: dict[Node, NodeReport | Unreachable]) -> bool:
+    """Only a majority may, or it might discard what another majority is saving out of sight."""
+    kin = [report for node, report in reports.items() if node.kind == lost.kind]
+    return 2 * sum(isinstance(report, NodeReport) for report in kin) > len(kin)
 
 
 async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreachable]:
