@@ -1,0 +1,67 @@
+# The yielding sender
+
+## The problem
+
+Ceilings overlap, so the sender itself must find the free capacity, share it, and get out of the way
+of other tenants. On a shared FIFO that tenants fill to 90%, our bytes are a tenth of the queue. A
+10 ms buffer at 100 Mb/s holds 83 packets, so the whole fleet may keep about 8 in it, for 40 jobs.
+No TCP window can be that small, and a transfer of 20 to 500 kB is over in 7 to 170 writes, too few
+for additive increase to find a rate.
+
+All figures are live, from `benchmarks/sharing.py` and `benchmarks/allreduce.py`, single runs of
+10 s on a shared 32-core machine. "Used" is the share of free capacity used while a job has bytes.
+
+## Options not built
+
+- **Kernel pacing** (`SO_MAX_PACING_RATE`) counts payload only, lets ten segments out unpaced and
+  stalls after a raise. It cannot keep a grant of 15 kB/s.
+- **The smoothed round trip in `TCP_INFO`** lags eight acknowledgements: 400 ms for a slow flow,
+  against a queue that fills in 100 ms.
+
+So the delay comes from the kernel's acknowledgement timestamps (`SO_TIMESTAMPING`). They give one
+exact sample for each write and wake the loop, and they need nothing from the peer's process.
+
+## What was built, in order
+
+| step | 40 jobs, 70% load: used | 4 jobs, 90% protected: used | surges 30 to 95%: tenants kept |
+| --- | --- | --- | --- |
+| a fractional window, with a delay target that falls with the logarithm of the rate | 0.92 | 0.85 | 0.976 |
+| each transfer starts small | 0.92 | 0.83 | 0.995 |
+| half the gain, a deeper target, doubling until a queue forms | 0.95 | 0.87 | 0.995 |
+| the trailing direction gets a higher target | 0.98 | 0.94 | 0.995 |
+| the trailing direction gets a larger window instead, with insistence on | 0.99 | 0.98 | 0.992 |
+
+The main loss was not where I looked first. I tuned gains and pacing for two rounds; the cause was
+that a round trip includes the queue of the opposite direction. Whichever direction had the larger
+window held the whole target delay, and the other could not fill its link. Both carry equal bytes, so
+a gateway can see which one trails. Feeding that into the target put one integrator behind another:
+with one job it swung every 150 ms and reached only 0.78 to 0.84 of the link. Scaling the window
+directly (`2845571`) gave 0.99 to 1.01.
+
+## What failed
+
+- **A gain of 3.5**, to react sooner, lowered use to 0.87 through oscillation.
+- **Squaring the weight** made four long flows follow their priorities better (1:1.6:2.8:4.5 for
+  1:2:4:8, against 1:1.5:1.9:2.5) but cost 8% of use. With 40 jobs a priority of 4 already gives 3.4
+  times the speed, so weights stay as given.
+- **Smoothing the round trip and jittering pauses**, against a threefold spread between 40 equal jobs
+  over 15 s. Smoothing cured a fluid model, and neither helped on real TCP. The spread is a random
+  walk: no job stays ahead.
+- **Writes of 29 kB at 1 Gb/s** halved CPU time, but the p99 transfer went from 1.1 s to 5 s. After a
+  pause TCP sends ten segments a round trip, so such a write took two, which read as a full queue
+  and held the flow at its floor. Capped at ten segments, they save a third and cost nothing.
+- **Timing from the write on a fast link** took a busy receiver for a queue. Writes of 64 kB or more
+  use the kernel's round trip, which is fresh by then.
+
+## The token bucket
+
+`benchmarks/grants.py` and the live check found three ways past a grant:
+
+- Retransmissions were booked against the idle time before them. After a partition, a sender at its
+  full grant stayed 0.4 s ahead for 4 s. They are now repaid when they are seen.
+- A write that had been paid for before a thousandfold cut still left after it. It is now forfeit.
+- Reading the code for that check showed that a job in one pod had no gateway, so its checkpoints
+  crossed the spine unpaced. Its head is now one.
+
+Bytes that sit in a socket through a cut and a partition would burst out when it heals. The
+connection is reset instead, at the cost of one redone round.
