@@ -13,8 +13,8 @@ from cotune.tuning.search import SearchPolicy
 _LEVELS = 160
 _LOAD_AHEAD_S = (1.0, 16.0)
 # Recordings are smoothed over a window from this share of the progress so far, to this one.
-_WINDOW = (0.92, 1.3)
-_LEAST_WINDOW = 8.0
+_WINDOW = (0.97, 1.15)
+_LEAST_WINDOW = 4.0
 
 
 class _Recording:

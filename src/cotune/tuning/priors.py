@@ -36,11 +36,13 @@ class _Usual(NamedTuple):
     penalties: tuple[float, ...]
     errors: tuple[float, ...]
     lag: float
+    # The penalty grows as this power of an unusual error.
+    power: float
 
     def at(self, bits: Reals) -> Reals:
-        """Three rows: the penalty's logarithm, the error's, and the lag."""
+        """Four rows: the penalty's logarithm, the error's, the lag and the power."""
         logs = [np.interp(np.log(bits), np.log(self.bits), np.log(y)) for y in self[1:3]]
-        return np.array([*logs, np.full_like(bits, self.lag)])
+        return np.array([*logs, np.full_like(bits, self.lag), np.full_like(bits, self.power)])
 
 
 # A recording may hold any codec. With error feedback, 1 bit reads 7 and yet is nearly free.
@@ -49,20 +51,21 @@ _ANY_QUANTISER = _Usual(
     penalties=(0.085, 0.022, 0.005, 1e-3, 1e-4, 1e-6),
     errors=(7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6),
     lag=0.1,
+    power=0.9,
 )
 _ANY_BELOW_ONE_BIT = _Usual(
     bits=(1 / 64, 1 / 16, 1 / 8, 1 / 2, 1),
     penalties=(8.0, 2.6, 1.5, 0.35, 0.085),
     errors=(3.1, 3.1, 1.9, 0.73, 0.45),
     lag=0.6,
+    power=0.9,
 )
 # Ours are known better. At 2 bits and below they look ahead, which more precise rungs lose by.
 _OWN_QUANTISER = _ANY_QUANTISER._replace(penalties=(0.1, 0.02, 0.04, 0.04, 0.04, 0.04))
 _OWN_LOW_RANK = _ANY_BELOW_ONE_BIT._replace(
-    penalties=(2.0, 0.3, 0.11, 0.025, 0.02), errors=(0.8, 0.6, 0.5, 0.3, 0.25), lag=0.9
+    penalties=(2.0, 0.3, 0.11, 0.025, 0.02), errors=(0.5, 0.4, 0.35, 0.28, 0.25), lag=0.9, power=0.4
 )
 
-_PENALTY_PER_ERROR = 0.9
 _LARGEST_ERROR_SHIFT = 2.0
 # Theory fixes a quantiser's error to within this, so a larger gap is the signal's fault.
 _QUANTISER_SLACK = 1.0
@@ -95,14 +98,16 @@ class Rungs:
         low, high = (
             (_OWN_LOW_RANK, _OWN_QUANTISER) if own_codecs else (_ANY_BELOW_ONE_BIT, _ANY_QUANTISER)
         )
-        self._penalty, self._error, self.lag = np.where(self._low_rank, low.at(bits), high.at(bits))
+        self._penalty, self._error, self.lag, self._power = np.where(
+            self._low_rank, low.at(bits), high.at(bits)
+        )
 
     def penalty(self, rung: Indices, codec_error: Reals, phase: Reals) -> Reals:
         """The extra steps that a rung costs, as a share: the usual, moved by an unusual error."""
         surprise = codec_error - self._error[rung]
         # A quantiser without error feedback reports less error and does worse: less is no comfort.
         counts = (surprise > 0) | ((surprise < 0) & self._low_rank[rung])
-        pull = np.where(counts, _PENALTY_PER_ERROR / _LARGEST_ERROR_SHIFT * surprise, 0.0)
+        pull = np.where(counts, self._power[rung] / _LARGEST_ERROR_SHIFT * surprise, 0.0)
         youth = np.interp(phase, _YOUTH_PHASES, (1.0, 0.0)) * self._youth[rung]
         return np.asarray(self._penalty[rung] + _LARGEST_ERROR_SHIFT * np.tanh(pull) + youth)
 

@@ -24,7 +24,7 @@ from cotune.tuning.trials import begin_trials, continue_trials
 
 # A job's first step is planned as if its links were at least this crowded: a few frugal steps cost
 # little, and a few lavish ones can cost minutes.
-_OPENING_CROWD = 6.0
+_OPENING_CROWD = 4.0
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 32
 

@@ -24,6 +24,9 @@ _MAX_BINS = 14
 _HIDDEN_EVIDENCE = 0.5
 _HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
+_BUSY_SHARE = 0.5
+# Work that hides a crossing grows by this share when it must also relay a gradient in fp32.
+_RELAY_SHARE = 0.25
 # The slowest of n workers lags their mean by this times log(n) times its own mean deviation.
 _LAG_PER_SCATTER, _MOST_STRAGGLE, _SCATTER_STEPS = 1.45, 0.3, 60
 # Our low-rank codec's time grows as this power of its bits.
@@ -77,9 +80,12 @@ class Timing(Struct, array_like=True):
         # The first step of a real job also builds its caches, so the second replaces it.
         memory = 1 if self.micro_batch_s.count == 1 else _MEMORY_STEPS
         self._observe_compute(step, memory)
-        self.codec_s.setdefault(step.setting.bits, Mean()).add(step.codec_s, memory)
+        # Coding and crossing may both run beside the backward pass, and so take less than they sum to.
+        exchange_s = max(step.step_s - step.compute_s, 0.0)
+        codec_s = step.codec_s * min(1.0, exchange_s / (step.codec_s + _BUSY_SHARE * busy_s + 1e-9))
+        self.codec_s.setdefault(step.setting.bits, Mean()).add(codec_s, memory)
         if self.micro_batch_s.count > 1:
-            self._observe_exchange(busy_s, step.step_s - step.compute_s - step.codec_s)
+            self._observe_exchange(busy_s, exchange_s - codec_s)
 
     def _observe_compute(self, step: Measurement, memory: int) -> None:
         micro_batch_s = step.compute_s / step.setting.accumulation
@@ -120,7 +126,8 @@ class Timing(Struct, array_like=True):
             straggle = min(lag_per_scatter * self.scatter.value, _MOST_STRAGGLE)
             measured = max(1 - straggle * self.inverse_root.value, 0.5)
             compute_s *= measured + straggle / np.sqrt(grid.accumulation)
-        return compute_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
+        relay_s = _RELAY_SHARE * hidden_s * grid.bits / FULL_BITS
+        return compute_s + relay_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
 
     def _rest_and_hidden(self) -> tuple[float, float]:
         if not self.exchanges:
