@@ -18,7 +18,8 @@ from cotune.tuning.efficiency import Points, efficiency_for
 from cotune.tuning.trace import PROGRESS_OFFSET, Trace, phase_of
 
 MAX_ROWS = 200
-_MAX_ITERATIONS = 8
+# A fit that starts from the last one has little left to do.
+_COLD_ITERATIONS, _WARM_ITERATIONS = 8, 2
 # In prior standard deviations: the largest move in one iteration, and the one that ends the fit.
 _LARGEST_STEP, _SMALL_STEP = 1.0, 0.2
 # How far a job strays from its family's curve: in phase, for good and for a while; and in loss.
@@ -95,7 +96,7 @@ class Learner:
             drop = first - target if target is not None and target < first else abs(first) / 2
             self._scale = first, drop or 1.0
         progress = np.array([block.progress for block in rows.blocks])
-        for _ in range(_MAX_ITERATIONS):
+        for _ in range(_WARM_ITERATIONS if self.curve else _COLD_ITERATIONS):
             try:
                 with np.errstate(over="raise", invalid="raise", divide="raise"):
                     progress, moved = self._iterate(rows, progress, *self._scale)

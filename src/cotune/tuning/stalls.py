@@ -40,6 +40,7 @@ _STALL_ODDS = 0.1
 _WARINESS = 0.02
 # A point's variance over the median square of its distance from its neighbours' line.
 _VARIANCE_PER_MEDIAN = 1.5
+_RIDGE, _TINY = 1e-9, 1e-30
 
 
 class Flat(NamedTuple):
@@ -153,11 +154,20 @@ def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:
 
 def _hinge_slopes(since: Reals, loss: Reals, weights: Reals) -> tuple[Reals, Reals, Reals, Reals]:
     """For each row of `since`: the fall per unit before and after 0, each with its deviation."""
-    design = np.stack([np.ones_like(since), -np.minimum(since, 0), -np.maximum(since, 0)], axis=1)
-    weighted = design * weights[:, None, :]
-    information = weighted @ design.transpose(0, 2, 1)
-    information += np.eye(3) * (1e-9 * information[:, :1, :1] + 1e-12)
-    covariance = np.linalg.inv(information)
-    slopes = (covariance @ (weighted @ loss)[:, :, None])[:, :, 0]
-    deviations = np.sqrt(np.diagonal(covariance, axis1=1, axis2=2))
-    return slopes[:, 1], deviations[:, 1], slopes[:, 2], deviations[:, 2]
+    total = weights.sum(axis=1, keepdims=True) + _TINY
+    before, after = -np.minimum(since, 0), -np.maximum(since, 0)
+    before -= (weights * before).sum(axis=1, keepdims=True) / total
+    after -= (weights * after).sum(axis=1, keepdims=True) / total
+    # The normal equations of two centred regressors; the ridge stands in for a side with no data.
+    by_before, by_after, ridge = weights * before, weights * after, _RIDGE * total[:, 0]
+    before_before = (by_before * before).sum(axis=1) + ridge
+    after_after = (by_after * after).sum(axis=1) + ridge
+    both = (by_before * after).sum(axis=1)
+    determinant = before_before * after_after - both**2
+    on_before, on_after = by_before @ loss, by_after @ loss
+    return (
+        (after_after * on_before - both * on_after) / determinant,
+        np.sqrt(after_after / determinant),
+        (before_before * on_after - both * on_before) / determinant,
+        np.sqrt(before_before / determinant),
+    )

@@ -44,7 +44,7 @@ class Mean(Struct, array_like=True):
         if self.count == 1:
             self.value = value
         else:
-            self.value += (value - self.value) / min(self.count, memory)
+            self.value += (value - self.value) / (self.count if self.count < memory else memory)
 
 
 class Timing(Struct, array_like=True):
