@@ -189,7 +189,7 @@ class Bench:
             "jobs_finished": counts["finished"],
             "deferrals": gained.get(("cotune_entries_total", "deferral"), 0),
             "elections": gained["cotune_terms_total",] + 1 - after["cotune_leading",],
-            "errors": {k[1]: n for k, n in after.items() if k[0] == "cotune_errors_total" and n},
+            "errors": {k[1]: n for k, n in gained.items() if k[0] == "cotune_errors_total" and n},
             "leader_cores": round(gained["process_cpu_seconds_total",] / elapsed, 2),
             "ledger_kb_per_s": round(gained["cotune_ledger_written_bytes_total",] / elapsed / 1e3),
             "plan_ms": histogram(gained, "cotune_plan_seconds"),
@@ -204,8 +204,12 @@ class Bench:
             self.start(node)
         await wait_until_ready(self.cluster)
         self.start_jobs()
-        await self.until_all_run(time.time())
-        result = {"jobs": self.options.jobs, "pods": self.options.pods, **await self.steady()}
+        result = {"jobs": self.options.jobs, "pods": self.options.pods}
+        result["all_start_s"] = await self.until_all_run(time.time())
+        while self.counts["bucket"] < self.options.jobs:
+            await self.fleet()
+            await asyncio.sleep(1)
+        result |= await self.steady()
         repeats = range(self.options.faults)
         result["all_redial_s"] = [await self.redial() for _ in repeats]
         for name, how in (("leader_killed", signal.SIGKILL), ("leader_paused", signal.SIGSTOP)):

@@ -172,6 +172,7 @@ async def host_jobs(folder, slots, monitored_pods, events, redial_at):
     async def make_bucket(name):
         async with issuing:
             await issue_ticket(cluster, name, timeout=300)
+        tell("bucket")
 
     async def keep_full(slot):
         for number in count():
