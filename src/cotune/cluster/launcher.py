@@ -68,13 +68,12 @@ async def run_detached(cluster: Cluster) -> None:
 
 def stop_all(folder: Path) -> bool:
     """Stop whatever of the cluster runs on this machine; False if nothing did."""
-    # This needs no cluster file, which may be halfway through an edit.
-    if _stop([folder / _LAUNCHER_LOCK], 2 * _GRACE_S):
-        return True
-    if not (folder / FILE_NAME).exists():
-        return False
-    cluster = find_cluster(folder)
-    return _stop([cluster.lock(node) for node in cluster.nodes], _GRACE_S)
+    # This first step needs no cluster file, which may be halfway through an edit.
+    stopped = _stop([folder / _LAUNCHER_LOCK], 2 * _GRACE_S)
+    if (folder / FILE_NAME).exists():
+        cluster = find_cluster(folder)
+        stopped |= _stop([cluster.lock(node) for node in cluster.nodes], _GRACE_S)
+    return stopped
 
 
 async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], None]) -> None:

@@ -17,8 +17,8 @@ _POLL_S = 0.1
 # Polls in a row without a heartbeat.
 _PATIENCE_WITH_THE_ABSENT = 5
 _PATIENCE_WITH_THE_SLOW = 25
-# A replica beside etcd's own leader waits this many more, so that one fault seldom takes both.
-_DEFERENCE = 2
+# The replica beside etcd's own leader lets another go first, so that one fault seldom takes both.
+_DEFERENCE_S = 0.35
 _MEMBER_SILENT_S = 0.3
 
 
@@ -43,7 +43,7 @@ async def _await_vacancy(members: Members, replica: int) -> Seat | None:
 async def _await_heartbeat(members: Members, replica: int, seat: Seat) -> Seat | None:
     """The seat once it has moved, or `seat` itself once patience has run out."""
     missed = 0
-    absent: asyncio.Task[bool] | None = None
+    absent: asyncio.Task[None] | None = None
     try:
         while missed < _PATIENCE_WITH_THE_SLOW:
             await asyncio.sleep(_POLL_S)
@@ -60,15 +60,14 @@ async def _await_heartbeat(members: Members, replica: int, seat: Seat) -> Seat |
             absent.cancel()
 
 
-async def _await_absence(members: Members, leader: int, replica: int) -> bool:
+async def _await_absence(members: Members, leader: int, replica: int) -> None:
     """Return once the leader's member is silent, or has lost etcd's own leader."""
     if leader < len(members.all):
         while (status := await members.all[leader].status(_MEMBER_SILENT_S)) and status.leader:
             await asyncio.sleep(_POLL_S)
     own = await members.all[replica].status(_MEMBER_SILENT_S)
     if own is None or own.leader == own.header.member_id:
-        await asyncio.sleep((_PATIENCE_WITH_THE_ABSENT + _DEFERENCE) * _POLL_S / 2)
-    return True
+        await asyncio.sleep(_DEFERENCE_S)
 
 
 async def _take(members: Members, old: Seat | None, replica: int) -> Term | None:
@@ -86,8 +85,11 @@ async def _take(members: Members, old: Seat | None, replica: int) -> Term | None
     loading, ending = asyncio.create_task(term.load()), asyncio.create_task(term.ended())
     try:
         await asyncio.wait([loading, ending], return_when=asyncio.FIRST_COMPLETED)
-        return None if ending.done() else term
-    except asyncio.CancelledError:
+        if ending.done():
+            return None
+        loading.result()
+        return term
+    except BaseException:
         term.resign()
         raise
     finally:

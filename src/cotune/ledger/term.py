@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cotune.core.transactions import Outcome, Transaction
@@ -110,7 +111,7 @@ class Term:
         size = 0
         while self._waiting and size < _BATCH_BYTES:
             transaction, outcome = self._waiting[0]
-            if any(_touches(transaction, key) for key in batch):
+            if _touches(transaction, batch):
                 break
             self._waiting.popleft()
             holds = all(self.values.get(key) == value for key, value in transaction.expect.items())
@@ -122,8 +123,7 @@ class Term:
         return batch, verdicts
 
     def _changes(self, transaction: Transaction) -> Changes:
-        prefixes = transaction.delete_prefixes
-        deleted = [key for key in self.values if key.startswith(prefixes)] if prefixes else []
+        deleted = _under(transaction.delete_prefixes, self.values)
         return {**dict.fromkeys(deleted), **transaction.put}
 
     def _remember(self, changes: Changes) -> None:
@@ -138,9 +138,13 @@ class Term:
             _settle(self._waiting.popleft().outcome, Outcome.DEPOSED)
 
 
-def _touches(transaction: Transaction, key: str) -> bool:
-    named = key in transaction.put or key in transaction.expect
-    return named or key.startswith(transaction.delete_prefixes)
+def _touches(transaction: Transaction, batch: Changes) -> bool:
+    named = any(key in batch for key in (*transaction.put, *transaction.expect))
+    return named or bool(_under(transaction.delete_prefixes, batch))
+
+
+def _under(prefixes: tuple[str, ...], keys: Iterable[str]) -> list[str]:
+    return [key for key in keys if key.startswith(prefixes)] if prefixes else []
 
 
 def _size(changes: Changes | dict[str, bytes]) -> int:
