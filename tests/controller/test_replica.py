@@ -7,11 +7,13 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from cotune.control import records
 from cotune.control.work import Cancel, Freeze, Pin
 from cotune.controller import leader, switchboard
 from cotune.controller.client import NoLeader
 from cotune.controller.web import MAX_CONNECTIONS, authorization, viewer_password
 from cotune.core.entries import Manifest
+from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
 from cotune.core.tickets import derive_key
 from cotune.protocol.messages import JOB, MONITOR, Reading, Report, encode
@@ -68,6 +70,15 @@ async def test_a_replica_that_leads_again_begins_afresh_from_the_ledger():
         await job.reaches(FAST)
         await rig.operator.command(Cancel("job"))
         await until(lambda: job.stopped == "cancelled")
+
+
+@synchronous
+async def test_a_ledger_in_a_later_format_is_refused_by_name():
+    async with Rig() as rig:
+        rig.ledger.values[records.FLEET] = b"\x02later"
+        rig.ledger.elect(1)
+        with pytest.raises(CotuneError, match="state/fleet has format 2; this version reads 1"):
+            await rig.tasks.pop()
 
 
 @synchronous

@@ -76,10 +76,9 @@ class _Replica:
             ledger = Ledger(plan.ledger, nearest=plan.replica)
             stack.push_async_callback(ledger.close)
             _log.info("standing_by", listen=str(plan.listen))
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._switchboard.run())
-                while True:
-                    await self._lead(await ledger.campaign(plan.replica))
+            stack.callback(asyncio.create_task(self._switchboard.run()).cancel)
+            while True:
+                await self._lead(await ledger.campaign(plan.replica))
 
     async def _lead(self, term: Term) -> None:
         plan, switchboard = self._plan, self._switchboard
