@@ -59,6 +59,7 @@ class MoveBudget:
 
     def __init__(self, uses: Reals) -> None:
         self._uses = uses
+        self._taken: dict[int, tuple[bool, bool]] = {}
         jobs = uses.sum(axis=0)
         allowed = np.maximum(np.floor(_MOVING_SHARE * jobs + 1e-9), 1.0)
         self._left = np.tile(np.where(jobs < _FEW_JOBS, np.inf, allowed), (2, 1))
@@ -67,11 +68,12 @@ class MoveBudget:
         """For each job, whether it may move one way or the other."""
         return np.asarray(((self._left < 1) @ self._uses.T == 0).any(axis=0))
 
-    def take(self, row: int, old: Setting, new: Setting) -> bool:
-        lighter = new.bits < old.bits or new.accumulation > old.accumulation
-        heavier = new.bits > old.bits or new.accumulation < old.accumulation
-        left = self._left - np.outer((lighter, heavier), self._uses[row])
+    def take(self, row: int, lighter: bool, heavier: bool) -> bool:
+        """Let a job move to send less, more or both, if there is room. A job counts once a way."""
+        had_lighter, had_heavier = self._taken.get(row, (False, False))
+        ways = lighter and not had_lighter, heavier and not had_heavier
+        left = self._left - np.outer(ways, self._uses[row])
         if (left < 0).any():
             return False
-        self._left = left
+        self._left, self._taken[row] = left, (lighter or had_lighter, heavier or had_heavier)
         return True

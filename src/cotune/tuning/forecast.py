@@ -19,7 +19,7 @@ _SPIKES_FORGOTTEN_S = 300.0
 _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
 _USUAL_FREE_SHARE, _LEAST_FREE_SHARE = 0.25, 0.003
-_TRANSFERS_MEMORY_S = 4.0
+_TRANSFERS_MEMORY_S, _TELLING_BUSY = 3.0, 0.4
 
 
 class LinkMemory(Struct, array_like=True):
@@ -39,6 +39,7 @@ class LinkForecast:
         self.memory = memory or LinkMemory()
         self.changed_at = -math.inf
         self._sampled_at = -math.inf
+        self._evidence = 0.0
         # The (seconds, free capacity) of samples that have all been off the level in one direction.
         self._excursion: deque[tuple[float, float]] = deque()
         self._level_before_change = math.nan
@@ -53,11 +54,15 @@ class LinkForecast:
             free = _USUAL_FREE_SHARE * link.capacity
         return min(max(free, _LEAST_FREE_SHARE * link.capacity), link.fleet_cap or link.capacity)
 
-    def observe_transfers(self, implied: float, seconds: float) -> None:
+    def observe_transfers(self, implied: float, busy: float, seconds: float) -> None:
+        """`busy` is the sum of the shares of their time that jobs spent crossing the link."""
         memory, implied = self.memory, min(implied, self._link.capacity)
+        # Brief transfers ride on the link's burst allowance, and say little about long ones.
+        weight = min(busy / _TELLING_BUSY, 1.0) ** 2 * seconds + 1e-9
+        self._evidence = self._evidence * math.exp(-seconds / _TRANSFERS_MEMORY_S) + weight
         if math.isnan(memory.implied):
             memory.implied = implied
-        memory.implied *= (implied / memory.implied) ** min(1.0, seconds / _TRANSFERS_MEMORY_S)
+        memory.implied *= (implied / memory.implied) ** (weight / self._evidence)
 
     def observe_sample(self, now: float, sample: LinkSample, fleet_rate: float) -> None:
         """`fleet_rate` stands in where the counters do not tell the fleet's bytes apart."""

@@ -9,8 +9,9 @@ from cotune.core.configuration import Grant, Reason
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.tuning import priorities
 from cotune.tuning.belief import Belief
-from cotune.tuning.board import Board
+from cotune.tuning.damping import MoveBudget
 from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.planner import Planner
 from cotune.tuning.policy import Decision, JobView
 
 # New versions in one pass that change only a grant. The rest wait for the next.
@@ -33,30 +34,34 @@ class Granter:
         return self._shares.of(spec)
 
     def decisions(
-        self, board: Board, jobs: Mapping[str, JobView], moves: Mapping[str, Reason]
+        self, planner: Planner, jobs: Mapping[str, JobView], moves: Mapping[str, Reason]
     ) -> Iterator[Decision]:
+        board, regrants = planner.board, 0
         ranks = np.ones(len(board.seats))
         if self._ranked:
             ranks = priorities.priorities(board.value, board.chosen(board.sent_bytes))
-        regrants = 0
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
-            view = jobs.get(seat.name)
-            if view is None or not view.changeable or view.spec.mode == "observe":
+            view, belief = jobs.get(seat.name), self._beliefs[seat.name]
+            # A version that is pending when a job diverges carries its setting into the restart.
+            if not view or not view.changeable or belief.memory.first_skipped:
                 continue
-            belief, held, due = self._beliefs[seat.name], view.current, self._shares.of(view.spec)
-            setting, trial = view.pinned or board.setting(row), belief.memory.trial
+            held, trial = view.current, belief.memory.trial
+            setting, grant, reason = (
+                view.pinned or board.setting(row),
+                held.grant,
+                moves.get(seat.name),
+            )
             risky = trial is not None and trial.is_risky and trial.setting == setting
-            reason = moves.get(seat.name)
             if reason is None and held.risky and not risky:
                 reason = Reason("kept", f"{held.setting} has done no harm on trial")
-            # A version that is pending when a job diverges carries its setting into the restart.
-            if reason is None and not belief.memory.first_skipped and regrants < _MOST_REGRANTS:
-                reason = _regrant(held.grant, due, priority)
-                regrants += reason is not None
+            if view.spec.mode != "observe" and (reason or regrants < _MOST_REGRANTS):
+                grant = _regrant(planner.budget, row, grant, self._shares.of(view.spec), priority)
+            if reason is None and grant is not held.grant:
+                reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
-                yield Decision(seat.name, setting, replace(due, priority=priority), reason, risky)
+                yield Decision(seat.name, setting, grant, reason, risky)
             elif self._checkpoint_pays(belief, view):
-                yield Decision(seat.name, held.setting, held.grant, held.reason, held.risky, True)
+                yield Decision(seat.name, held.setting, grant, held.reason, held.risky, True)
 
     def _checkpoint_pays(self, belief: Belief, view: JobView) -> bool:
         """One that must cross the spine costs a hundred steps' bytes, so it is left to its time."""
@@ -70,9 +75,20 @@ class Granter:
         )
 
 
-def _regrant(held: Grant, due: Grant, priority: float) -> Reason | None:
+def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: float) -> Grant:
+    """Cuts that keep a link within its limits come at once; all else waits for room to move."""
+    grant = held
     if is_stale(held, due):
+        is_raise = due.ceiling > held.ceiling or due.floor > held.floor
+        if not is_raise or budget.take(row, False, True):
+            grant = replace(due, priority=held.priority)
+    rises = priority > held.priority
+    if priorities.is_outdated(held.priority, priority) and budget.take(row, not rises, rises):
+        grant = replace(grant, priority=priority)
+    return grant
+
+
+def _explain(held: Grant, grant: Grant) -> Reason:
+    if grant.priority == held.priority:
         return Reason("share", "the number of jobs on its links changed")
-    if priorities.is_outdated(held.priority, priority):
-        return Reason("priority", f"its claim on the link is now {priority:.2g} times the usual")
-    return None
+    return Reason("priority", f"its claim on the link is now {grant.priority:.2g} times the usual")

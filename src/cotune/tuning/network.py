@@ -72,15 +72,12 @@ class Network:
             self.floors_honoured *= (seen / self.floors_honoured) ** min(
                 1.0, seconds / _FLOOR_MEMORY_S
             )
-        implied = implied_capacity(uses, share, rate).tolist()
-        weights = (share @ blame).tolist()
+        links = np.c_[implied_capacity(uses, share, rate), share @ uses, share @ blame].tolist()
         log_yield = total = 0.0
-        for forecast, capacity, weight in zip(
-            self._forecasts.values(), implied, weights, strict=True
-        ):
+        for forecast, (capacity, busy, weight) in zip(self._forecasts.values(), links, strict=True):
             if math.isnan(capacity):
                 continue
-            forecast.observe_transfers(capacity, seconds)
+            forecast.observe_transfers(capacity, busy, seconds)
             if forecast.monitored(now):
                 log_yield += weight * math.log(capacity / forecast.capacity(now))
                 total += weight

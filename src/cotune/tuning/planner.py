@@ -37,7 +37,7 @@ class Planner:
         self._capacity = capacity
         self._price = _PRICE * priced
         self.congestion = board.congestion(capacity)
-        self._budget = MoveBudget(board.uses)
+        self.budget = MoveBudget(board.uses)
 
     def revalue(self, weights: Reals, trained_s: Reals) -> None:
         """The objective is a weighted mean of log times, so a second is worth weight / time.
@@ -72,7 +72,10 @@ class Planner:
     def move(self, row: int, new: int) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""
         board = self.board
-        if not self._budget.take(row, board.setting(row), board.seats[row].grid.settings[new]):
+        old, setting = board.setting(row), board.seats[row].grid.settings[new]
+        lighter = setting.bits < old.bits or setting.accumulation > old.accumulation
+        heavier = setting.bits > old.bits or setting.accumulation < old.accumulation
+        if not self.budget.take(row, lighter, heavier):
             return False
         board.choice[row] = new
         return True
@@ -85,7 +88,7 @@ class Planner:
         for _ in range(_MOST_ROUNDS):
             costs = self._costs(slice(None))
             gains = board.chosen(costs) - costs.min(axis=1)
-            hopeful = np.flatnonzero((gains > least) & free & self._budget.has_room())
+            hopeful = np.flatnonzero((gains > least) & free & self.budget.has_room())
             touched, moved = np.zeros(board.uses.shape[1]), False
             for row in hopeful[np.argsort(-(gains * board.value)[hopeful])].tolist():
                 if candidates and not touched @ board.uses[row]:

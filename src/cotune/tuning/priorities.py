@@ -11,7 +11,7 @@ _SHARPNESS = 2.5
 # Real senders hold ratios up to about the square of this.
 _HIGHEST = 16.0
 # A priority within this factor of its due is left alone.
-_TOLERANCE = 2.0
+_TOLERANCE = 3.0
 
 
 def priorities(value: Reals, sent_bytes: Reals) -> Reals:

@@ -96,7 +96,7 @@ class SearchPolicy:
             calm = ~is_dwelling(now, news_at)
             idle = [n for n in renewed if n in tunable and n not in moves and calm[board.row[n]]]
             moves.update(begin_trials(planner, self._knowledge, idle))
-        return list(self._grants().decisions(board, jobs, moves))
+        return list(self._grants().decisions(planner, jobs, moves))
 
     def job_memory(self, job: str) -> bytes:
         return encode(self._beliefs[job].memory)

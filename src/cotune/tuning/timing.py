@@ -24,7 +24,6 @@ _MAX_BINS = 14
 _HIDDEN_EVIDENCE = 0.5
 _HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
-_BUSY_SHARE = 0.5
 # Work that hides a crossing grows by this share when it must also relay a gradient in fp32.
 _RELAY_SHARE = 0.25
 # The slowest of n workers lags their mean by this times log(n) times its own mean deviation.
@@ -80,9 +79,8 @@ class Timing(Struct, array_like=True):
         # The first step of a real job also builds its caches, so the second replaces it.
         memory = 1 if self.micro_batch_s.count == 1 else _MEMORY_STEPS
         self._observe_compute(step, memory)
-        # Coding and crossing may both run beside the backward pass, and so take less than they sum to.
         exchange_s = max(step.step_s - step.compute_s, 0.0)
-        codec_s = step.codec_s * min(1.0, exchange_s / (step.codec_s + _BUSY_SHARE * busy_s + 1e-9))
+        codec_s = min(step.codec_s, exchange_s)
         self.codec_s.setdefault(step.setting.bits, Mean()).add(codec_s, memory)
         if self.micro_batch_s.count > 1:
             self._observe_exchange(busy_s, exchange_s - codec_s)
