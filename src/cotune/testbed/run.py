@@ -1,6 +1,7 @@
 """Runs a scenario live, from the first namespace to the last event of its history."""
 
 import asyncio
+import math
 import signal
 import tempfile
 import time
@@ -26,6 +27,9 @@ from cotune.testbed.shaping import LinkShape
 from cotune.testbed.stage import Stage
 
 Work = Coroutine[Any, Any, object]
+
+# The children of one fork server share a lock in the kernel, so each fork is slower than the last.
+_MOST_FORKS = 1000
 
 
 def run_scenario(
@@ -83,11 +87,14 @@ class _Workforce:
     """This machine's workers, and the faults that strike here."""
 
     def __init__(self, stage: Stage, per_process: int, services: Services | None = None) -> None:
-        self.forks = Forks(stage.scenario)
+        processes = sum(job.workers for job in stage.scenario.jobs) / per_process
+        self._forks = [Forks(stage.scenario) for _ in range(math.ceil(processes / _MOST_FORKS))]
         self._stage = stage
         self._services = services
         self._jobs = {
-            job.name: LiveJob(stage, job, number, self.forks, per_process)
+            job.name: LiveJob(
+                stage, job, number, self._forks[number % len(self._forks)], per_process
+            )
             for number, job in enumerate(stage.scenario.jobs)
         }
         self._injector = Injector(stage, self._victims)
@@ -95,6 +102,9 @@ class _Workforce:
     @property
     def clean(self) -> bool:
         return not any(job.failed for job in self._jobs.values())
+
+    def fork_servers(self) -> list[Work]:
+        return [forks.serve() for forks in self._forks]
 
     def helpers(self) -> list[Work]:
         return [self._injector.run(), watch_processors(self._stage)]
@@ -116,7 +126,7 @@ async def _run_cluster(
     workforce = _Workforce(stage, fit.workers_per_process, services)
     others = Others(machines)
     with closing(Backgrounds(stage, network)) as backgrounds:
-        async with _beside([services.run(), workforce.forks.serve()]):
+        async with _beside([services.run(), *workforce.fork_servers()]):
             await services.until_ready()
             tickets = await services.tickets()
             await others.gather()
@@ -141,7 +151,7 @@ async def _run_cluster(
 
 async def _run_workers_only(stage: Stage, fit: sizing.Fit, machines: Machines) -> bool:
     workforce, first = _Workforce(stage, fit.workers_per_process), First(machines)
-    async with _beside([workforce.forks.serve()]):
+    async with _beside(workforce.fork_servers()):
         tickets = await first.await_start(stage.scenario)
         stage.origin = time.monotonic()
         async with _beside([first.keep_in_touch(), *workforce.helpers()]):
