@@ -1,0 +1,104 @@
+import numpy as np
+import pytest
+
+from cotune.core.configuration import Setting
+from cotune.core.jobs import LinkSpec
+from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
+from cotune.tuning.arrays import Grid
+from cotune.tuning.forecast import LinkForecast
+from cotune.tuning.priorities import priorities
+from cotune.tuning.queueing import Demand, implied_capacity, solve
+from cotune.tuning.timing import Timing
+from tests.tuning.toy import spec
+
+
+def demand(sent_bytes, floor=0.0, links=1):
+    count = len(sent_bytes)
+    own_s, value = np.linspace(1, 2, count), np.linspace(2, 1, count)
+    pace, floors = np.ones((count, links)), np.full(count, floor)
+    return Demand(own_s, np.zeros(count), np.array(sent_bytes, dtype=float), value, pace, floors)
+
+
+def settled(demand):
+    congestion = solve(demand, np.zeros_like(demand.pace))
+    for _ in range(20):
+        congestion = solve(demand, congestion.shares)
+    return congestion
+
+
+def test_a_lone_job_waits_for_nobody_and_pays_nothing():
+    congestion = settled(demand([0.5]))
+    assert congestion.step_s == pytest.approx([1.5]) and congestion.price == pytest.approx([0])
+
+
+@pytest.mark.parametrize("size", [0.01, 0.05, 0.3, 10.0])
+def test_jobs_never_get_more_than_the_link_and_fill_it_when_they_ask_for_more(size):
+    asked = demand([size] * 30)
+    used = (size / settled(asked).step_s).sum()
+    assert min((size / (asked.own_s + size)).sum(), 1) * 0.8 < used <= 1.001
+
+
+@pytest.mark.parametrize("links", [1, 2])
+@pytest.mark.parametrize("size", [0.02, 0.06, 0.2])
+def test_the_price_is_what_the_other_jobs_really_lose(size, links):
+    sizes = np.full(25, size)
+    before = settled(demand(sizes, links=links))
+    sizes[0] *= 1.02
+    after = settled(demand(sizes, links=links))
+    lost = (demand(sizes).value * np.log(after.step_s / before.step_s))[1:].sum()
+    more = (sizes[0] / after.step_s[0] - size / before.step_s[0]) * before.price[0]
+    assert more == pytest.approx(lost, rel=0.2)
+
+
+def test_jobs_held_to_their_floors_cost_each_other_nothing():
+    free, floored = settled(demand([1.0] * 20)), settled(demand([1.0] * 20, floor=0.5))
+    assert floored.pace == pytest.approx(2.0, rel=0.01)
+    assert (floored.price < free.price / 100).all()
+
+
+def test_a_links_capacity_can_be_read_back_from_the_transfers_that_it_gives():
+    asked = demand(np.linspace(0.01, 0.2, 20))
+    congestion = settled(asked)
+    rates = asked.sent_bytes / congestion.step_s
+    assert implied_capacity(asked.pace, congestion.shares[:, 0], rates) == pytest.approx([1], 0.01)
+
+
+def test_priority_goes_to_the_job_whose_waiting_costs_most_for_each_byte():
+    light, urgent, heavy, local = priorities(np.array([1, 3, 1, 1.0]), np.array([1, 2, 9, 0.0]))
+    assert urgent > light > heavy and local == 1
+
+
+def forecasts(loads):
+    forecast, free = LinkForecast(LinkSpec(0, 100.0)), []
+    for second, load in enumerate(loads):
+        ours = 20.0 * (second % 2)
+        forecast.observe_sample(second, LinkSample(0, 1.0, 100 * load + ours, ours), 0.0)
+        free.append(forecast.capacity(second))
+    return np.array(free)
+
+
+def test_the_forecast_ignores_our_own_bytes_and_follows_a_lasting_change_in_seconds():
+    free = forecasts([0.5] * 100 + [0.8] * 30)
+    assert free[:100] == pytest.approx(50) and free[103:] == pytest.approx(20)
+
+
+def test_the_forecast_learns_to_ride_out_spikes_and_still_follows_a_lasting_change():
+    free = forecasts(([0.5] * 20 + [0.8] * 4) * 8 + [0.2] * 30)
+    assert 42 < free[60:192].min() <= free[60:192].max() <= 50
+    assert free[205:] == pytest.approx(80)
+
+
+def timed(exchange_s, crossings):
+    timing, setting = Timing.unmeasured(), Setting(2.0, 1)
+    for number, busy_s in enumerate(crossings):
+        transfers, step_s = (Transfer(0, 100, busy_s),), 1 + exchange_s(busy_s)
+        step = Measurement("job", 1, number, 1, setting, step_s, 1.0, 0.0, transfers, Signals(1.0))
+        timing.observe(step, 100)
+    own_s, hidden_s = timing.own_and_hidden(Grid([setting]), spec(), 1.0)
+    return own_s[0], hidden_s
+
+
+def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds_to_it():
+    crossings = [0.02, 0.1, 0.25, 0.6, 1.5] * 4
+    assert timed(lambda busy_s: max(0.3, busy_s), crossings) == pytest.approx((1, 0.3), abs=0.04)
+    assert timed(lambda busy_s: 0.3 + busy_s, crossings) == pytest.approx((1.3, 0), abs=0.04)

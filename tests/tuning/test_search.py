@@ -1,0 +1,161 @@
+"""`joint` in closed loop, with the real controller in the simulator."""
+
+import math
+from itertools import pairwise
+from statistics import geometric_mean, median
+
+import pytest
+
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.tuning.policies import make_policy
+from cotune.tuning.policy import JobView
+from tests.tuning.toy import Model, play, settings_of, spec
+
+FLEET = FleetSpec((LinkSpec(0, 12.5e9), LinkSpec(1, 12.5e9)))
+CROWD = ({"count": 12, "gradient": "4 GB", "family": "toy"},)
+FAILOVERS = [
+    {"at": f"{at} s", "do": "kill", "target": "controller:all", "duration": "3 s"}
+    for at in range(30, 400, 40)
+]
+
+
+def bytes_per_micro_batch(job, start, end):
+    settings = [step.measurement.setting for step in job.steps if start < step.at < end]
+    return geometric_mean(each.bits / each.accumulation for each in settings)
+
+
+@pytest.mark.parametrize("monitor", [True, False])
+def test_the_fleet_sends_less_as_the_link_fills_and_never_moves_as_a_herd(tmp_path, monitor):
+    loads = ((0, 0.2), (100, 0.93), (220, 0.2))
+    outcome, jobs = play(tmp_path, model=Model(steps=90), loads=loads, jobs=CROWD, monitor=monitor)
+    before, during, after = (
+        median(bytes_per_micro_batch(job, *span) for job in jobs.values())
+        for span in ((70, 100), (170, 220), (280, 330))
+    )
+    assert during < min(before, after) / 2
+    assert outcome.herding.largest_move_with_priority <= 0.1
+
+
+def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(tmp_path):
+    heavy, light = {"count": 4, "gradient": "20 GB"}, {"count": 8, "compute": "60 ms"}
+
+    def time_under(policy):
+        return play(tmp_path, policy, Model(steps=20), ((0, 0.88),), (heavy, light))[0].geomean_s
+
+    joint = time_under("joint")
+    assert min(time_under("precision-only"), time_under("accumulation-only")) > 1.18 * joint
+    assert time_under("selfish") > 1.05 * joint > time_under("oracle")
+
+
+def test_accumulation_moves_one_doubling_at_a_time(tmp_path):
+    _, jobs = play(tmp_path, model=Model(critical=200, steps=8), jobs=({"compute": "50 ms"},))
+    sizes = [setting.accumulation for setting in settings_of(jobs["a"])]
+    assert max(sizes) >= 8
+    assert all(0.5 <= new / old <= 2 for old, new in pairwise(sizes))
+
+
+def test_a_codec_that_takes_longer_than_it_saves_is_left(tmp_path):
+    def last_bits(speed):
+        _, jobs = play(tmp_path, loads=((0, 0.8),), jobs=({"codec_speed": speed},))
+        return median(setting.bits for setting in settings_of(jobs["a"]))
+
+    assert last_bits("0.05 GB/s") == 32 > last_bits("5 GB/s")
+
+
+def test_a_heavier_weight_finishes_sooner_and_owners_limits_hold(tmp_path):
+    group = {"count": 4, "gradient": "8 GB", "min_bits": 2, "max_accumulation": 4}
+    _, jobs = play(tmp_path, model=Model(steps=30), jobs=(group, group | {"weight": 8}))
+    assert max(jobs[f"b-{n}"].ended for n in range(4)) < min(jobs[f"a-{n}"].ended for n in range(4))
+    used = {setting for job in jobs.values() for setting in settings_of(job)}
+    assert all(setting.bits >= 2 and setting.accumulation <= 4 for setting in used)
+
+
+@pytest.mark.parametrize("faults", [(), FAILOVERS], ids=["calm", "failovers"])
+@pytest.mark.parametrize("trap", ["stalls", "diverges"])
+def test_a_trap_is_left_for_good(tmp_path, trap, faults):
+    model = Model(**{trap: lambda setting: 0.3 if setting.bits <= 2 else math.inf})
+    group = {"count": 4, "gradient": "6 GB", "family": "toy"}
+    outcome, jobs = play(tmp_path, model=model, jobs=(group,), faults=faults)
+    assert any(job.failed for job in jobs.values())
+    assert outcome.repeated_bad_trials == 0
+    for job in jobs.values():
+        steps = [
+            step for step in job.steps if step.at > job.failed.get(step.measurement.setting, 1e9)
+        ]
+        assert sum(step.measurement.step_s for step in steps) < 120
+
+
+def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
+    model = Model(steps=20, diverges=lambda setting: 0.2 if setting.bits <= 2 else math.inf)
+    first = {"gradient": "20 GB", "family": "toy"}
+    later = first | {"start": "900 s"}
+    restart = {"at": "880 s", "do": "kill", "target": "controller:all", "duration": "3 s"}
+    groups = (first, later, later | {"family": "other"})
+    _, jobs = play(tmp_path, model=model, jobs=groups, faults=[restart])
+    assert jobs["a"].failed and jobs["a"].ended < 880
+    assert not set(settings_of(jobs["b"])) & jobs["a"].failed.keys()
+    assert jobs["c"].failed
+
+
+class Bench:
+    """A policy whose decisions all take effect at once."""
+
+    def __init__(self, *specs):
+        self.policy, self.views = make_policy("joint", FLEET), {}
+        for each in specs:
+            self.policy.admit(0.0, each, None)
+            opening = self.policy.start(0.0, each.name, "first", 0, self.views)
+            configuration = Configuration(each.name, 1, 1, 1, opening.setting, opening.grant, None)
+            self.views[each.name] = JobView(each, configuration)
+
+    def step(self, signals):
+        for name, view in self.views.items():
+            view.step, setting = view.step + 1, view.current.setting
+            compute_s, transfers = 0.3 * setting.accumulation, (Transfer(0, 10**8, 0.1),)
+            times = compute_s + 0.1, compute_s, 0.0
+            step = Measurement(name, 1, view.step, 1, setting, *times, transfers, signals(name))
+            self.policy.observe_step(view.step, step)
+        decisions = self.policy.plan(view.step, self.views)
+        for each in decisions:
+            self.views[each.job].current = Configuration(
+                each.job, 1, 1, 1, each.setting, each.grant, None
+            )
+        return decisions
+
+
+def test_a_job_in_rate_only_mode_keeps_its_setting_and_is_still_assessed():
+    bench = Bench(spec(mode="rate-only"))
+    for step in range(30):
+        bench.step(lambda name, step=step: Signals(5 - step / 20, 8.0))
+    assert bench.views["job"].current.setting == Setting(32.0, 1)
+    best, *rest = bench.policy.assess("job")
+    assert best.relative_time == 1 and best.setting != Setting(32.0, 1)
+    assert [each.relative_time for each in rest] == sorted(each.relative_time for each in rest)
+
+
+@pytest.mark.parametrize("value", [None, 0.0, -1.0, 1e25, 1e300, math.inf, math.nan])
+def test_one_jobs_wild_signals_leave_every_decision_sound(value):
+    bench = Bench(spec("wild", family="f"), spec("sound", family="f"))
+    for step in range(80):
+        wild = Signals(value, value, ((1.0, value or 0.0),))
+        sound = Signals(5 - step / 40, 8.0)
+        decisions = bench.step({"wild": wild if step % 3 else sound, "sound": sound}.get)
+        assert all(0 < each.grant.priority < math.inf for each in decisions)
+    assert bench.policy.assess("sound")[0].relative_time == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [
+        ("jiont", "joint"),
+        ("fixed:2", "fixed:2:4"),
+        ("fixed:0:1", "above 0"),
+        ("oracle", "simulator"),
+    ],
+)
+def test_a_policy_that_cannot_be_made_says_why(name, cause):
+    with pytest.raises(InputError, match=cause):
+        make_policy(name, FLEET)
