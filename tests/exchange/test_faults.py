@@ -234,13 +234,22 @@ def test_strangers_and_floods_do_not_stop_a_job(monkeypatch):
     asyncio.run(run())
 
 
-def test_an_oversized_frame_is_refused_before_its_payload_is_read():
+@pytest.mark.parametrize(
+    ("label", "size", "why"),
+    [
+        (Label(Kind.ENCODED, 1, 0), 1 << 23, "the limit is"),
+        (Label(Kind.RESULT, 1, 1), 8, "has 8 bytes"),
+        (Label(Kind.ENCODED, 1, 0, chunk=77), 8, "not in this job's plan"),
+        (Label(Kind.ENCODED, 1, target=77), 8, "not in this job's plan"),
+    ],
+)
+def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, size, why):
     async def run():
         async with crew([0, 1], SHAPES) as members:
             attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
-            attempts[1]._send(Label(Kind.ENCODED, 1, 0), bytes(1 << 23))
+            attempts[1]._broadcast(label, bytes(size), [0])
             await until(lambda: members[0].troubles)
-            assert "the limit is" in members[0].troubles[0][2]
+            assert why in members[0].troubles[0][2]
 
     asyncio.run(run())
 

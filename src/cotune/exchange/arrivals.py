@@ -51,8 +51,7 @@ class Arrivals:
     def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
         if size > self._largest_frame:
             raise BadFrame(f"a frame has {size} bytes; the limit is {self._largest_frame}")
-        known_chunk = label.kind is Kind.FILLER or label.chunk in self._chunks
-        if not known_chunk or max(label.origin, label.target) >= len(self._seat.plan.pod_of):
+        if not self._is_planned(label):
             raise BadFrame(f"{label} is not in this job's plan")
         ruling = self._inbox.rule(stamp, label)
         if ruling is Ruling.DROP:
@@ -64,6 +63,15 @@ class Arrivals:
                 raise BadFrame(f"{label} has {size} bytes, not {out.nbytes}")
             return out.data.cast("B")
         return self.memory.take(size)
+
+    def _is_planned(self, label: Label) -> bool:
+        rank, plan = self._seat.rank, self._seat.plan
+        if label.kind is not Kind.FILLER and label.chunk not in self._chunks:
+            return False
+        if label.target == rank or label.kind is Kind.RESULT:
+            return True
+        in_job = label.target < len(plan.pod_of)
+        return in_job and plan.next_hop(rank, label.target, label.chunk) in self._seat.mesh.links
 
     def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
         ruling = self._inbox.offer(stamp, label, (peer, payload))

@@ -184,8 +184,10 @@ class Mesh:
     async def _call(self, link: Link, address: Address, identity: str) -> None:
         while True:
             link.attach(await self._reach(link.peer, address, identity))
+            # A peer that answers and then hangs up is called no faster than one that is away.
+            next_call = time.monotonic() + _LAST_REDIAL_S
             await link.down.wait()
-            await asyncio.sleep(_FIRST_REDIAL_S)
+            await asyncio.sleep(next_call - time.monotonic())
 
     async def _reach(self, peer: int, address: Address, identity: str) -> socket.socket:
         ticket, pause = self._ticket, _FIRST_REDIAL_S
