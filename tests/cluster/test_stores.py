@@ -9,6 +9,7 @@ import pytest
 
 from cotune.checkpoints import Store, StoreError
 from cotune.cluster import admin, calls, health, issue_ticket
+from cotune.cluster.garage import layout_file
 from cotune.core.errors import CotuneError
 from tests.cluster.rig import Rig, eventually
 
@@ -62,17 +63,23 @@ def test_a_supervisor_of_another_format_is_refused_by_name(rig, monkeypatch):
 
 
 def test_a_wiped_node_catches_up_before_it_serves(rig):
+    async def waits_for_the_third_alone():
+        return (await health(rig.cluster)).waiting_for == ("store:2",)
+
     async def run():
         access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(50_000)
         rig[2].kill()
         shard = await Store(access).put(1, 2, data)
         rig[0].kill()
         rig[0].wipe()
+        # As a power cut leaves it. This node's Garage is restarted too, and must not need the file.
+        layout_file(rig.cluster, 1).write_bytes(b"")
+        rig[1].family[1].kill()
         await rig.start([0])
         assert copies_on(rig[0], data)
 
-        assert (await health(rig.cluster)).waiting_for == ("store:2",)
-        with pytest.raises(CotuneError, match="store:0 has not yet caught up"):
+        await eventually(waits_for_the_third_alone)
+        with pytest.raises(CotuneError, match="has not yet caught up"):
             await issue_ticket(rig.cluster, "new", timeout=0)
         await admin.override(rig.cluster, [rig.nodes[2]])
         await issue_ticket(rig.cluster, "new")

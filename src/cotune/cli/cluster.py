@@ -116,12 +116,14 @@ def ticket(
     """Issue a job's credentials, for the file that $COTUNE_TICKET names."""
     import asyncio
 
-    from cotune.cluster import find_cluster, issue_ticket
+    from cotune.cluster import admin, find_cluster, issue_ticket
     from cotune.cluster.files import write_private
     from cotune.cluster.model import read_s3_key
 
     key = read_s3_key(s3_key) if s3_key else None
-    text = msgspec.json.encode(asyncio.run(issue_ticket(find_cluster(folder), job, key)))
+    cluster = find_cluster(folder)
+    asyncio.run(admin.require_running(cluster))
+    text = msgspec.json.encode(asyncio.run(issue_ticket(cluster, job, key)))
     if out is None:
         return print(text.decode())
     try:

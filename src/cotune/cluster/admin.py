@@ -15,6 +15,8 @@ READY_TIMEOUT_S = 120.0
 
 _POLL_S = 0.2
 _ADMIT_TIMEOUT_S = 10.0
+# Garage takes a minute to give up on a frozen node.
+_TICKET_TIMEOUT_S = 90.0
 
 
 class NotReady(CotuneError):
@@ -41,7 +43,7 @@ async def wait_until_ready(
 
 
 async def issue_ticket(
-    cluster: Cluster, job: str, s3_key: S3Key | None = None, timeout: float = 30.0
+    cluster: Cluster, job: str, s3_key: S3Key | None = None, timeout: float = _TICKET_TIMEOUT_S
 ) -> Ticket:
     """Issuing a job's ticket again gives the same ticket.
 
@@ -63,6 +65,11 @@ async def issue_ticket(
             f" prefix {prefix} of the bucket, and give it with --s3-key"
         )
     return cluster.ticket(job, cluster.store_access(job, s3_key))
+
+
+async def require_running(cluster: Cluster) -> None:
+    if all(isinstance(each, Unreachable) for each in (await supervised_reports(cluster)).values()):
+        raise CotuneError(f"no node of the cluster in {cluster.folder} answers; run `cotune up`")
 
 
 async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:

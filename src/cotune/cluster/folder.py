@@ -23,8 +23,8 @@ LOOPBACK = "127.0.0.1"
 DEFAULT_FLEET = FleetSpec(tuple(LinkSpec(pod, 100e9 / 8, monitored=False) for pod in range(2)))
 
 _SECRET_BYTES = 32
-# Below the ports that Linux gives to outgoing connections, which could take one of a stopped node.
-_FIRST_PORTS = range(10_000, 32_000, 100)
+# Below the ports that machines give to outgoing connections, which could take a stopped node's.
+_FIRST_PORTS = range(10_000, 16_300, 40)
 
 
 def cluster_folder(given: Path | None) -> Path:

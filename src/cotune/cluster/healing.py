@@ -20,15 +20,23 @@ _TABLE_ROWS = re.compile(r"^ +(bucket_v2|key|object|version|block_ref) +(\d+) ",
 _log = structlog.get_logger()
 
 
-async def heal(garage: Garage, node_ids: Collection[str]) -> None:
-    """Return once this node holds what these nodes do. Raises `GarageError` if one is lost."""
-    _log.info("healing", nodes=len(node_ids))
+async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
+    """Return once this node has as many rows as any of these nodes, and every row's blocks.
+
+    Raises `GarageError` if one of them is lost.
+    """
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
-    await _copy_tables(garage, node_ids)
-    _log.info("tables_copied")
+    while await _lacks_rows(garage, node_ids):
+        await _compare_tables(garage, node_ids)
     await _copy_blocks(garage)
-    _log.info("blocks_copied")
+
+
+async def heal(garage: Garage, node_ids: Collection[str]) -> None:
+    """Catch up, and also compare every row, which takes 256 round trips even if none differs."""
+    await _compare_tables(garage, node_ids)
+    await catch_up(garage, node_ids)
+    _log.info("healed", nodes=len(node_ids))
 
 
 async def _copy_blocks(garage: Garage) -> None:
@@ -47,15 +55,16 @@ async def _copy_blocks(garage: Garage) -> None:
         await _on(garage, "self", "RetryBlockResync", {"all": True})
 
 
-async def _copy_tables(garage: Garage, node_ids: Collection[str]) -> None:
-    """A node pushes the rows that its peers lack, and if that fails it only logs a warning."""
-    while True:
-        await asyncio.gather(*(_push_tables(garage, node) for node in node_ids))
-        theirs = [await _count_rows(garage, node) for node in node_ids]
-        await asyncio.sleep(_POLL_S)  # For rows that are on their way.
-        ours = await _count_rows(garage, "self")
-        if all(ours[table] >= rows for counts in theirs for table, rows in counts.items()):
-            return
+async def _compare_tables(garage: Garage, node_ids: Collection[str]) -> None:
+    """Each node pushes the rows that its peers lack. If that fails, it only logs a warning."""
+    await asyncio.gather(*(_push_tables(garage, node) for node in node_ids))
+
+
+async def _lacks_rows(garage: Garage, node_ids: Collection[str]) -> bool:
+    theirs = [await _count_rows(garage, node) for node in node_ids]
+    await asyncio.sleep(_POLL_S)  # For rows that are on their way.
+    ours = await _count_rows(garage, "self")
+    return any(ours[table] < rows for counts in theirs for table, rows in counts.items())
 
 
 async def _count_rows(garage: Garage, node: str) -> dict[str, int]:

@@ -18,7 +18,7 @@ from cotune.cluster.garage import (
     peers_address,
     run_garage,
 )
-from cotune.cluster.healing import heal
+from cotune.cluster.healing import catch_up, heal
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
@@ -43,13 +43,13 @@ class StoreSupervisor:
         self._layout_file = layout_file(cluster, number)
         self._disk = cluster.disk(Node("store", number))
         make_folder(self._disk)
-        # Garage's own file may hold a layout that was never applied; this copy never does.
         self._layout_copy = self._disk / "layout"
         self._layout = self._layout_copy.read_bytes() if self._layout_copy.exists() else b""
         self._serving: Garage | None = None
-        # The nodes that this one is connected to, and those it has caught up with; itself too.
+        self._caught_up = False
+        # The nodes that this one is connected to, and those it has healed with; itself too.
         self._connected: set[int] = set()
-        self._caught_up = {number}
+        self._healed_with = {number}
         self._excused: set[int] = set()
         self._failure = ""
         self._admitting = asyncio.Lock()
@@ -57,8 +57,8 @@ class StoreSupervisor:
     async def run(self) -> None:
         while True:
             try:
-                while len(self._caught_up) < _QUORUM:
-                    await self._borrow_layout()
+                while not self._caught_up:
+                    await self._install_layout()
                     async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
                         await self._connected_while(garage, self._catch_up(garage))
                 async with run_garage(self._cluster, self._number, serve_s3=True) as garage:
@@ -66,7 +66,7 @@ class StoreSupervisor:
             except (CotuneError, OSError) as error:
                 self._failure = str(error)
                 _log.warning("garage_stopped", why=self._failure)
-            self._caught_up = {self._number}
+            self._caught_up, self._healed_with = False, {self._number}
             await asyncio.sleep(_RETRY_S)
 
     async def answer(self, request: Request) -> NodeReport:
@@ -78,19 +78,18 @@ class StoreSupervisor:
                 await self._admit(request.job)
         return self._describe()
 
-    async def _borrow_layout(self) -> None:
-        """Garage would learn it too, but only at its next gossip, ten seconds on."""
-        if not self._layout and (layout := max(filter(None, await self._layouts()), default=None)):
+    async def _install_layout(self) -> None:
+        """Garage never syncs its own file, and would learn it from a peer only ten seconds on."""
+        if layout := self._layout or max(filter(None, await self._layouts()), default=None):
             make_folder(self._layout_file.parent)
             write_private(self._layout_file, layout)
-            self._keep_layout()
+            self._keep_layout(layout)
 
     async def _layouts(self) -> list[bytes | None]:
         reports = await gather_reports(self._cluster, self._nodes)
         return [report.layout if isinstance(report, NodeReport) else None for report in reports]
 
-    def _keep_layout(self) -> None:
-        layout = self._layout_file.read_bytes()
+    def _keep_layout(self, layout: bytes) -> None:
         write_private(self._layout_copy, layout)
         self._layout = layout
 
@@ -106,11 +105,9 @@ class StoreSupervisor:
                 status = await garage.get("GetClusterStatus")
                 up = {node["id"] for node in status["nodes"] if node["isUp"]}
                 self._connected = {n for n, each in enumerate(self._ids) if each in up}
-                if status["layoutVersion"] and not self._layout and self._layout_file.exists():
-                    self._keep_layout()
                 if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
                     await self._connect(garage, lost)
-            await asyncio.sleep(_CALM_S if self._serving else _POLL_S)
+            await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
 
     async def _connect(self, garage: Garage, numbers: list[int]) -> None:
         """Without waiting long, since a call to a frozen node hangs."""
@@ -121,20 +118,27 @@ class StoreSupervisor:
 
     async def _catch_up(self, garage: Garage) -> None:
         """Returns early if there is a layout to borrow."""
-        while len(self._caught_up) < _QUORUM:
+        while not self._caught_up:
             await asyncio.sleep(_POLL_S)
             with contextlib.suppress(GarageError):
-                if self._layout:
-                    await self._heal(garage)
-                elif any(layouts := await self._layouts()) and not self._layout_file.exists():
-                    return
-                elif self._number == 0 and set(layouts) == {b""}:
-                    await self._lay_out(garage)
+                if not self._layout:
+                    if any(layouts := await self._layouts()):
+                        return
+                    if self._number == 0 and set(layouts) == {b""}:
+                        await self._lay_out(garage)
+                elif len(self._connected) >= _QUORUM:
+                    await catch_up(garage, [self._ids[number] for number in self._connected])
+                    self._caught_up = True
 
     async def _lay_out(self, garage: Garage) -> None:
         """Once, when the store is new."""
-        layout = await garage.get("GetClusterLayout")
-        if len(self._connected) == len(self._nodes) and not layout["version"]:
+        if (await garage.get("GetClusterLayout"))["version"]:
+            # Garage rewrites the file in place, so it is whole only if it stays the same.
+            layout = self._layout_file.read_bytes()
+            await asyncio.sleep(_POLL_S)
+            if layout == self._layout_file.read_bytes():
+                self._keep_layout(layout)
+        elif len(self._connected) == len(self._nodes):
             roles = [
                 {"id": each, "zone": f"store-{number}", "capacity": _CAPACITY, "tags": []}
                 for number, each in enumerate(self._ids)
@@ -148,20 +152,15 @@ class StoreSupervisor:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
         _log.info("serving")
-        in_step = set(self._caught_up)
+        in_step = {self._number}
         while True:
-            in_step &= self._connected
-            with contextlib.suppress(GarageError):
-                if self._connected - in_step:
-                    in_step = await self._heal(garage)
-            await asyncio.sleep(_CALM_S / 2)
-
-    async def _heal(self, garage: Garage) -> set[int]:
-        nodes = set(self._connected)
-        if len(nodes) >= _QUORUM:
-            await heal(garage, [self._ids[number] for number in nodes])
-        self._caught_up |= nodes
-        return nodes
+            in_step &= (nodes := self._connected)
+            if nodes - in_step and len(nodes) >= _QUORUM:
+                with contextlib.suppress(GarageError):
+                    await heal(garage, [self._ids[number] for number in nodes])
+                    self._healed_with |= nodes
+                    in_step = set(nodes)
+            await asyncio.sleep(_POLL_S)
 
     async def _admit(self, job: str) -> None:
         if (garage := self._serving) is None:
@@ -188,7 +187,7 @@ class StoreSupervisor:
                 raise CotuneError(f"{node} has not yet caught up with every other store node")
 
     def _describe(self) -> NodeReport:
-        behind = [n for n in range(len(self._nodes)) if n not in self._caught_up | self._excused]
+        behind = [n for n in range(len(self._nodes)) if n not in self._healed_with | self._excused]
         needs = tuple(number for number in behind if number not in self._connected)
         names = ", ".join(str(self._nodes[number]) for number in needs)
         fields: dict[str, Any] = {"layout": self._layout, "healed": not behind, "needs": needs}
@@ -200,7 +199,7 @@ class StoreSupervisor:
             return NodeReport(state="serving", detail=detail, **fields)
         if self._failure:
             return NodeReport(state="failing", detail=self._failure, **fields)
-        if len(self._connected) < _QUORUM or not self._layout:
+        if not self._caught_up and (len(self._connected) < _QUORUM or not self._layout):
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
         return NodeReport(state="starting", detail="catching up", **fields)
