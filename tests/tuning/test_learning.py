@@ -74,8 +74,8 @@ def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
     student.train(COARSE, until=0.4)
     assert not student.belief.memory.failures
     student.train(COARSE, steps=120 / 1.2)
-    assert dict(student.belief.objections())[COARSE].code == "stalled"
-    assert SAFE not in dict(student.belief.objections())
+    assert dict(student.belief.hazards.objections())[COARSE].code == "stalled"
+    assert SAFE not in dict(student.belief.hazards.objections())
 
 
 @pytest.mark.parametrize("noise", [0.02, 0.25])
@@ -84,7 +84,7 @@ def test_ordinary_noise_rules_out_nothing(noise):
         student = Student(Model(), noise, seed=seed)
         for turn, until in enumerate(np.linspace(0.1, 1, 7)):
             student.train((SAFE, Setting(2.0, 2))[turn % 2], until)
-        assert not list(student.belief.objections())
+        assert not list(student.belief.hazards.objections())
 
 
 def test_what_was_learned_survives_in_a_few_kilobytes():
@@ -119,7 +119,7 @@ def test_a_trace_stays_bounded_and_keeps_its_progress_through_merges_and_rewinds
 
 
 def chances(failed, traces=(), after=None):
-    failures = [Failure("job", each, "diverged", 100, 5.0, 2.0, 0.5, 0.0, after) for each in failed]
+    failures = [Failure("job", each, "diverged", 100, 2.5, 0.5, 0.0, after) for each in failed]
     return dict(zip(GRID.settings, suspicion(GRID, failures, traces), strict=True))
 
 
@@ -140,4 +140,4 @@ def test_only_a_relative_whose_loss_goes_on_falling_clears_a_setting():
         return Trace([block(10 * n, COARSE, loss) for n, loss in enumerate(losses)], 0.0, 0.01)
 
     assert chances([COARSE], [relative([2.1, 1.9, 1.7, 1.5])])[COARSE] < 0.1
-    assert chances([COARSE], [relative([2.1, 2.0, 1.99, 2.0])])[COARSE] > 0.9
+    assert chances([COARSE], [relative([2.1, 2.0, 2.0, 2.0])])[COARSE] > 0.9

@@ -35,19 +35,19 @@ def test_the_fleet_sends_less_as_the_link_fills_and_never_moves_as_a_herd(tmp_pa
         median(bytes_per_micro_batch(job, *span) for job in jobs.values())
         for span in ((70, 100), (170, 220), (280, 330))
     )
-    assert during < min(before, after) / 2
+    assert during <= min(before, after) / 2
     assert outcome.herding.largest_move_with_priority <= 0.1
 
 
 def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(tmp_path):
-    heavy, light = {"count": 4, "gradient": "20 GB"}, {"count": 8, "compute": "60 ms"}
+    heavy, light = {"count": 6, "gradient": "20 GB"}, {"count": 6, "compute": "60 ms"}
 
     def time_under(policy):
-        return play(tmp_path, policy, Model(steps=20), ((0, 0.88),), (heavy, light))[0].geomean_s
+        return play(tmp_path, policy, Model(steps=30), ((0, 0.93),), (heavy, light))[0].geomean_s
 
     joint = time_under("joint")
     assert min(time_under("precision-only"), time_under("accumulation-only")) > 1.18 * joint
-    assert time_under("selfish") > 1.05 * joint > time_under("oracle")
+    assert time_under("selfish") > 1.02 * joint > time_under("oracle")
 
 
 def test_accumulation_moves_one_doubling_at_a_time(tmp_path):

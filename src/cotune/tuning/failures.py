@@ -5,9 +5,9 @@ rung, one setting, or a plateau that no setting would pass. Other failures suppo
 explains them too. Healthy training under a setting that a cause would have broken refutes it.
 """
 
-import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import groupby
+from operator import attrgetter
 from typing import Literal
 
 import numpy as np
@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from cotune.core.configuration import Reason, Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
-from cotune.tuning.trace import Trace
+from cotune.tuning.trace import Trace, phase_of
 
 FailureKind = Literal["stalled", "diverged", "doubtful", "interrupted"]
 _VERBS: dict[FailureKind, str] = {
@@ -33,9 +33,11 @@ _ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.01
 _COINCIDENCE = 0.05
 # The odds that a clear failure says nothing about its setting.
 _FLUKE = 0.02
-# A cause's odds shrink by e for each fall in loss, worth this much phase, that contradicts it.
-_REFUTING_PHASE = 0.08
-_SURE_DEVIATIONS = 3.0
+_LARGEST_LOG_ODDS = 200.0
+# A healthy setting keeps this share of the curve's slope; losses ripple by this much phase.
+_HEALTHY_SHARE, _RIPPLE = 0.7, 0.02
+# One setting's losses are never allowed to say more than this for a cause, or against it.
+_HEALTH_BOUNDS = (-2.0, 8.0)
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -45,7 +47,6 @@ class Failure(Struct, frozen=True, array_like=True):
     step: int
     # Where on the curve it came, and how steeply a healthy loss would be falling there.
     phase: float
-    loss: float
     slope: float
     # The odds that it was no failure at all.
     doubt: float = 0.0
@@ -69,16 +70,17 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
     if not failures:
         return chance
     causes, prior = _causes(grid)
-    falls = _Falls(grid, traces)
+    stints = _Stints(grid, traces)
     explains = causes[:, grid.indices(failure.setting for failure in failures)]
     doubts = np.array([failure.doubt for failure in failures])
-    support = -np.log(np.minimum(_COINCIDENCE + doubts, 1.0))
+    support = np.log((1 + doubts) / (_COINCIDENCE + doubts))
     diverged = np.array([failure.kind == "diverged" for failure in failures])
     for index, failure in enumerate(failures):
         odds = prior * explains[:, index] / (prior @ explains[:, index])
         alike = (diverged == diverged[index]) & (np.arange(len(failures)) != index)
-        contradiction = causes @ falls.below(failure.loss) / (_REFUTING_PHASE * failure.slope)
-        odds *= np.exp(explains @ (support * alike) - contradiction)
+        health = stints.health(failure)
+        contradiction = causes @ (np.maximum(health, 0.0) if diverged[index] else health)
+        odds *= np.exp(np.minimum(explains @ (support * alike) - contradiction, _LARGEST_LOG_ODDS))
         if failure.after and failure.after in grid.index:
             odds *= np.where(causes[:, grid.index[failure.after]], _COINCIDENCE, 1.0)
         # A plateau, the last cause, would stop every setting alike, so it speaks against none.
@@ -108,30 +110,37 @@ def _causes(grid: Grid) -> tuple[Mask, Reals]:
     return masks, np.concatenate([total * each / (each.sum() or 1) for _, each, total in kinds])
 
 
-class _Falls:
-    """How far the loss has fallen from each block to the next at the same setting."""
+class _Stints:
+    """Every job's runs of blocks at one setting."""
 
     def __init__(self, grid: Grid, traces: Sequence[Trace]) -> None:
-        rows = [
-            (
-                owner * len(grid) + grid.index[block.setting],
-                before.loss,
-                block.loss,
-                trace.loss_variance / (block.losses * block.setting.accumulation),
-            )
-            for owner, trace in enumerate(traces)
-            for before, block in pairwise(trace.blocks)
-            if before.setting == block.setting and before.losses and block.losses
-        ]
-        cells, self._from, self._to, self._variance = np.array(rows).reshape(-1, 4).T
-        self._cells, self._shape = cells.astype(np.intp), (max(1, len(traces)), len(grid))
+        rows = []
+        settings: list[Setting] = []
+        for trace in traces:
+            progress = trace.origin
+            for setting, blocks in groupby(trace.blocks, key=attrgetter("setting")):
+                for block in blocks:
+                    phase, progress = (
+                        phase_of(progress + block.progress / 2),
+                        progress + block.progress,
+                    )
+                    samples = block.losses * setting.accumulation + 1e-9
+                    rows.append((len(settings), phase, block.loss, trace.loss_variance / samples))
+                settings.append(setting)
+        stints, self._phase, self._loss, self._variance = np.array(rows).reshape(-1, 4).T
+        self._stint = stints.astype(np.intp)
+        self._setting, self._settings = grid.indices(settings)[self._stint], len(grid)
 
-    def below(self, loss: float) -> Reals:
-        """For each setting, the most that one job has surely fallen under `loss` with it."""
-        fall = np.minimum(self._from, loss) - np.minimum(self._to, loss)
-        size, counts = math.prod(self._shape), self._to < loss
-        fallen = np.bincount(self._cells, fall, size)
-        blocks = np.maximum(np.bincount(self._cells, counts, size), 1)
-        variance = np.bincount(self._cells, self._variance * counts, size) / blocks
-        sure = np.maximum(fallen - _SURE_DEVIATIONS * np.sqrt(variance), 0.0)
-        return np.asarray(sure.reshape(self._shape).max(axis=0))
+    def health(self, failure: Failure) -> Reals:
+        """For each setting: the log odds by which, from the failure's phase on and over all jobs,
+        its losses favour a healthy fall over none."""
+        healthy = _HEALTHY_SHARE * failure.slope
+        weight = (self._phase > failure.phase) / (
+            self._variance + (_RIPPLE * failure.slope) ** 2 + 1e-30
+        )
+        middle = np.bincount(self._stint, weight * self._phase) / (
+            np.bincount(self._stint, weight) + 1e-30
+        )
+        offset = self._phase - middle[self._stint]
+        log_odds = weight * offset * healthy * (-self._loss - offset * healthy / 2)
+        return np.clip(np.bincount(self._setting, log_odds, self._settings), *_HEALTH_BOUNDS)

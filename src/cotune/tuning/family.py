@@ -1,6 +1,7 @@
 """Jobs that learn together. A job without a family is a family of one."""
 
 import math
+from collections.abc import Collection
 
 import numpy as np
 from msgspec import Struct
@@ -35,7 +36,7 @@ class Family:
         self._settings |= {failure.setting for failure in self.failures}
         self._own_codecs = False
         self._learner: Learner | None = None
-        self.suspicion: Reals = np.zeros(0)
+        self._suspicion: Reals = np.zeros(0)
         # Which settings some member has trained under for a while.
         self.tried: set[Setting] = set()
         # Phase that members have advanced since the last fit; infinite if a refit cannot wait.
@@ -49,7 +50,7 @@ class Family:
     def learner(self) -> Learner:
         if self._learner is None:
             self._learner = Learner(self._settings, self._own_codecs)
-            self.suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
+            self._suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
         return self._learner
 
     @property
@@ -58,6 +59,13 @@ class Family:
         if self.is_unfitted:
             return math.inf
         return self.news / (_REFIT_PHASE * math.pow(len(self.traces) or 1, 0.75))
+
+    def suspicion_of(self, settings: Collection[Setting]) -> Reals:
+        """The chance that each would fail."""
+        if not self.failures:
+            return np.zeros(len(settings))
+        indices = self.learner.grid.indices(settings)
+        return self._suspicion[indices]
 
     def join(self, spec: JobSpec, trace: Trace) -> None:
         self.traces[spec.name] = trace
@@ -76,18 +84,18 @@ class Family:
         self.heritage = Heritage(most_telling(traces, MAX_ROWS * 2 // 3), list(self.failures))
 
     def blame(self, failure: Failure) -> None:
-        """Keep one failure of each kind for each setting. A second witness halves the doubt."""
+        """Keep one failure of each kind for each setting, with the least doubt of any witness."""
         others = []
         for other in self.failures:
             if (other.setting, other.kind) != (failure.setting, failure.kind):
                 others.append(other)
             elif other.job != failure.job:
-                failure = replace(failure, doubt=min(failure.doubt, other.doubt) / 2)
+                failure = replace(failure, doubt=min(failure.doubt, other.doubt))
         self.failures = [*others, failure][-_MAX_FAILURES:]
         if failure.setting not in self._settings:
             self._settings.add(failure.setting)
             self._learner = None
-        self.suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
+        self._suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
         self.alarms += 1
 
     def refit(self, learning: bool) -> int:
@@ -96,7 +104,7 @@ class Family:
         if learning:
             learner.fit(traces, self.target)
         if self.failures:
-            self.suspicion = suspicion(learner.grid, self.failures, traces)
+            self._suspicion = suspicion(learner.grid, self.failures, traces)
         self.tried = {block.setting for trace in traces for block in trace.blocks[:-2]}
         self.fits += 1
         self.alarms += self.is_unfitted

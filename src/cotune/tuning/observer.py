@@ -67,6 +67,10 @@ class JobMemory(Struct, array_like=True):
     step: int = 0
     trained_s: float = 0.0
 
+    @property
+    def progress(self) -> float:
+        return self.trace.progress + (self.open_block.progress if self.open_block else 0.0)
+
 
 class Observer:
     def __init__(self, memory: JobMemory) -> None:
@@ -118,8 +122,10 @@ class Observer:
 
     def rewind(self, step: int) -> None:
         self.close_block()
-        self.memory.trace.rewind(step)
-        self.memory.step = step
+        memory = self.memory
+        memory.trace.rewind(step)
+        memory.step, memory.healthy_steps = step, 0
+        memory.setting = memory.first_skipped = memory.healthy_before = None
         self._recent_losses.clear()
 
     @property

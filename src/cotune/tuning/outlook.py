@@ -10,6 +10,8 @@ class Outlook(NamedTuple):
 
     # Steps for a unit of progress, with an allowance for the risk of failure.
     log_steps: Reals
+    # The standard deviation of that, less its value at the job's present setting.
+    doubt: Reals
     # A step's time apart from crossing the spine, and how much of the crossing runs beside that.
     own_s: Reals
     hidden_s: float

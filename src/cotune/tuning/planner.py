@@ -15,7 +15,7 @@ from cotune.tuning.queueing import step_time
 # These bound the time of a pass. The next pass goes on where this one stopped.
 _MOST_ROUNDS, _MOST_CANDIDATES = 5, 48
 # Jobs fall into step and take turns, so they harm each other less than random arrivals would.
-_PRICE = 0.6
+_PRICE = 0.8
 # A setting is expected to last this long, or for the rest of the job.
 _TENURE_S = 600.0
 # Added to a jump in accumulation that could instead be walked for free.

@@ -16,7 +16,7 @@ _BATCH_PHASES = (2.0, 5.5, 9.0)
 _TYPICAL_BATCHES = (1.5, 12.0, 20.0)
 _BATCH_SPREAD = 1.3
 # The critical batch outgrows a sound noise scale as a run goes on, and has a floor in warm-up.
-_SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.5, 5.5), (0.8, 2.3)
+_SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.3, 5.0), (0.8, 2.3)
 _WARM_UP_BATCH = 0.6
 _SOUND_SPREAD, _TRUSTED_SPREAD = 0.6, 0.85
 # A broken one may be off by a hundred times.

@@ -113,7 +113,7 @@ class SearchPolicy:
         if job not in self._beliefs or self._planner is None:
             return []
         belief, costs = self._beliefs[job], self._planner.costs(self._board.row[job])
-        objections, extra = dict(belief.objections()), (costs - costs.min()).tolist()
+        objections, extra = dict(belief.hazards.objections()), (costs - costs.min()).tolist()
         return [
             Assessment(each, math.exp(cost) if cost < RULED_OUT / 2 else None, objections.get(each))
             for cost, each in sorted(zip(extra, belief.grid.settings, strict=True))
@@ -175,7 +175,7 @@ class SearchPolicy:
 
     def _explain(self, move: Move) -> Reason:
         belief, new = self._beliefs[self._board.seats[move.row].name], self._board.setting(move.row)
-        if objection := dict(belief.objections()).get(move.old):
+        if objection := dict(belief.hazards.objections()).get(move.old):
             return Reason(objection.code, f"{objection.text}; {new} is next best")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
 

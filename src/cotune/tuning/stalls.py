@@ -56,8 +56,8 @@ class Flat(NamedTuple):
     is_stall: bool
 
     @property
-    def is_suggestive(self) -> bool:
-        return self.evidence >= _SOME_EVIDENCE
+    def is_clear(self) -> bool:
+        return self.evidence >= _CLEAR_EVIDENCE
 
 
 def find_flat(
@@ -111,12 +111,13 @@ def find_flat(
 
 
 def blame(
-    flat: Flat, blocks: Sequence[Block], current: Setting | None, earlier: int
+    flat: Flat, blocks: Sequence[Block], current: Setting | None, earlier: int, jobs: int
 ) -> Iterator[tuple[Setting, FailureKind, float]]:
     """Each setting that the flat `blocks` speak against, with the odds that it is innocent.
 
     Short of a stall, only settings that the job has left are held in doubt: the current one will
-    be judged on more evidence. `earlier` counts the stalls already found near this phase.
+    be judged on more evidence. `earlier` counts the stalls already found near this phase. Among
+    more `jobs` in a family, it is likelier that noise has fooled one of them.
     """
     if not flat.is_stall and blocks[-1].setting == current:
         return
@@ -131,14 +132,14 @@ def blame(
             evidence >= _CLEAR_EVIDENCE and setting != current
         )
         if flat.is_stall and is_clear:
-            yield setting, "stalled", rest + math.exp(1 - evidence)
+            yield setting, "stalled", rest + jobs * math.exp(2 - evidence)
         elif evidence >= _SOME_EVIDENCE and setting != current:
-            yield setting, "doubtful", (rest + math.exp(-evidence)) / _STALL_ODDS
+            yield setting, "doubtful", (rest + jobs * math.exp(-evidence)) / _STALL_ODDS
 
 
 def wariness(flat: Flat) -> float:
     """What a return to a setting that was left during a flat stretch is charged, as a share."""
-    return _WARINESS * min(flat.evidence, _MOST_EVIDENCE) ** 2 * flat.is_suggestive
+    return _WARINESS * min(flat.evidence, _MOST_EVIDENCE) ** 2 * (flat.evidence >= _SOME_EVIDENCE)
 
 
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:

@@ -93,7 +93,7 @@ def best_trial(
     loss_error = factor * np.sqrt(memory.trace.loss_variance / samples)
     error = np.hypot(loss_error / (curve.slope(phase_of(outlook.progress)) * width), least_error)
 
-    doubt = belief.doubt(current) + 1e-9
+    doubt = outlook.doubt + 1e-9
     # How far the trial is expected to move the estimate, and the gain when it moves far enough.
     shift = doubt**2 / np.hypot(doubt, error)
     extra_cost = np.clip(extra_cost, 0.0, _WORST_LOOK)

@@ -1,0 +1,110 @@
+"""One job's failures: noticing them, and what they and its relatives' mean for each setting."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cotune.core.configuration import Reason, Setting
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.tuning.arrays import Grid, Reals
+from cotune.tuning.failures import Failure, FailureKind
+from cotune.tuning.family import Family
+from cotune.tuning.observer import JobMemory
+from cotune.tuning.stalls import blame, find_flat, wariness
+from cotune.tuning.trace import phase_of
+
+# A setting this likely to fail is ruled out; one this likely has stalled on slighter evidence.
+_RULED_OUT, _SUSPECT = 0.7, 0.5
+# What a failure costs: the time to notice it, and a share of the run for the work that is undone.
+_FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
+# The slope at a failure is read this much phase before it, where the failure has not bent it.
+_SLOPE_LAG = 0.2
+# The odds that a trial which a restart cut short had nothing to do with it.
+_INTERRUPTED_DOUBT = 1.5
+# A divergence within this many steps of a switch speaks for the setting before it.
+_AT_ONCE_STEPS = 1
+_MAX_FAILURES = 32
+
+
+class Hazards:
+    def __init__(self, spec: JobSpec, grid: Grid, family: Family, memory: JobMemory) -> None:
+        self._spec = spec
+        self._grid = grid
+        self._family = family
+        self._memory = memory
+        for failure in memory.failures:
+            family.blame(failure)
+
+    def check_for_stall(self) -> bool:
+        """Judge the newest blocks. Returns whether that changed anything."""
+        memory, phase = self._memory, phase_of(self._memory.progress)
+        earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
+        curve, step_s = self._family.learner.curve, memory.timing.step_s.value
+        flat = find_flat(memory.trace, curve, self._spec.target_loss, step_s, earlier)
+        if flat is None or not wariness(flat):
+            return False
+        blocks = memory.trace.blocks[flat.onset :]
+        settings = dict.fromkeys(block.setting for block in blocks)
+        for setting in settings:
+            if setting != memory.setting:
+                memory.wariness[setting] = max(wariness(flat), memory.wariness.get(setting, 0.0))
+        if flat.is_clear and self._family.suspicion_of(settings).min() > _SUSPECT:
+            flat = flat._replace(is_stall=True)
+        if flat.is_stall:
+            # Those steps made no progress, so the fit must not see them.
+            del memory.trace.blocks[flat.onset :]
+            memory.open_block = None
+        for verdict in blame(flat, blocks, memory.setting, earlier, len(self._family.traces)):
+            self._fail(*verdict)
+        return True
+
+    def restarted(self, cause: StartCause, given: Setting | None) -> Failure | None:
+        """What a restart counts against, if anything. The job was last `given` that setting."""
+        memory = self._memory
+        culprit = memory.first_skipped or memory.setting or given
+        if cause == "diverged" and culprit:
+            return self._fail(culprit, "diverged", 0.0)
+        if memory.trial and (memory.trial.begun or memory.trial.setting == given):
+            return self._fail(memory.trial.setting, "interrupted", _INTERRUPTED_DOUBT)
+        return None
+
+    def allowance(self, seconds_left: float) -> Reals:
+        """What each setting's risk adds to the logarithm of the job's time."""
+        stake = _FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)
+        allowance = np.log1p(self._family.suspicion_of(self._grid.settings) * stake)
+        if wary := self._memory.wariness:
+            allowance += [wary.get(setting, 0.0) for setting in self._grid.settings]
+        return allowance
+
+    def ruled_out(self) -> Reals:
+        """Should all be ruled out, suspects come before failures, and old ones before new."""
+        chance = self._family.suspicion_of(self._grid.settings)
+        bars = np.where(chance > _RULED_OUT, chance, 0.0)
+        for age, failure in enumerate(self._memory.failures):
+            if failure.is_verdict and failure.setting in self._grid.index:
+                bars[self._grid.index[failure.setting]] = 2 + age
+        return bars
+
+    def objections(self) -> Iterator[tuple[Setting, Reason]]:
+        """Why each setting that is ruled out is so."""
+        failures = [*self._family.failures, *self._memory.failures]
+        direct = {each.setting: each.reason for each in failures if each.is_verdict}
+        names = " and ".join(sorted({str(each.setting) for each in failures}))
+        for index in np.flatnonzero(self.ruled_out()):
+            setting = self._grid.settings[index]
+            related = Reason("suspect", f"{setting} may share the fault of {names}")
+            yield setting, direct.get(setting, related)
+
+    def _fail(self, setting: Setting, kind: FailureKind, doubt: float) -> Failure:
+        memory, curve = self._memory, self._family.learner.curve
+        phase = phase_of(memory.progress)
+        slope = float(curve.slope(phase - _SLOPE_LAG)) if curve else 0.0
+        at_once = kind == "diverged" and memory.healthy_steps <= _AT_ONCE_STEPS
+        after = memory.healthy_before if at_once else None
+        failure = Failure(self._spec.name, setting, kind, memory.step, phase, slope, doubt, after)
+        others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
+        memory.failures = [*others, failure][-_MAX_FAILURES:]
+        if memory.trial and memory.trial.setting == setting:
+            memory.trial = None
+        self._family.blame(failure)
+        return failure
