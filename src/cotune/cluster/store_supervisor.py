@@ -114,7 +114,8 @@ class StoreSupervisor:
         peers = [f"{self._ids[n]}@{peers_address(self._cluster, n)}" for n in numbers]
         calls = [garage.post("ConnectClusterNodes", [peer]) for peer in peers]
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*calls, return_exceptions=True), _CALM_S)
+            async with asyncio.timeout(_CALM_S):
+                await asyncio.gather(*calls, return_exceptions=True)
 
     async def _catch_up(self, garage: Garage) -> None:
         """Returns early if there is a layout to borrow."""

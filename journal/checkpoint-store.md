@@ -1,0 +1,51 @@
+# Trusting Garage with checkpoints
+
+Each of these was found by running real nodes, and changed the design.
+
+## A full disk lost an acknowledged shard
+
+On three 300 MiB disks, the fifteenth 21 MB shard was acknowledged and could then be read from no node: its last
+block was cut short on all three. The likely cause is that the error of a buffered last write is never looked at.
+
+| option | why not, or cost |
+| --- | --- |
+| stop writes near a reserve of free space | another program can fill the reserve between two checks |
+| write a canary after the shard | failed uploads free their space, so the canary can pass |
+| read the whole shard back | doubles a checkpoint's bytes over the spine |
+| **read the last byte of each block** | Garage checks a block's hash on any read. One small request for each 8 MB |
+
+One request at a time, the probes ran at 102 MB/s of shard, half the speed of the upload. Eight at a time run at
+640 MB/s. The same experiment now ends with "the store's disk is full", and every acknowledged shard can be read.
+
+## Power cuts
+
+`strace` shows that LMDB writes a commit's root page after its `fdatasync`, so the newest commit is not durable
+until the next. Each shard is therefore followed by an empty object that nobody needs.
+
+Cutting the power of real machines left Garage's `cluster_layout` file empty, because it is never synced. Had that
+hit all three at once, the store would not have come back. The supervisor keeps a synced copy, and installs it at
+every start.
+
+## Healing
+
+- Garage's table repair only logs a warning when it fails, so the supervisor judges it by row counts.
+- Counts then matched only after exactly 20 s. The repair leaves out the table of global bucket names, and we were
+  waiting for Garage's own first pass. Buckets are now named in the key's row, which is repaired.
+- The first version saw each resync worker idle once and concluded that all blocks were there. They were idle
+  because the repair had not yet listed anything. It now waits for the listing to end.
+- A full comparison takes 256 round trips in series: about 1 s on loopback, and 17 s between tunnelled machines. With
+  a power cut every half minute, the store hardly ever served. A node that lacks no rows and no blocks now serves at
+  once, and the comparison follows in the background.
+
+## Pacing
+
+obstore's own sockets would bypass the job's grant, and a multipart upload's smallest part, 5 MB, is too large a
+burst. So obstore only signs the request, and the body goes through our socket in 16 kB pieces. That also lets a
+transfer end on silence instead of duration, which a low grant needs. Unpaced, a download is about 25% slower than
+obstore's (305 against 437 MB/s, and 290 against 401), since Python joins the pieces.
+
+## What is left
+
+Two store nodes asked for the same new job's ticket at the same moment could each make a bucket, and the later would
+hide the earlier. Callers always try the nodes in order, so this needs one to freeze inside that call while the job
+goes on to save a checkpoint.
