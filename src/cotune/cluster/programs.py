@@ -4,16 +4,13 @@ import asyncio
 import fcntl
 import os
 import shutil
+import sys
 from pathlib import Path
-
-import structlog
 
 from cotune.core.errors import CotuneError
 
 _PACKAGES = ("etcd=3.4.16", "garage=2.2.0")
 _PROGRAMS = ("etcd", "garage")
-
-_log = structlog.get_logger()
 
 
 def program(name: str) -> str:
@@ -45,7 +42,7 @@ async def ensure_programs() -> None:
 async def _fetch() -> None:
     import rattler
 
-    _log.info("fetching_from_conda_forge", packages=_PACKAGES, into=str(_prefix()))
+    print(f"Fetching etcd and Garage from conda-forge, once, into {_prefix()}", file=sys.stderr)
     downloads = _prefix().with_name("downloads")
     try:
         records = await rattler.solve(
