@@ -25,6 +25,11 @@ class Gateways:
         return self._round is not None
 
     @property
+    def meets_a_queue(self) -> bool:
+        """Senders keep a queue on any link that they fill."""
+        return any([link.flows for link in self._route])
+
+    @property
     def sent_in_rounds(self) -> float:
         """Bytes up each of the job's links."""
         self._spine.count()

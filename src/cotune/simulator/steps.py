@@ -12,7 +12,7 @@ from cotune.simulator.clock import Timer
 from cotune.simulator.gateways import Gateways
 from cotune.simulator.world import World
 
-# The votes go up the tree, and the verdict comes down.
+# The votes go up the tree, and the verdict comes down. On a busy link they wait in its queue too.
 VERDICT_S = 0.005
 
 
@@ -26,6 +26,7 @@ class Steps:
         self._gateways = gateways
         self._done = done
         self._pods = job.pods_used
+        self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
         self._overlap_s = job.overlap * job.compute
         self._compute_times = ComputeTimes(job, world.scenario.seed)
         self._cost_of = cache(partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
@@ -72,4 +73,5 @@ class Steps:
             self._ready_at + self.cost.least_s,
             self.began + self.compute_s,
         )
-        self._timer = self._clock.at(summed_at + VERDICT_S, self._done)
+        verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
+        self._timer = self._clock.at(summed_at + verdict_s, self._done)
