@@ -1,7 +1,8 @@
 """Starts replay processes by forking one that has imported all they need.
 
 Each then takes milliseconds to start and a few megabytes of its own. The run sends the scenario
-and then orders on standard input, and reads reports from standard output.
+and then orders on standard input, and reads reports from standard output. The argument is
+the workers' niceness.
 """
 
 import asyncio
@@ -29,8 +30,6 @@ LENGTH = struct.Struct("=I")
 # A process id, and its exit code; or STARTED, in answer to each order.
 REPORT = struct.Struct("=ii")
 STARTED = 1 << 16
-# Workers give way to the controllers and the links, which in a real cluster have their own cores.
-WORKER_NICENESS = 5
 
 
 class Order(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,7 +49,7 @@ def frame(message: Scenario | Order) -> bytes:
     return LENGTH.pack(len(body)) + body
 
 
-def serve() -> None:
+def serve(niceness: int) -> None:
     scenario = msgspec.msgpack.decode(_read_frame(), type=Scenario)
     jobs = {job.name: job for job in scenario.jobs if isinstance(job, ReplayJob)}
     # Otherwise each child's first collection touches, and so copies, every object.
@@ -65,7 +64,7 @@ def serve() -> None:
             os.read(woken, select.PIPE_BUF)
         else:
             order = msgspec.msgpack.decode(_read_frame(), type=Order)
-            child = os.fork() or _work(order, jobs[order.ticket.job], scenario.seed)
+            child = os.fork() or _work(order, jobs[order.ticket.job], scenario.seed, niceness)
             os.setpgid(child, child)
             children += 1
             _report(child, STARTED)
@@ -74,9 +73,10 @@ def serve() -> None:
             _report(ended[0], os.waitstatus_to_exitcode(ended[1]))
 
 
-def _work(order: Order, job: ReplayJob, seed: int) -> NoReturn:
+def _work(order: Order, job: ReplayJob, seed: int, niceness: int) -> NoReturn:
     code = 1
     try:
+        os.nice(niceness)
         _leave_server(order)
         placements = [_placement(order, job, rank) for rank in order.ranks]
         asyncio.run(run_workers(job, seed, placements, order.restarted))
@@ -91,7 +91,6 @@ def _work(order: Order, job: ReplayJob, seed: int) -> NoReturn:
 
 
 def _leave_server(order: Order) -> None:
-    os.nice(WORKER_NICENESS)
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     log = os.open(order.log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
@@ -131,4 +130,4 @@ def _read_exactly(size: int) -> bytes:
 
 
 if __name__ == "__main__":
-    serve()
+    serve(int(sys.argv[1]))

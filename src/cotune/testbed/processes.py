@@ -73,7 +73,8 @@ def start_module(
 class Forks:
     """The run's end of the fork server. `serve` must be running while `start` is used."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, niceness: int) -> None:
+        self._niceness = niceness
         self._orders = asyncio.Queue[bytes]()
         self._orders.put_nowait(fork_server.frame(scenario))
         self._unanswered = deque[asyncio.Future[Process]]()
@@ -87,7 +88,7 @@ class Forks:
 
     async def serve(self) -> None:
         server = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", fork_server.__name__),
+            *(sys.executable, "-m", fork_server.__name__, str(self._niceness)),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             env={**os.environ, **_ONE_THREAD},

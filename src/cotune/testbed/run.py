@@ -1,7 +1,7 @@
 """Runs a scenario live, from the first namespace to the last event of its history."""
 
 import asyncio
-import math
+import itertools
 import signal
 import tempfile
 import time
@@ -27,9 +27,6 @@ from cotune.testbed.shaping import LinkShape
 from cotune.testbed.stage import Stage
 
 Work = Coroutine[Any, Any, object]
-
-# The children of one fork server share a lock in the kernel, so each fork is slower than the last.
-_MOST_FORKS = 1000
 
 
 def run_scenario(
@@ -86,15 +83,13 @@ async def _until_signalled(work: Coroutine[Any, Any, bool]) -> bool:
 class _Workforce:
     """This machine's workers, and the faults that strike here."""
 
-    def __init__(self, stage: Stage, per_process: int, services: Services | None = None) -> None:
-        processes = sum(job.workers for job in stage.scenario.jobs) / per_process
-        self._forks = [Forks(stage.scenario) for _ in range(math.ceil(processes / _MOST_FORKS))]
+    def __init__(self, stage: Stage, fit: sizing.Fit, services: Services | None = None) -> None:
+        self._forks = [Forks(stage.scenario, fit.worker_niceness) for _ in range(fit.fork_servers)]
+        forks = itertools.cycle(self._forks)
         self._stage = stage
         self._services = services
         self._jobs = {
-            job.name: LiveJob(
-                stage, job, number, self._forks[number % len(self._forks)], per_process
-            )
+            job.name: LiveJob(stage, job, number, next(forks), fit.workers_per_process)
             for number, job in enumerate(stage.scenario.jobs)
         }
         self._injector = Injector(stage, self._victims)
@@ -123,7 +118,7 @@ async def _run_cluster(
 ) -> bool:
     scenario, fleet = stage.scenario, stage.scenario.fleet(policy)
     services = Services(stage, network, fleet)
-    workforce = _Workforce(stage, fit.workers_per_process, services)
+    workforce = _Workforce(stage, fit, services)
     others = Others(machines)
     with closing(Backgrounds(stage, network)) as backgrounds:
         async with _beside([services.run(), *workforce.fork_servers()]):
@@ -150,7 +145,7 @@ async def _run_cluster(
 
 
 async def _run_workers_only(stage: Stage, fit: sizing.Fit, machines: Machines) -> bool:
-    workforce, first = _Workforce(stage, fit.workers_per_process), First(machines)
+    workforce, first = _Workforce(stage, fit), First(machines)
     async with _beside(workforce.fork_servers()):
         tickets = await first.await_start(stage.scenario)
         stage.origin = time.monotonic()

@@ -18,8 +18,12 @@ _LEAST_TRANSFER_PACKETS = 10
 _FASTEST_LINK = 250e6
 _LINK_BYTES_PER_CORE = 60e6
 _PROCESSES_PER_CORE = 400
-_PROCESS_BYTES = 8e6
+_PROCESS_BYTES = 8.5e6
 _MEMORY_SHARE = 0.75
+# The children of one fork server share a lock in the kernel, so each fork is slower than the last.
+_PROCESSES_PER_FORK_SERVER = 1000
+_WEIGHT_PER_NICENESS = 1.25
+_NICEST = 19
 
 
 class Machine(Struct, frozen=True):
@@ -34,6 +38,8 @@ class Machine(Struct, frozen=True):
 class Fit(Struct, frozen=True):
     scale: float
     workers_per_process: int
+    fork_servers: int
+    worker_niceness: int
     # What a reader of the results must know.
     notes: list[str]
 
@@ -52,7 +58,15 @@ def fit(
     notes = [*_distortions(scenario, scale), *_simplifications(scenario, per_process)]
     if machines > 1:
         notes.append(f"Workers ran on {machines - 1} machines; the cluster and links on one more.")
-    return Fit(scale, per_process, notes)
+    processes = workers / per_process
+    servers = math.ceil(processes / _PROCESSES_PER_FORK_SERVER)
+    return Fit(scale, per_process, servers, _niceness(processes / machine.cores), notes)
+
+
+def _niceness(processes_per_core: float) -> int:
+    """A core's workers together weigh as much as one controller, which really has its own."""
+    steps = round(math.log(max(processes_per_core, 1), _WEIGHT_PER_NICENESS))
+    return min(steps, _NICEST)
 
 
 def _choose_scale(scenario: Scenario, machine: Machine) -> float:

@@ -1,0 +1,26 @@
+# Ten thousand worker processes on one machine
+
+## Problem
+
+The fullest fleet is 10,240 workers, each a process. A fresh Python process with numpy costs about a
+second and tens of megabytes, and the same run must also survive on two cores.
+
+## Starting them
+
+| option | result |
+| --- | --- |
+| One fork server, with `gc.freeze()` | 8 MB a worker. But starting all 10,240 took about 190 s, when the scenario asks for 60. The server used a quarter of a core; its kernel stack was in `dup_mmap` and `anon_vma_clone`, waiting for locks that all its children share with the kernel's memory scanners |
+| Run a job once in the server before forking, so that children touch less | 8.6 to 6.5 MB for a lone lead. Not kept: it leaves a used event loop and sockets in every child |
+| Fill the allocator's free pools before forking | 0.1 MB less. Not kept |
+| One fork server for each 1,000 processes | **Chosen**; `docs/scale.md` has the start-up time |
+
+## Sharing the cores
+
+Larkspur on two cores (4,480 workers in about 900 processes, for three minutes, live replay):
+
+| workers' niceness | result |
+| --- | --- |
+| 5 | the hundreds of workers outweighed the services: 6 needless elections, and the store missed its quorum |
+| such that a core's workers together weigh as much as one service (19 here) | none of either. **Chosen** |
+
+A fixed 19 would starve a small run that shares its machine with other programs.
