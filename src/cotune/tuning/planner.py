@@ -16,8 +16,8 @@ from cotune.tuning.queueing import step_time
 _MOST_ROUNDS, _MOST_CANDIDATES = 5, 48
 # Jobs fall into step and take turns, so they harm each other less than random arrivals would.
 _PRICE = 0.8
-# A setting is expected to last this long, or for the rest of the job.
-_TENURE_S = 600.0
+# A setting is expected to last as long again as the load has held, within these bounds.
+_TENURE_S = (60.0, 600.0)
 # Added to a jump in accumulation that could instead be walked for free.
 _NEEDLESS_JUMP = 100.0
 
@@ -57,8 +57,8 @@ class Planner:
         width = len(self.board.seats[row].grid)
         return np.asarray(self._costs(slice(row, row + 1))[0, :width])
 
-    def extra_costs(self, row: int) -> Reals:
-        """Each setting's cost over the job's present one, the switch included."""
+    def extra_costs(self, row: int, tenure_s: float) -> Reals:
+        """Each setting's cost over the job's present one, with the switch spread over its tenure."""
         board, costs = self.board, self.costs(row)
         current = board.choice[row]
         lost, needless = _switching_costs(board.seats[row].grid.settings)
@@ -66,7 +66,7 @@ class Planner:
         crossing_s = pace * board.sent_bytes[row, :width]
         step_s = step_time(board.own_s[row, :width], board.hidden_s[row : row + 1], crossing_s)
         left_s = board.progress_left[row] * np.exp(board.log_steps[row, :width]) * step_s
-        jump = np.log1p(lost[current] * step_s / np.minimum(left_s, _TENURE_S))
+        jump = np.log1p(lost[current] * step_s / np.minimum(left_s, tenure_s))
         return np.asarray(costs - costs[current] + jump + needless[current])
 
     def move(self, row: int, new: int) -> bool:
@@ -101,7 +101,8 @@ class Planner:
             self._settle()
 
     def _try(self, now: float, row: int, least: float, news_at: float) -> Move | None:
-        seat, old, extra = self.board.seats[row], self.board.setting(row), self.extra_costs(row)
+        seat, old, (shortest, longest) = self.board.seats[row], self.board.setting(row), _TENURE_S
+        extra = self.extra_costs(row, min(shortest + now - news_at, longest))
         net = extra + least + seat.momentum.resistance(now, seat.grid, old, news_at)
         new = int(net.argmin())
         if net[new] >= 0 or not self.move(row, new):

@@ -18,7 +18,7 @@ _BATCH_SPREAD = 1.3
 # The critical batch outgrows a sound noise scale as a run goes on, and has a floor in warm-up.
 _SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.3, 5.0), (0.8, 2.3)
 _WARM_UP_BATCH = 0.6
-_SOUND_SPREAD, _TRUSTED_SPREAD = 0.6, 0.85
+_SOUND_SPREADS, _TRUSTED_SPREAD = (1.1, 0.5), 0.85
 # A broken one may be off by a hundred times.
 _BROKEN_SPREAD = 3.0
 _BROKEN_SHARE = 0.2
@@ -79,7 +79,8 @@ def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     absent = np.isnan(reading)
     surprise = np.where(absent, 0.0, reading - typical)
 
-    sound, broken = _BATCH_SPREAD**2 + _SOUND_SPREAD**2, _BATCH_SPREAD**2 + _BROKEN_SPREAD**2
+    sound_spread = np.interp(phase, _SOUND_PHASES, _SOUND_SPREADS)
+    sound, broken = _BATCH_SPREAD**2 + sound_spread**2, _BATCH_SPREAD**2 + _BROKEN_SPREAD**2
     log_odds = np.log(_BROKEN_SHARE / (1 - _BROKEN_SHARE) * (sound / broken) ** 0.5)
     log_odds = log_odds + surprise**2 * (1 / sound - 1 / broken) / 2
     trust = np.where(absent, 0.0, 1 / (1 + np.exp(np.minimum(log_odds, 50.0))))

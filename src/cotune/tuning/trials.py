@@ -59,7 +59,9 @@ def begin_trials(
         outlook = board.seats[row].outlook
         if room <= 0 or belief.memory.trial or not outlook or not belief.may_try():
             continue
-        extra_cost, relatives_left = planner.extra_costs(row), 0.0
+        # A trial pays for two switches: there, and back.
+        tenure_s = _LENGTH * belief.memory.trained_s / 2 + 1
+        extra_cost, relatives_left = planner.extra_costs(row, tenure_s), 0.0
         for relative in knowledge.relatives(belief):
             relatives_left += board.progress_left[board.row[relative.spec.name]]
             if other := relative.memory.trial:
