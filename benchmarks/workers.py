@@ -88,7 +88,8 @@ async def step_costs(live, workers):
 
 async def restart_s(live, placements, checkpoint_mb):
     """From the kill to the end of the next generation's first step."""
-    generation, killed_at = live.newest.configuration.generation, time.time()
+    generation = (await leads_events(live, StepMeasured))[-1].measurement.generation
+    killed_at = time.time()
     for placement in placements:
         live.kill(placement.rank)
     for placement in placements:
