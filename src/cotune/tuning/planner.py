@@ -58,7 +58,7 @@ class Planner:
         return np.asarray(self._costs(slice(row, row + 1))[0, :width])
 
     def extra_costs(self, row: int, tenure_s: float) -> Reals:
-        """Each setting's cost over the job's present one, with the switch spread over its tenure."""
+        """Each setting's cost over the present one, with the switch spread over its tenure."""
         board, costs = self.board, self.costs(row)
         current = board.choice[row]
         lost, needless = _switching_costs(board.seats[row].grid.settings)
