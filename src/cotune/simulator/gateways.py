@@ -27,7 +27,7 @@ class Gateways:
     @property
     def meets_a_queue(self) -> bool:
         """Senders keep a queue on any link that they fill."""
-        return any([link.flows for link in self._route])
+        return any(link.flows for link in self._route)
 
     @property
     def sent_in_rounds(self) -> float:
