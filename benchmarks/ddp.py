@@ -71,18 +71,18 @@ def summary(repeats):
     def ratios(above, below):
         return [run[above]["geomean_s"] / run[below]["geomean_s"] for run in repeats]
 
-    def past_opening(contender, run):
-        jobs = run[contender]["jobs"].values()
-        return geometric_mean(job["time_to_loss_s"] - job["first_two_steps_s"] for job in jobs)
+    def steady_s(run):
+        """Without what a longer run would not notice, such as PowerSGD's two steps in fp32."""
+        jobs = run["jobs"].values()
+        return geometric_mean(
+            j["seconds"] - j["first_two_steps_s"] - j["evaluation_s"] for j in jobs
+        )
 
     each = {
         "ddp_over_joint": ratios("ddp", "joint"),
         "ddp_over_best_fixed": ratios("ddp", "best-fixed"),
         "best_fixed_over_joint": ratios("best-fixed", "joint"),
-        # PowerSGD sends two steps in fp32, which a longer run would not notice.
-        "ddp_over_joint_past_two_steps": [
-            past_opening("ddp", run) / past_opening("joint", run) for run in repeats
-        ],
+        "steady_ddp_over_joint": [steady_s(run["ddp"]) / steady_s(run["joint"]) for run in repeats],
     }
     return {name: geometric_mean(values) for name, values in each.items()} | {
         "each_repeat": each,

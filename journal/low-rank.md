@@ -85,3 +85,9 @@ Orthonormalising through the Gram matrix replaced QR, which is slow for thin fac
 written in C with a fixed order would give up BLAS's speed. Instead the factors are rounded so that
 every partial sum is exact in fp32 (`codecs/product.py`); that costs about 0.1% of error, which goes
 into the residual. One phase also means that no pod depends on another's orthogonalisation.
+
+## Not tried
+
+Sending only one factor a step, and a thin unbiased remainder beside the factors. The first gives up
+the extra iteration, which was worth more than the bytes; the second would have a variance some
+fifty times the gradient's at the 0.03 bits that it could be given.
