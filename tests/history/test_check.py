@@ -127,6 +127,14 @@ SPOILED = {
     "send-rate": [
         ("ran ahead", [*without(ev.SpineCounted), *counts(lambda at: 1e6)]),
         ("ran ahead", [*without(ev.SpineCounted), *counts(lambda at: 1.1e5)]),
+        (
+            "ran ahead",
+            [
+                *without(ev.SpineCounted),
+                ev.GrantHeard(2.2, "job", 0, 0, 1, 1.0),
+                *counts(lambda at: 1e6),
+            ],
+        ),
         ("higher ceiling", without(ev.GrantHeard, lambda e: e.version == 2)),
     ],
 }

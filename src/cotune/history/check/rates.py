@@ -36,11 +36,23 @@ class Ceilings:
 def check_rates(job: JobEvidence, verdict: Verdict) -> None:
     if not job.log:
         return
-    _check_hearing(job, verdict)
+    in_order = _without_stale(job.heard)
+    _check_hearing(job, in_order, verdict)
     for pod, counts in job.counted.items():
         # The simulator speaks for all of a job's gateways through rank 0.
-        heard = [event for event in job.heard if event.pod == pod] or job.heard
+        heard = [event for event in in_order if event.pod == pod] or in_order
         _check_counts(job, counts, Ceilings(job, heard), verdict)
+
+
+def _without_stale(heard: list[GrantHeard]) -> list[GrantHeard]:
+    """A replaced gateway that wakes from a pause may log an old version. That grants nothing."""
+    newest: dict[int, int] = {}
+    kept = []
+    for event in heard:
+        if event.version >= newest.get(event.rank, 0):
+            newest[event.rank] = event.version
+            kept.append(event)
+    return kept
 
 
 def _check_counts(
@@ -72,10 +84,10 @@ def _check_counts(
             return
 
 
-def _check_hearing(job: JobEvidence, verdict: Verdict) -> None:
+def _check_hearing(job: JobEvidence, all_heard: list[GrantHeard], verdict: Verdict) -> None:
     """A gateway cannot widen its own allowance by hearing a raise early or a cut late."""
     by_rank: dict[int, list[GrantHeard]] = {}
-    for event in job.heard:
+    for event in all_heard:
         by_rank.setdefault(event.rank, []).append(event)
         if event.version not in job.versions:
             text = f"rank {event.rank} obeyed the grant of unsaved version {event.version}"
