@@ -25,6 +25,8 @@ _LEAST_SHARE_LEFT = 0.03
 # The mean of a log-normal exceeds its median by half its variance. So doubt is settled by trials,
 # in a few jobs, and not by a whole family moving on a guess.
 _CAUTION = 0.5
+# A change of rung drops the error-feedback residual; under low rank it is this many steps' worth.
+_RESIDUAL_STEPS = 8.0
 # An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
 _OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
 # A trial is considered once in this much phase, and dropped if it has not begun within this long.
@@ -113,6 +115,9 @@ class Belief:
         doubt = np.zeros(len(self.grid))
         if memory.setting and memory.setting in self.grid.index:
             doubt = self.family.learner.doubt(points, self.grid.index[memory.setting])
+        holds_residual = (
+            self.spec.own_codecs and memory.setting is not None and memory.setting.bits < 1
+        )
         self._alarms, self._fits, self._unseen = self.family.alarms, self.family.fits, 0.0
         return Outlook(
             log_steps=self.hazards.allowance(seconds_left) + _CAUTION * doubt**2 - log_rates,
@@ -121,6 +126,7 @@ class Belief:
             hidden_s=hidden_s,
             sent_bytes=self._bytes * (timing.overhead.value if timing.overhead.count else 1.0),
             ruled_out=self.hazards.ruled_out(),
+            leaving_steps=_RESIDUAL_STEPS * holds_residual,
             progress=progress,
             progress_left=progress_left,
         )

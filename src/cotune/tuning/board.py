@@ -19,7 +19,7 @@ _SURGE_SHARE = 0.006
 # The board's arrays, each with the value that a new row starts from. Tables are jobs by settings.
 _TABLES = {"log_steps": 0.0, "barred": np.inf, "own_s": 1.0, "sent_bytes": 0.0}
 _COLUMNS = {
-    **dict.fromkeys(("uses", "shares", "hidden_s", "floor", "choice"), 0.0),
+    **dict.fromkeys(("uses", "shares", "hidden_s", "leaving_steps", "floor", "choice"), 0.0),
     **dict.fromkeys(("progress_left", "value"), 1.0),
     "ceiling": np.inf,
 }
@@ -44,7 +44,8 @@ class Board:
         self.log_steps = self.barred = self.own_s = self.sent_bytes = np.zeros((0, 1))
         # Jobs by links: 1 where the job crosses the link, and its share at the last equilibrium.
         self.uses = self.shares = np.zeros((0, len(pods)))
-        self.hidden_s = self.progress_left = self.floor = self.ceiling = np.zeros(0)
+        self.hidden_s = self.leaving_steps = self.progress_left = np.zeros(0)
+        self.floor = self.ceiling = np.zeros(0)
         # What a second of each job's time is worth.
         self.value = np.zeros(0)
         # The setting that each job has been given, as an index into its grid.
@@ -78,6 +79,7 @@ class Board:
         self.own_s[row, :width] = outlook.own_s
         self.sent_bytes[row, :width] = outlook.sent_bytes
         self.hidden_s[row] = outlook.hidden_s
+        self.leaving_steps[row] = outlook.leaving_steps
         self.progress_left[row] = outlook.progress_left
 
     def setting(self, row: int) -> Setting:

@@ -76,7 +76,7 @@ class Efficiency:
         return np.asarray(
             block_diag(
                 over_phase,
-                priors.PENALTY_SPREAD**2 * np.kron(over_rungs, over_phase),
+                np.kron(over_rungs * np.outer(self.rungs.spread, self.rungs.spread), over_phase),
                 _LAG_SPREAD**2 * over_rungs,
                 sum(
                     spread**2 * same for spread, same in zip(_RESIDUAL_SPREADS, alike, strict=True)

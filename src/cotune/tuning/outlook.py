@@ -19,5 +19,7 @@ class Outlook(NamedTuple):
     sent_bytes: Reals
     # Above 0 for a setting that is ruled out, and higher the more firmly.
     ruled_out: Reals
+    # Lost on leaving the present rung.
+    leaving_steps: float
     progress: float
     progress_left: float

@@ -60,13 +60,14 @@ class Planner:
     def extra_costs(self, row: int, tenure_s: float) -> Reals:
         """Each setting's cost over the present one, with the switch spread over its tenure."""
         board, costs = self.board, self.costs(row)
-        current = board.choice[row]
-        lost, needless = _switching_costs(board.seats[row].grid.settings)
+        grid, current = board.seats[row].grid, board.choice[row]
+        lost, needless = _switching_costs(grid.settings)
         width, pace = len(costs), self.congestion.pace[row]
         crossing_s = pace * board.sent_bytes[row, :width]
         step_s = step_time(board.own_s[row, :width], board.hidden_s[row : row + 1], crossing_s)
         left_s = board.progress_left[row] * np.exp(board.log_steps[row, :width]) * step_s
-        jump = np.log1p(lost[current] * step_s / np.minimum(left_s, tenure_s))
+        lost = lost[current] + board.leaving_steps[row] * (grid.bits != grid.bits[current])
+        jump = np.log1p(lost * step_s / np.minimum(left_s, tenure_s))
         return np.asarray(costs - costs[current] + jump + needless[current])
 
     def move(self, row: int, new: int) -> bool:

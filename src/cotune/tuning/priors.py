@@ -23,9 +23,8 @@ _SOUND_SPREADS, _TRUSTED_SPREAD = (1.1, 0.5), 0.85
 _BROKEN_SPREAD = 3.0
 _BROKEN_SHARE = 0.2
 
-PENALTY_SPREAD = 1.1
 # Early gradients have few directions, which suits low rank; a quantiser's noise hurts most then.
-_YOUTH_PHASES, _YOUNG_LOW_RANK, _YOUNG_QUANTISER = (2.8, 5.5), -1.0, 0.9
+_YOUTH_PHASES = (2.8, 5.5)
 
 
 class _Usual(NamedTuple):
@@ -38,11 +37,15 @@ class _Usual(NamedTuple):
     lag: float
     # The penalty grows as this power of an unusual error.
     power: float
+    # Added to the penalty's logarithm early in a run.
+    youth: float
+    # The standard deviation of that logarithm.
+    spread: float
 
     def at(self, bits: Reals) -> Reals:
-        """Four rows: the penalty's logarithm, the error's, the lag and the power."""
+        """A row for each field after `bits`; those of penalties and errors are logarithms."""
         logs = [np.interp(np.log(bits), np.log(self.bits), np.log(y)) for y in self[1:3]]
-        return np.array([*logs, np.full_like(bits, self.lag), np.full_like(bits, self.power)])
+        return np.array([*logs, *(np.full_like(bits, value) for value in self[3:])])
 
 
 # A recording may hold any codec. With error feedback, 1 bit reads 7 and yet is nearly free.
@@ -52,6 +55,8 @@ _ANY_QUANTISER = _Usual(
     errors=(7.0, 0.48, 0.014, 6e-5, 4e-6, 4e-6),
     lag=0.1,
     power=0.9,
+    youth=0.9,
+    spread=1.1,
 )
 _ANY_BELOW_ONE_BIT = _Usual(
     bits=(1 / 64, 1 / 16, 1 / 8, 1 / 2, 1),
@@ -59,11 +64,21 @@ _ANY_BELOW_ONE_BIT = _Usual(
     errors=(3.1, 3.1, 1.9, 0.73, 0.45),
     lag=0.6,
     power=0.9,
+    youth=-1.0,
+    spread=1.1,
 )
 # Ours are known better. At 2 bits and below they look ahead, which more precise rungs lose by.
-_OWN_QUANTISER = _ANY_QUANTISER._replace(penalties=(0.1, 0.02, 0.04, 0.04, 0.04, 0.04))
-_OWN_LOW_RANK = _ANY_BELOW_ONE_BIT._replace(
-    penalties=(2.0, 0.3, 0.11, 0.025, 0.02), errors=(0.5, 0.4, 0.35, 0.28, 0.25), lag=0.9, power=0.4
+_OWN_QUANTISER = _ANY_QUANTISER._replace(
+    penalties=(0.18, 0.015, 0.15, 0.15, 0.15, 0.15), youth=0.0, spread=0.6
+)
+_OWN_LOW_RANK = _Usual(
+    bits=(1 / 64, 1 / 32, 1 / 16, 1 / 8, 1 / 4, 1 / 2, 1),
+    penalties=(1.8, 0.9, 0.42, 0.19, 0.08, 0.035, 0.02),
+    errors=(0.5, 0.42, 0.35, 0.22, 0.14, 0.08, 0.05),
+    lag=0.3,
+    power=0.3,
+    youth=-0.3,
+    spread=0.6,
 )
 
 _LARGEST_ERROR_SHIFT = 2.0
@@ -95,13 +110,11 @@ class Rungs:
 
     def __init__(self, bits: Reals, own_codecs: bool) -> None:
         self._low_rank = bits < 1
-        self._youth = np.where(self._low_rank, _YOUNG_LOW_RANK, _YOUNG_QUANTISER * (not own_codecs))
-        low, high = (
-            (_OWN_LOW_RANK, _OWN_QUANTISER) if own_codecs else (_ANY_BELOW_ONE_BIT, _ANY_QUANTISER)
-        )
-        self._penalty, self._error, self.lag, self._power = np.where(
-            self._low_rank, low.at(bits), high.at(bits)
-        )
+        low, high = _ANY_BELOW_ONE_BIT, _ANY_QUANTISER
+        if own_codecs:
+            low, high = _OWN_LOW_RANK, _OWN_QUANTISER
+        rows = np.where(self._low_rank, low.at(bits), high.at(bits))
+        self._penalty, self._error, self.lag, self._power, self._youth, self.spread = rows
 
     def penalty(self, rung: Indices, codec_error: Reals, phase: Reals) -> Reals:
         """The extra steps that a rung costs, as a share: the usual, moved by an unusual error."""

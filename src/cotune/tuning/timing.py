@@ -24,6 +24,8 @@ _MAX_BINS = 14
 _HIDDEN_EVIDENCE = 0.5
 _HOPE, _JITTER = 0.9, 0.03
 _SPLITTING_BITS = 16.0
+# A real job streams its gradient during this share of its last micro-batch.
+_STREAMED_SHARE = 0.35
 # Work that hides a crossing grows by this share when it must also relay a gradient in fp32.
 _RELAY_SHARE = 0.25
 # The slowest of n workers lags their mean by this times log(n) times its own mean deviation.
@@ -116,7 +118,7 @@ class Timing(Struct, array_like=True):
         self, grid: Grid, spec: JobSpec, micro_batch_s: float
     ) -> tuple[Reals, float]:
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
-        rest_s, hidden_s = self._rest_and_hidden()
+        rest_s, hidden_s = self._rest_and_hidden(_STREAMED_SHARE * micro_batch_s * spec.own_codecs)
         codec_s = np.array([self._codec_at(bits, spec.own_codecs) for bits in grid.rungs.tolist()])
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
         if self.scatter.count:
@@ -127,16 +129,16 @@ class Timing(Struct, array_like=True):
         relay_s = _RELAY_SHARE * hidden_s * grid.bits / FULL_BITS
         return compute_s + relay_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
 
-    def _rest_and_hidden(self) -> tuple[float, float]:
+    def _rest_and_hidden(self, streamed_s: float) -> tuple[float, float]:
         if not self.exchanges:
-            return 0.0, 0.0
+            return -streamed_s, streamed_s
         rows = [(x.value, y.value, min(x.count, 4)) for x, y in self.exchanges.values()]
         busy, exchange, weight = np.array(rows).T
         weight /= weight.sum()
         shortest = int(busy.argmin())
         # A crossing much shorter than the whole exchange may be hidden in it. To assume so is
         # safe: the job then sends more, and sees. The opposite belief would never be tested.
-        hopeful = exchange[shortest] * (exchange[shortest] > 2 * busy[shortest])
+        hopeful = streamed_s + exchange[shortest] * (exchange[shortest] > 2 * busy[shortest])
         seen = (busy, busy * 0.85, np.minimum(busy * 1.2, busy.max()))
         knees = np.concatenate(([0.0, _HOPE * hopeful], *seen))
         rests = exchange - np.maximum(busy, knees[:, None])
