@@ -22,6 +22,8 @@ _PROCESS_BYTES = 8.5e6
 _MEMORY_SHARE = 0.75
 # The children of one fork server share a lock in the kernel, so each fork is slower than the last.
 _PROCESSES_PER_FORK_SERVER = 1000
+_CPU_S_PER_STEP = 0.0025
+_SERVICES_WEIGHT = 4
 _WEIGHT_PER_NICENESS = 1.25
 _NICEST = 19
 
@@ -53,20 +55,24 @@ def fit(
 ) -> Fit:
     """Chooses what is not given, for `machines` like `machine`."""
     scale = scale or _choose_scale(scenario, machine)
-    workers = sum(job.workers for job in scenario.jobs) / max(machines - 1, 1)
+    sharing = max(machines - 1, 1)
+    workers = sum(job.workers for job in scenario.jobs) / sharing
     per_process = workers_per_process or math.ceil(workers / _room_for_processes(machine))
     notes = [*_distortions(scenario, scale), *_simplifications(scenario, per_process)]
     if machines > 1:
         notes.append(f"Workers ran on {machines - 1} machines; the cluster and links on one more.")
-    processes = workers / per_process
-    servers = math.ceil(processes / _PROCESSES_PER_FORK_SERVER)
-    return Fit(scale, per_process, servers, _niceness(processes / machine.cores), notes)
+    servers = math.ceil(workers / per_process / _PROCESSES_PER_FORK_SERVER)
+    return Fit(scale, per_process, servers, _niceness(scenario, machine.cores * sharing), notes)
 
 
-def _niceness(processes_per_core: float) -> int:
-    """A core's workers together weigh as much as one controller, which really has its own."""
-    steps = round(math.log(max(processes_per_core, 1), _WEIGHT_PER_NICENESS))
-    return min(steps, _NICEST)
+def _niceness(scenario: Scenario, cores: int) -> int:
+    """The more that workers overfill the cores, the more they give way to the services, which
+    really have their own. Where there is room, nice workers would only straggle.
+    """
+    replayed = (job for job in scenario.jobs if isinstance(job, ReplayJob))
+    overfill = sum(job.workers * _CPU_S_PER_STEP / job.compute for job in replayed) / cores
+    steps = math.log(max(overfill * _SERVICES_WEIGHT, 1), _WEIGHT_PER_NICENESS)
+    return min(round(steps), _NICEST)
 
 
 def _choose_scale(scenario: Scenario, machine: Machine) -> float:
