@@ -81,6 +81,13 @@ def test_steps_between_rows_are_interpolated_up_to_the_target(tmp_path):
     assert replay.reached and replay.failure is None
 
 
+def test_steps_before_the_first_listed_one_are_not_had_for_free(tmp_path):
+    recording = "bits,accumulation,step,loss\n32,1,50,2\n32,1,100,1\n32,2,50,1"
+    replay = replay_of(tmp_path, recording=recording)
+    assert step(replay, DOUBLE) == pytest.approx(3 - 0.04)
+    assert step(replay, PLAIN) == pytest.approx(3 - 0.06)
+
+
 def test_a_switch_enters_the_new_run_where_it_first_reached_the_best_loss(tmp_path):
     replay = replay_of(tmp_path, recording=RECORDING + "32,1,11,2.5,8,0\n32,1,21,2.9,8,0")
     assert step(replay, PLAIN, 21) == pytest.approx(2.9)

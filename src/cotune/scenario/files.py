@@ -37,7 +37,7 @@ Share = Annotated[Number, BeforeValidator(parse_share), Field(ge=0)]
 SignedSeconds = Annotated[float, BeforeValidator(parse_seconds)]
 Seconds = Annotated[SignedSeconds, Field(ge=0)]
 PositiveSeconds = Annotated[SignedSeconds, Field(gt=0)]
-Bytes = Annotated[float, BeforeValidator(parse_bytes), Field(gt=0)]
+Bytes = Annotated[float, BeforeValidator(parse_bytes), Field(ge=1)]
 Rate = Annotated[float, BeforeValidator(parse_rate), Field(gt=0)]
 
 

@@ -56,7 +56,9 @@ def read_recording(path: Path) -> Recording:
             raise InputError(f"{path}, line {line}: {error}") from None
     if not rows:
         raise InputError(f"{path} has a header but no rows")
-    runs = (_run(setting, (row for _, row in rows[setting].values())) for setting in sorted(rows))
+    ordered = {setting: sorted(row for _, row in rows[setting].values()) for setting in rows}
+    origin = max(map(_loss_at_origin, ordered.values()))
+    runs = (_run(setting, ordered[setting], origin) for setting in sorted(ordered))
     return Recording(str(path), tuple(runs))
 
 
@@ -149,8 +151,18 @@ def _parse_cell(column: str, text: str) -> float:
     return math.nan if math.isinf(value) and column not in COLUMNS[:3] else value
 
 
-def _run(setting: Setting, rows: Iterable[_Row]) -> Run:
-    ordered = sorted(rows)
+def _loss_at_origin(rows: list[_Row]) -> float:
+    """A run's first loss. Where it lists no early step, its first fall is carried back to 0."""
+    first, second = rows[0], rows[min(1, len(rows) - 1)]
+    if first.step > 1 and second.loss < first.loss:
+        return first.loss + first.step * (first.loss - second.loss) / (second.step - first.step)
+    return -math.inf if math.isnan(first.loss) else first.loss
+
+
+def _run(setting: Setting, ordered: list[_Row], origin: float) -> Run:
+    """All runs start from one model, so one that lists no early step starts from `origin`."""
+    if ordered[0].step > 1 and math.isfinite(origin):
+        ordered = [ordered[0]._replace(step=0.0, loss=origin), *ordered]
     diverges_at = next((row.step for row in ordered if math.isnan(row.loss)), math.inf)
     finite = [row for row in ordered if row.step < diverges_at]
     return Run(

@@ -21,6 +21,8 @@ LEAST_BITS = 1.0
 WAITING_SHARES = (0.45, 0.2)
 # The rate is cut to this share of what the job last got while its link is full, and restored after.
 FULL_LINK, RATE_CUT = 0.97, 0.7
+# As a share of the open ceiling, for links that give no floor.
+LEAST_RATE = 0.001
 
 
 class IndependentPolicy(PerJobPolicy):
@@ -63,7 +65,7 @@ class _Knobs:
         ceiling = open_grant.ceiling
         if used is not None and used >= FULL_LINK and slowest.busy_s:
             got = slowest.sent_bytes / slowest.busy_s
-            ceiling = min(max(RATE_CUT * got, open_grant.floor), ceiling)
+            ceiling = min(max(RATE_CUT * got, open_grant.floor, LEAST_RATE * ceiling), ceiling)
         text = f"crossing took {crossing:.0%} of its last step, and all waiting {waiting:.0%}"
         return replace(open_grant, ceiling=ceiling), Reason("reaction", text)
 
