@@ -86,6 +86,21 @@ written in C with a fixed order would give up BLAS's speed. Instead the factors 
 every partial sum is exact in fp32 (`codecs/product.py`); that costs about 0.1% of error, which goes
 into the residual. One phase also means that no pod depends on another's orthogonalisation.
 
+## Changing rung
+
+The design began with residuals dropped at every change. In the first live run the tuner changed
+rung often and needed up to a third more batches than a fixed setting, so we measured it: `deep-lm`
+at accumulation 1, going through 0.125, 0.0625, 0.125 and 0.25 bits every 40 steps, for 400 steps.
+
+| at a change | loss |
+| --- | --- |
+| no changes: 0.125 bits throughout | 1.761 |
+| the residual dropped | 1.830 |
+| the residual kept | 1.783 |
+| the scales and the start kept too | 1.780 |
+
+Dropping costs about 4 steps a change, so neighbouring low-rank rungs keep the residual alone.
+
 ## Not tried
 
 Sending only one factor a step, and a thin unbiased remainder beside the factors. The first gives up

@@ -59,6 +59,17 @@ def test_what_was_sent_plus_the_residual_is_what_was_put_in(bits, pods):
     assert relative_error(accounted, inputs.sum(axis=(0, 1))) < 1e-5
 
 
+@pytest.mark.parametrize(
+    ("bits", "kept"), [(0.125, True), (0.03125, False), (1, False), (8, False)]
+)
+def test_only_a_neighbouring_low_rank_rung_takes_over_the_residual(bits, kept):
+    fleet = Pods(0.25, 3)
+    fleet.round(gradients(1, 3)[0], 1)
+    before = fleet.residual()
+    fleet.coders = [coder(bits, SHAPES, pod, replacing=old) for pod, old in enumerate(fleet.coders)]
+    np.testing.assert_array_equal(fleet.residual(), before if kept else 0)
+
+
 @pytest.mark.parametrize("bits", RUNGS)
 @pytest.mark.parametrize("poison", [np.nan, np.inf, -np.inf])
 @pytest.mark.parametrize("pods", [2, 3])

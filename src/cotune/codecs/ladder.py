@@ -26,9 +26,20 @@ def codec(bits: float, shapes: Shapes) -> Codec:
     return LowRank(shapes, bits)
 
 
-def coder(bits: float, shapes: Shapes, pod_index: int, seed: int = 0) -> Coder:
-    """One pod's coder for one chunk. Give each chunk its own `seed`, such as its start."""
-    return SummingCoder(codec(bits, shapes), pod_index, seed)
+def coder(
+    bits: float, shapes: Shapes, pod_index: int, seed: int = 0, replacing: Coder | None = None
+) -> Coder:
+    """One pod's coder for one chunk. Give each chunk its own `seed`, such as its start.
+
+    Between neighbouring low-rank rungs it takes over the residual of the coder that it replaces,
+    which holds several steps' worth of gradient. A much finer rung would send all that at once.
+    """
+    new = SummingCoder(bits, codec(bits, shapes), pod_index, seed)
+    if isinstance(replacing, SummingCoder):
+        lower, higher = sorted((bits, replacing.bits))
+        if higher < 1 and higher <= 2 * lower:
+            new.take_residuals(replacing)
+    return new
 
 
 def payload_bytes(bits: float, shapes: Shapes) -> int:

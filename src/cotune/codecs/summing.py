@@ -48,12 +48,15 @@ class Sender:
 class SummingCoder:
     """The `Coder` of every rung: each pod sends one payload, and the decoded payloads are added."""
 
-    def __init__(self, codec: Codec, pod_index: int, seed: int) -> None:
-        self.size = codec.size
+    def __init__(self, bits: float, codec: Codec, pod_index: int, seed: int) -> None:
+        self.bits, self.size = bits, codec.size
         self.own = Sender(codec, (seed, pod_index, 0))
         self.merged = Sender(codec, (seed, pod_index, 1))
         self._codec = codec
         self._count = self._step = 0
+
+    def take_residuals(self, other: "SummingCoder") -> None:
+        self.own.residual, self.merged.residual = other.own.residual, other.merged.residual
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:
         self._count, self._step = len(pod_sum), step
