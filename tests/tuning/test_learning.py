@@ -94,7 +94,7 @@ def test_what_was_learned_survives_in_a_few_kilobytes():
     before, memory = student.steps_over(COARSE, SAFE), encode(student.belief.memory)
     student.knowledge = Knowledge(Levers())
     student.belief = student.knowledge.admit(spec(), memory)
-    assert not student.belief.is_informed
+    assert not student.belief.is_ready
     student.knowledge.learn()
     assert student.steps_over(COARSE, SAFE) == pytest.approx(before, rel=0.1)
     assert before > 1.8 and len(memory) < 4000
@@ -120,7 +120,7 @@ def test_a_trace_stays_bounded_and_keeps_its_progress_through_merges_and_rewinds
 
 def chances(failed, traces=(), after=None):
     failures = [Failure("job", each, "diverged", 100, 2.5, 0.5, 0.0, after) for each in failed]
-    return dict(zip(GRID.settings, suspicion(GRID, failures, traces), strict=True))
+    return dict(zip(GRID.settings, suspicion(GRID, failures, traces).chance, strict=True))
 
 
 def test_failures_cast_suspicion_on_the_cause_that_explains_them_all():

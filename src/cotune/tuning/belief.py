@@ -25,8 +25,10 @@ _LEAST_SHARE_LEFT = 0.03
 # The mean of a log-normal exceeds its median by half its variance. So doubt is settled by trials,
 # in a few jobs, and not by a whole family moving on a guess.
 _CAUTION = 0.5
-# A change of rung drops the error-feedback residual; under low rank it is this many steps' worth.
-_RESIDUAL_STEPS = 8.0
+# A change of rung may drop the error-feedback residual, under low rank this many steps' worth.
+_RESIDUAL_STEPS = 5.0
+# A real job's first steps are far slower than the rest.
+_WARM_UP_STEPS = 5
 # An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
 _OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
 # A trial is considered once in this much phase, and dropped if it has not begun within this long.
@@ -56,9 +58,13 @@ class Belief:
         return self._unseen * (1 if self._fits == self.family.fits else _NEW_FIT_URGENCY)
 
     @property
-    def is_informed(self) -> bool:
-        """Whether the last outlook took in all that must not be missed."""
-        return not self.family.is_unfitted and self.staleness < math.inf
+    def is_ready(self) -> bool:
+        """Whether the job may be moved: its outlook misses nothing vital, and its loss is calm."""
+        is_informed = not self.family.is_unfitted and self.staleness < math.inf
+        is_timed = self.memory.timing.step_s.count >= _WARM_UP_STEPS * self.spec.own_codecs
+        return (
+            is_informed and is_timed and not (self.memory.first_skipped or self.hazards.is_on_hump)
+        )
 
     def observe(self, step: Measurement) -> bool:
         """Returns whether the step ended a block."""

@@ -8,7 +8,7 @@ explains them too. Healthy training under a setting that a cause would have brok
 from collections.abc import Sequence
 from itertools import groupby
 from operator import attrgetter
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -17,9 +17,10 @@ from cotune.core.configuration import Reason, Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.trace import Trace, phase_of
 
-FailureKind = Literal["stalled", "diverged", "doubtful", "interrupted"]
+FailureKind = Literal["stalled", "stuck", "diverged", "doubtful", "interrupted"]
 _VERBS: dict[FailureKind, str] = {
     "stalled": "stalled",
+    "stuck": "stayed on a plateau for too long",
     "diverged": "diverged",
     "doubtful": "may have stalled",
     "interrupted": "was on trial when it restarted",
@@ -28,7 +29,9 @@ _VERBS: dict[FailureKind, str] = {
 # Prior weights of the kinds of cause.
 _FEW_BITS, _LARGE_BATCH, _SMALL_BATCH = 0.4, 0.2, 0.03
 _FEW_BITS_IN_LARGE_BATCH, _FEW_BITS_IN_SMALL_BATCH = 0.2, 0.05
-_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.01
+_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.015
+# A plateau is believed in at this chance, and is taken to reach this far in phase.
+_PLATEAU_CERTAINTY, _PLATEAU_PHASE = 0.7, 0.5
 # The odds of a failure that a cause does not explain, against one that it does.
 _COINCIDENCE = 0.05
 # The odds that a clear failure says nothing about its setting.
@@ -55,8 +58,8 @@ class Failure(Struct, frozen=True, array_like=True):
 
     @property
     def is_verdict(self) -> bool:
-        """Whether the job must never take the setting again."""
-        return self.kind in ("stalled", "diverged")
+        """Whether the job must not take the setting again, unless a plateau was to blame."""
+        return self.kind in ("stalled", "stuck", "diverged")
 
     @property
     def reason(self) -> Reason:
@@ -64,11 +67,20 @@ class Failure(Struct, frozen=True, array_like=True):
         return Reason(self.kind, text)
 
 
-def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) -> Reals:
-    """For each setting, the chance that it would fail where others would not."""
-    chance = np.zeros(len(grid))
+class Suspicion(NamedTuple):
+    # For each setting, the chance that it would fail where others would not.
+    chance: Reals
+    # The phases at which, it seems, every setting stalls for a while.
+    plateaus: list[float]
+
+    def is_plateau(self, phase: float) -> bool:
+        return any(abs(phase - plateau) < _PLATEAU_PHASE for plateau in self.plateaus)
+
+
+def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) -> Suspicion:
+    chance, plateaus = np.zeros(len(grid)), []
     if not failures:
-        return chance
+        return Suspicion(chance, [])
     causes, prior = _causes(grid)
     stints = _Stints(grid, traces)
     explains = causes[:, grid.indices(failure.setting for failure in failures)]
@@ -83,10 +95,13 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
         odds *= np.exp(np.minimum(explains @ (support * alike) - contradiction, _LARGEST_LOG_ODDS))
         if failure.after and failure.after in grid.index:
             odds *= np.where(causes[:, grid.index[failure.after]], _COINCIDENCE, 1.0)
+        odds /= odds.sum() + _FLUKE + failure.doubt
         # A plateau, the last cause, would stop every setting alike, so it speaks against none.
-        blamed = odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt)
-        chance = np.maximum(chance, blamed)
-    return chance
+        if failure.kind == "stalled" and odds[-1] > _PLATEAU_CERTAINTY:
+            plateaus.append(failure.phase)
+        else:
+            chance = np.maximum(chance, odds[:-1] @ causes[:-1])
+    return Suspicion(chance, plateaus)
 
 
 def _causes(grid: Grid) -> tuple[Mask, Reals]:

@@ -14,7 +14,7 @@ from cotune.tuning.stalls import blame, find_flat, wariness
 from cotune.tuning.trace import phase_of
 
 # A setting this likely to fail is ruled out; one this likely has stalled on slighter evidence.
-_RULED_OUT, _SUSPECT = 0.7, 0.5
+_RULED_OUT, _SUSPECT = 0.85, 0.6
 # What a failure costs: the time to notice it, and a share of the run for the work that is undone.
 _FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
 # The slope at a failure is read this much phase before it, where the failure has not bent it.
@@ -24,6 +24,8 @@ _INTERRUPTED_DOUBT = 1.5
 # A divergence within this many steps of a switch speaks for the setting before it.
 _AT_ONCE_STEPS = 1
 _MAX_FAILURES = 32
+# On a plateau, a job is as patient as if it had already stalled this often.
+_PLATEAU_STALLS = 13
 
 
 class Hazards:
@@ -32,6 +34,8 @@ class Hazards:
         self._grid = grid
         self._family = family
         self._memory = memory
+        # While so, the job keeps its setting.
+        self.is_on_hump = False
         for failure in memory.failures:
             family.blame(failure)
 
@@ -39,10 +43,20 @@ class Hazards:
         """Judge the newest blocks. Returns whether that changed anything."""
         memory, phase = self._memory, phase_of(self._memory.progress)
         earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
+        on_plateau = self._family.is_plateau(phase)
+        if on_plateau:
+            memory.wariness.clear()
+            earlier = _PLATEAU_STALLS
         curve, step_s = self._family.learner.curve, memory.timing.step_s.value
         flat = find_flat(memory.trace, curve, self._spec.target_loss, step_s, earlier)
-        if flat is None or not wariness(flat):
+        self.is_on_hump = flat is not None and flat.is_hump and not flat.is_stall
+        if flat is None or self.is_on_hump or not wariness(flat):
             return False
+        if on_plateau:
+            if flat.is_stall and memory.setting:
+                del memory.trace.blocks[flat.onset :]
+                self._fail(memory.setting, "stuck", 1.0)
+            return flat.is_stall
         blocks = memory.trace.blocks[flat.onset :]
         settings = dict.fromkeys(block.setting for block in blocks)
         for setting in settings:
@@ -60,7 +74,7 @@ class Hazards:
 
     def restarted(self, cause: StartCause, given: Setting | None) -> Failure | None:
         """What a restart counts against, if anything. The job was last `given` that setting."""
-        memory = self._memory
+        memory, self.is_on_hump = self._memory, False
         culprit = memory.first_skipped or memory.setting or given
         if cause == "diverged" and culprit:
             return self._fail(culprit, "diverged", 0.0)
@@ -71,7 +85,8 @@ class Hazards:
     def allowance(self, seconds_left: float) -> Reals:
         """What each setting's risk adds to the logarithm of the job's time."""
         stake = _FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)
-        allowance = np.log1p(self._family.suspicion_of(self._grid.settings) * stake)
+        chance = np.minimum(self._family.suspicion_of(self._grid.settings), _RULED_OUT)
+        allowance = np.log1p(stake * chance / np.sqrt(1 - chance))
         if wary := self._memory.wariness:
             allowance += [wary.get(setting, 0.0) for setting in self._grid.settings]
         return allowance
@@ -81,7 +96,8 @@ class Hazards:
         chance = self._family.suspicion_of(self._grid.settings)
         bars = np.where(chance > _RULED_OUT, chance, 0.0)
         for age, failure in enumerate(self._memory.failures):
-            if failure.is_verdict and failure.setting in self._grid.index:
+            is_excused = failure.kind == "stalled" and self._family.is_plateau(failure.phase)
+            if failure.is_verdict and not is_excused and failure.setting in self._grid.index:
                 bars[self._grid.index[failure.setting]] = 2 + age
         return bars
 

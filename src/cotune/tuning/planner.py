@@ -68,7 +68,10 @@ class Planner:
         left_s = board.progress_left[row] * np.exp(board.log_steps[row, :width]) * step_s
         lost = lost[current] + board.leaving_steps[row] * (grid.bits != grid.bits[current])
         jump = np.log1p(lost * step_s / np.minimum(left_s, tenure_s))
-        return np.asarray(costs - costs[current] + jump + needless[current])
+        outlook = board.seats[row].outlook
+        # Where settings are ruled out, the walk may lead through one.
+        may_walk = outlook is not None and not outlook.ruled_out.any()
+        return np.asarray(costs - costs[current] + jump + may_walk * needless[current])
 
     def move(self, row: int, new: int) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""

@@ -83,7 +83,7 @@ class SearchPolicy:
             name: beliefs[name]
             for name, view in jobs.items()
             if name in beliefs and view.changeable and not _forced(view.spec, view)
-            if beliefs[name].is_informed and not beliefs[name].memory.first_skipped
+            if beliefs[name].is_ready
         }
         moves = dict(continue_trials(planner, tunable.values()))
         free = [

@@ -33,6 +33,9 @@ _WARM_UP_S, _WARM_UP_STEPS = 90.0, (16, 80)
 _REST_PHASES, _REST_SPANS = (3.5, 5.5), (0.3, 0.04)
 # Each earlier stall nearby makes a rest less likely, and a plateau more: it is awaited for longer.
 _REST_AGAIN, _PATIENCE_GROWTH, _MOST_PATIENCE = 0.3, 1.15, 16.0
+# A loss that has risen by this much phase's worth may be crossing a hump of the model's own. A
+# switch would only begin the climb again, so it is awaited this many times longer.
+_HUMP_PHASE, _HUMP_PATIENCE, _SURE_DEVIATIONS = 0.05, 2.0, 3.5
 # Evidence against one of several settings that is enough for a verdict, and enough for a doubt.
 _CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.9, 10.0
 # The odds, before any evidence, that a setting which a job leaves had stalled.
@@ -54,6 +57,8 @@ class Flat(NamedTuple):
     rest: float
     # Whether it is sure and long enough to act on.
     is_stall: bool
+    # Whether the loss is now well above its best.
+    is_hump: bool
 
     @property
     def is_clear(self) -> bool:
@@ -61,7 +66,7 @@ class Flat(NamedTuple):
 
 
 def find_flat(
-    trace: Trace, curve: Curve | None, target: float | None, step_s: float, earlier: int
+    trace: Trace, curve: Curve | None, target: float | None, step_s: float, earlier: float
 ) -> Flat | None:
     """`earlier` counts the stalls already found near this phase.
 
@@ -100,14 +105,21 @@ def find_flat(
     evidence *= after < _STALLED_SHARE * healthy + after_sd
 
     outlasts = np.maximum(flat_steps * step_s / _RESTING_S, flat_phase / _RESTING_PHASE)
-    patience = min(_PATIENCE_GROWTH**earlier, _MOST_PATIENCE)
+    margin = _HUMP_PHASE * abs(mean_slope)
+    is_hump, is_falling = _shape(loss[seen], variance[seen], margin)
+    # A fall and then a rise may be level on the whole, but the stall began at the lowest point.
+    slack = _SURE_DEVIATIONS * np.sqrt(variance)
+    evidence *= loss - slack <= np.minimum.accumulate((loss + slack)[::-1])[::-1] + margin
+    patience = _HUMP_PATIENCE ** (1 + earlier) if is_hump else _PATIENCE_GROWTH**earlier
+    patience = min(patience, _MOST_PATIENCE)
+    evidence *= not is_falling
     is_stall = (outlasts >= patience) & (flat_steps >= _RESTING_STEPS) & (evidence >= _LOG_ODDS)
     is_stall[-1] = False
     onset = int(np.where(is_stall | ~is_stall.any(), evidence, 0.0).argmax())
-    if evidence[onset] <= 0:
+    if evidence[onset] <= 0 and not is_hump:
         return None
     rest = math.exp(1 - flat_phase[onset] / np.interp(starts[onset], _REST_PHASES, _REST_SPANS))
-    return Flat(onset, float(evidence[onset]), rest, bool(is_stall[onset]))
+    return Flat(onset, float(evidence[onset]), rest, bool(is_stall[onset]), is_hump)
 
 
 def blame(
@@ -140,6 +152,12 @@ def blame(
 def wariness(flat: Flat) -> float:
     """What a return to a setting that was left during a flat stretch is charged, as a share."""
     return _WARINESS * min(flat.evidence, _MOST_EVIDENCE) ** 2 * (flat.evidence >= _SOME_EVIDENCE)
+
+
+def _shape(loss: Reals, variance: Reals, margin: float) -> tuple[bool, bool]:
+    """Whether the last loss is surely above an earlier one, and surely below the one before it."""
+    slack = _SURE_DEVIATIONS * np.sqrt(variance + variance[-1])
+    return bool((loss[-1] > loss + slack + margin).any()), bool(loss[-1] < loss[-2] - slack[-2])
 
 
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:

@@ -47,6 +47,10 @@ class Mean(Struct, array_like=True):
         else:
             self.value += (value - self.value) / (self.count if self.count < memory else memory)
 
+    def add_after_warm_up(self, value: float) -> None:
+        """Code that runs for the first time also builds caches: the second value replaces it."""
+        self.add(value, 1 if self.count == 1 else _MEMORY_STEPS)
+
 
 class Timing(Struct, array_like=True):
     # The slowest worker's time over the accumulation, and 1 / sqrt(accumulation) in those steps.
@@ -78,24 +82,22 @@ class Timing(Struct, array_like=True):
         self.sent_bytes.add(sent, 2)
         if sent and nominal_bytes:
             self.overhead.add(sent / nominal_bytes)
-        # The first step of a real job also builds its caches, so the second replaces it.
-        memory = 1 if self.micro_batch_s.count == 1 else _MEMORY_STEPS
-        self._observe_compute(step, memory)
+        self._observe_compute(step)
         exchange_s = max(step.step_s - step.compute_s, 0.0)
         codec_s = min(step.codec_s, exchange_s)
-        self.codec_s.setdefault(step.setting.bits, Mean()).add(codec_s, memory)
+        self.codec_s.setdefault(step.setting.bits, Mean()).add_after_warm_up(codec_s)
         if self.micro_batch_s.count > 1:
             self._observe_exchange(busy_s, exchange_s - codec_s)
 
-    def _observe_compute(self, step: Measurement, memory: int) -> None:
+    def _observe_compute(self, step: Measurement) -> None:
         micro_batch_s = step.compute_s / step.setting.accumulation
         inverse_root = 1 / math.sqrt(step.setting.accumulation)
         is_settled = abs(inverse_root - self.inverse_root.value) < 0.2 * inverse_root
         if is_settled and self.micro_batch_s.count > 2 and self.micro_batch_s.value > 0:
             stray = abs(micro_batch_s / self.micro_batch_s.value - 1) / inverse_root
             self.scatter.add(min(stray, _MOST_STRAGGLE), _SCATTER_STEPS)
-        self.micro_batch_s.add(micro_batch_s, memory)
-        self.inverse_root.add(inverse_root, memory)
+        self.micro_batch_s.add_after_warm_up(micro_batch_s)
+        self.inverse_root.add_after_warm_up(inverse_root)
 
     def _observe_exchange(self, busy_s: float, exchange_s: float) -> None:
         key = round(_BINS_PER_E * math.log(busy_s + 1e-4))
