@@ -33,8 +33,11 @@ I expected Python or checksums to be the cost. Checksums take 10%; two thirds is
 which gloo spreads over two threads. Socket buffers from 256 kB to 4 MB, and writes from 256 kB to
 2 MB, changed nothing. Reusing payload memory removed 2,800 page faults from a 26 MB round.
 
-What is left with two pods is the price of the design, on a link that does not need it: every write is
-metered, small gradients are relayed by one gateway, and both pods add the two payloads.
+With two pods a gap of about 1.5 times is left on a quiet machine. I blamed the pacing, wrongly:
+with it removed altogether, 128 MB took 0.25 to 0.29 s, against 0.24 to 0.28 s with it. Larger writes,
+no restart of the window, a lower threshold for the second thread and no pause between codec calls
+were each within the noise too. The likely cause, not confirmed, is memory traffic: both pods add both
+payloads, and a chunk is out of the cache by the time that it has passed three stages.
 
 Beside a thread that runs pure Python, each system call waits 5 ms for the interpreter, and a 12 MB
 round took 0.98 s instead of 0.024 s. A switch interval of 0.2 ms brought it to 0.09 s.
