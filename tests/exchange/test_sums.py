@@ -33,7 +33,7 @@ def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
     async def run():
         async with crew(pod_of, SHAPES) as members:
             exact = members.plain_sum()
-            tolerances = {32.0: 0, 16.0: 0.01, 8.0: 0.03, 1.0: 1.5, 0.25: 1.5}
+            tolerances = {32.0: 0, 16.0: 0.01, 8.0: 0.03, 1.0: 1.5, 0.25: 1.5, 0.125: 1.5}
             for step, (bits, tolerance) in enumerate(tolerances.items(), 1):
                 reports = await members.round(step, bits)
                 assert len({member.result.tobytes() for member in members}) == 1

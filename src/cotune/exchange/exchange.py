@@ -105,9 +105,8 @@ class Exchange:
         self.abort()
 
     def _switch(self, bits: float) -> None:
-        """New coders start with no residual."""
         plan, stand_in = self._seat.plan, self._buffers.stand_in
-        self._bits, self._coders = bits, {}
+        self._bits, before, self._coders = bits, self._coders, {}
         self._arrivals.memory.clear()
         if stand_in is not None:
             self._cost = round_cost(stand_in, bits, [len(pod.ranks) for pod in plan.pods.values()])
@@ -118,7 +117,9 @@ class Exchange:
             pod_index = list(plan.pods).index(plan.pod_of[self._rank])
             coded_bits = bits if stand_in is None else FULL_BITS
             self._coders = {
-                number: ladder.coder(coded_bits, chunk.shapes, pod_index, seed=chunk.start)
+                number: ladder.coder(
+                    coded_bits, chunk.shapes, pod_index, chunk.start, replacing=before.get(number)
+                )
                 for chunk, number, owner, _, _ in self._seat.duties
                 if owner == self._rank
             }
