@@ -40,7 +40,7 @@ _LARGEST_LOG_ODDS = 200.0
 # A healthy setting keeps this share of the curve's slope; losses ripple by this much phase.
 _HEALTHY_SHARE, _RIPPLE = 0.7, 0.02
 # One setting's losses are never allowed to say more than this for a cause, or against it.
-_HEALTH_BOUNDS = (-2.0, 8.0)
+_HEALTH_BOUNDS = (-5.0, 8.0)
 
 
 class Failure(Struct, frozen=True, array_like=True):

@@ -89,7 +89,7 @@ class Hazards:
         allowance = np.log1p(stake * chance / np.sqrt(1 - chance))
         if wary := self._memory.wariness:
             allowance += [wary.get(setting, 0.0) for setting in self._grid.settings]
-        return allowance
+        return np.asarray(allowance)
 
     def ruled_out(self) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""

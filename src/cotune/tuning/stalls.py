@@ -57,7 +57,7 @@ class Flat(NamedTuple):
     rest: float
     # Whether it is sure and long enough to act on.
     is_stall: bool
-    # Whether the loss is now well above its best.
+    # Whether the loss has been well above its best, and has not bettered it since.
     is_hump: bool
 
     @property
@@ -155,9 +155,11 @@ def wariness(flat: Flat) -> float:
 
 
 def _shape(loss: Reals, variance: Reals, margin: float) -> tuple[bool, bool]:
-    """Whether the last loss is surely above an earlier one, and surely below the one before it."""
-    slack = _SURE_DEVIATIONS * np.sqrt(variance + variance[-1])
-    return bool((loss[-1] > loss + slack + margin).any()), bool(loss[-1] < loss[-2] - slack[-2])
+    """Whether the loss has surely risen since its best, and whether it has just surely fallen."""
+    slack = _SURE_DEVIATIONS * np.sqrt(variance)
+    best = int((loss + slack / 2).argmin())
+    risen = loss[best:] - loss[best] > np.hypot(slack[best:], slack[best]) + margin
+    return bool(risen.any()), bool(loss[-2] - loss[-1] > math.hypot(*slack[-2:]))
 
 
 def _ripple(phase: Reals, loss: Reals, variance: Reals) -> float:
