@@ -1,0 +1,25 @@
+# Getting a checkpoint to every worker
+
+**Problem.** Every worker read the whole checkpoint from the store. For 256 workers and 4.5 GB that is
+1.15 TB from three store nodes, half of it across the spine if the store is in one of two pods.
+
+Seconds from a kill to the next step: 32 worker processes in two pods, a 128 MB checkpoint, live, on one
+8-core machine (`python benchmarks/workers.py --workers 32 --checkpoint-mb 128`). Median and range. The
+first and last rows are six restarts each, in alternating runs; the middle one is three.
+
+| design | commit | one worker killed | the lead | all | the store sends |
+| --- | --- | --- | --- | --- | --- |
+| all read the store | `19d20c8` | 3.9 (3.5 to 6.5) | 3.5 (3.3 to 3.8) | 4.4 (4.3 to 4.5) | 32 copies |
+| a binary tree in each pod, over signed channels | `3ca3424` | 4.8 (4.6 to 7.4) | 4.2 (4.2 to 4.5) | 5.5 (5.4 to 5.5) | 2 |
+| the same tree, bare bytes checked by the manifest's hash | `dcafa96` | 2.6 (2.2 to 4.9) | 2.4 (2.2 to 2.5) | 3.4 (2.9 to 3.9) | 2 |
+
+The first row was timed on later code with the tree switched off, so that nothing else differed.
+
+We expected any tree to win, and the first one lost. Signing each piece at both ends took half its time:
+it moved 176 MB per CPU second, where bare bytes move 418. The hash in the manifest already vouches for a
+shard, as it does for one from the store. What remains is mostly the first touch of new memory.
+
+On one machine both designs share the same cores, so this understates the gain: the tree's capacity grows
+with the job, and the store's does not. That has not been measured on separate machines.
+
+The price is one more copy of the checkpoint in memory until all have restored, and a second port.
