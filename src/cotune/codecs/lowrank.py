@@ -13,6 +13,8 @@ from cotune.codecs.rotated import Rotated
 from cotune.core.gradients import Floats, Shapes
 
 VECTOR_BITS = 2
+# Factors that would take this many bits a value save too little for what they lose.
+MOST_FACTORED_BITS = 1
 # Coding time grows with the rank, and by here it nears that of a forward pass.
 LARGEST_RANK = 256
 SMALLEST_RANK = 2
@@ -27,7 +29,7 @@ def layout_for(bits: float, shape: tuple[int, ...]) -> Layout | None:
     factor_bits = 4 if bits >= 1 / 4 else 3 if bits >= 1 / 8 else 2
     rank = round(bits * rows * columns / (factor_bits * (rows + columns)))
     layout = Layout(rows, columns, min(max(rank, SMALLEST_RANK), LARGEST_RANK), factor_bits)
-    return layout if 8 * layout.size < VECTOR_BITS * rows * columns / 2 else None
+    return layout if 8 * layout.size < MOST_FACTORED_BITS * rows * columns else None
 
 
 class _Part(NamedTuple):

@@ -54,7 +54,7 @@ def _submatrix(piece: Floats, random: np.random.Generator) -> Floats:
     matrix = np.atleast_2d(piece)
     sides = zip(matrix.shape, SAMPLE_SHAPE, strict=True)
     picks = (random.choice(side, min(side, most), replace=False) for side, most in sides)
-    return matrix[np.ix_(*picks)]
+    return np.asarray(matrix[np.ix_(*picks)])
 
 
 class _Spectrum:
