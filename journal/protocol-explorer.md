@@ -13,6 +13,9 @@ about 40 ms. The pure machines are searched exhaustively as well.
   first 4,000 schedules.
 - In `cotune check`: a replaced gateway woke up and logged an old cut, and its successor was then held to
   that ceiling. This false alarm came in 1 of 10,000.
+- In itself, in 4 of 30,000: three errors that killed processes raised while the loop was being closed, and
+  a fenced copy of a job that could not read a checkpoint collected since. The judge now excuses a missing
+  checkpoint only if the ledger held a later one by then.
 
 **What broken builds found in the explorer.** Two of them passed at first.
 

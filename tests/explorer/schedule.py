@@ -2,6 +2,7 @@
 
 import logging
 import random
+import re
 from collections import Counter
 from typing import NamedTuple
 
@@ -166,8 +167,9 @@ def judge(world, full_store=False):
 
 
 def _is_fair(world, worker, first_return):
-    if world.ranks[worker.rank] is not worker and "no copy of" in str(worker.error):
-        return True  # It slept through a restore while its successor went on.
+    if missing := re.search(r"no copy of \d+/(\d+)/", str(worker.error)):
+        # Fair only if it slept through a restore, while a later generation saved newer steps.
+        return int(missing[1]) < world.cluster.entries[worker.entries_at_end - 1].checkpoint.step
     stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
     fair = FAIR_ERRORS + (LEFT_BEHIND if stranded else ())
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)

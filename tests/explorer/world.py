@@ -80,8 +80,11 @@ class Worker:
             await run_worker(placement, toy_spec(), self.model)
             self.returned = True
         except Exception as error:
+            if not self.process.alive:
+                return  # It was killed, and the loop is only tidying up.
             self.error = error
         self.ended_at = world.loop.time()
+        self.entries_at_end = len(world.cluster.entries)
         self.process.kill()
         world.exited(self)
 
