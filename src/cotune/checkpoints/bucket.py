@@ -6,6 +6,7 @@ pacer must see each byte, and a transfer must end on silence, never on duration.
 
 import asyncio
 import html
+import io
 import re
 import socket
 from collections.abc import AsyncIterator
@@ -107,11 +108,11 @@ class Bucket:
             session.get(await self._url("GET", key)) as response,
         ):
             await _raise_if_refused(response)
-            chunks = []
+            data = io.BytesIO()
             async for chunk in response.content.iter_chunked(self._piece_bytes):
-                chunks.append(chunk)
+                data.write(chunk)
                 await self._progress(len(chunk), silence)
-            return b"".join(chunks)
+            return data.getvalue()
 
     async def list(self, prefix: str) -> list[str]:
         await self._charge(_REQUEST_OVERHEAD_BYTES)
