@@ -59,13 +59,8 @@ class Garage:
     def __init__(self, child: Child, session: aiohttp.ClientSession) -> None:
         self.child, self._session = child, session
 
-    async def get(self, operation: str, **query: str) -> Any:
-        return await self._request("GET", operation, query, None)
-
-    async def post(self, operation: str, body: object, **query: str) -> Any:
-        return await self._request("POST", operation, query, body)
-
-    async def _request(self, verb: str, operation: str, query: dict[str, str], body: object) -> Any:
+    async def call(self, operation: str, body: object = None, **query: str) -> Any:
+        verb = "GET" if body is None else "POST"
         url = f"http://garage/v2/{operation}"
         try:
             async with self._session.request(verb, url, params=query, json=body) as response:

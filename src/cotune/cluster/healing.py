@@ -1,6 +1,7 @@
 """Drives Garage's repairs, which by themselves would start minutes late."""
 
 import asyncio
+import contextlib
 import re
 from collections.abc import Callable, Collection
 from typing import Any
@@ -11,6 +12,7 @@ from cotune.cluster.garage import Garage, GarageError
 
 _POLL_S = 0.1
 _RETRY_S = 0.5
+_TIMEOUTS_S = (0.5, 2.0, 8.0)
 # An upload that was cut short leaves a block that no node has, so errors may never reach zero.
 _BLOCK_TRIES = 4
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
@@ -49,7 +51,7 @@ async def _copy_blocks(garage: Garage) -> None:
     await _await_workers(garage, "self", "Block repair", _done)
     for _ in range(_BLOCK_TRIES):
         await _await_workers(garage, "self", "Block resync", _idle)
-        if not _only(await garage.get("ListBlockErrors", node="self")):
+        if not await _on(garage, "self", "ListBlockErrors"):
             return
         await asyncio.sleep(_RETRY_S)
         await _on(garage, "self", "RetryBlockResync", {"all": True})
@@ -68,7 +70,7 @@ async def _lacks_rows(garage: Garage, node_ids: Collection[str]) -> bool:
 
 
 async def _count_rows(garage: Garage, node: str) -> dict[str, int]:
-    text = _only(await garage.get("GetNodeStatistics", node=node))["freeform"]
+    text = (await _on(garage, node, "GetNodeStatistics"))["freeform"]
     if not (rows := _TABLE_ROWS.findall(text)):
         raise GarageError("this version of Garage does not report its tables as 2.2 does")
     return {table: int(count) for table, count in rows}
@@ -105,11 +107,13 @@ def _idle(worker: Any) -> bool:
     return bool(worker["state"] == "idle")
 
 
-async def _on(garage: Garage, node: str, operation: str, body: object) -> Any:
-    return _only(await garage.post(operation, body, node=node))
-
-
-def _only(answer: Any) -> Any:
-    for error in answer["error"].values():
-        raise GarageError(f"a store node failed: {error}")
-    return next(iter(answer["success"].values()))
+async def _on(garage: Garage, node: str, operation: str, body: object = None) -> Any:
+    """Garage notices that a peer has restarted only when it next writes to it, so ask again."""
+    for timeout in _TIMEOUTS_S:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                answer = await garage.call(operation, body, node=node)
+            for error in answer["error"].values():
+                raise GarageError(f"a store node failed: {error}")
+            return next(iter(answer["success"].values()))
+    raise GarageError(f"a store node did not answer {operation}")

@@ -102,7 +102,7 @@ class StoreSupervisor:
     async def _keep_connected(self, garage: Garage) -> None:
         while True:
             with contextlib.suppress(GarageError):
-                status = await garage.get("GetClusterStatus")
+                status = await garage.call("GetClusterStatus")
                 up = {node["id"] for node in status["nodes"] if node["isUp"]}
                 self._connected = {n for n, each in enumerate(self._ids) if each in up}
                 if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
@@ -112,7 +112,7 @@ class StoreSupervisor:
     async def _connect(self, garage: Garage, numbers: list[int]) -> None:
         """Without waiting long, since a call to a frozen node hangs."""
         peers = [f"{self._ids[n]}@{peers_address(self._cluster, n)}" for n in numbers]
-        calls = [garage.post("ConnectClusterNodes", [peer]) for peer in peers]
+        calls = [garage.call("ConnectClusterNodes", [peer]) for peer in peers]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_CALM_S):
                 await asyncio.gather(*calls, return_exceptions=True)
@@ -133,7 +133,7 @@ class StoreSupervisor:
 
     async def _lay_out(self, garage: Garage) -> None:
         """Once, when the store is new."""
-        if (await garage.get("GetClusterLayout"))["version"]:
+        if (await garage.call("GetClusterLayout"))["version"]:
             # Garage rewrites the file in place, so it is whole only if it stays the same.
             layout = self._layout_file.read_bytes()
             await asyncio.sleep(_POLL_S)
@@ -144,8 +144,8 @@ class StoreSupervisor:
                 {"id": each, "zone": f"store-{number}", "capacity": _CAPACITY, "tags": []}
                 for number, each in enumerate(self._ids)
             ]
-            await garage.post("UpdateClusterLayout", {"roles": roles})
-            await garage.post("ApplyClusterLayout", {"version": 1})
+            await garage.call("UpdateClusterLayout", {"roles": roles})
+            await garage.call("ApplyClusterLayout", {"version": 1})
 
     async def _serve(self, garage: Garage) -> None:
         """Heal again whenever a node is back, as either side may have missed writes meanwhile."""
@@ -172,13 +172,13 @@ class StoreSupervisor:
         await self._require_all_healed()
         if (buckets := await _buckets_of(garage, access.key_id)) is None:
             key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
-            await garage.post("ImportKey", key)
+            await garage.call("ImportKey", key)
         if not buckets:
             # Only this key knows the bucket's name. A global name would be in a table that Garage's
             # repair leaves out.
             allow = {"read": True, "write": True}
             alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": allow}
-            await garage.post("CreateBucket", {"localAlias": alias})
+            await garage.call("CreateBucket", {"localAlias": alias})
 
     async def _require_all_healed(self) -> None:
         """Or the bucket might exist after all, and a second would hide its checkpoints."""
@@ -209,7 +209,7 @@ class StoreSupervisor:
 async def _buckets_of(garage: Garage, key_id: str) -> list[Any] | None:
     """Those that the key can name and write to; None if there is no such key."""
     try:
-        buckets = (await garage.get("GetKeyInfo", id=key_id))["buckets"]
+        buckets = (await garage.call("GetKeyInfo", id=key_id))["buckets"]
     except GarageError as error:
         if error.status != _NOT_FOUND:
             raise
