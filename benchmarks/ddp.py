@@ -13,9 +13,8 @@ from pathlib import Path
 from statistics import geometric_mean
 
 import ddp_sweep
-from ddp_arena import MODELS, Arena, default_workers
+from ddp_arena import MODELS, Arena
 
-SWEEP_FILE = Path(__file__).with_name("ddp_sweep.json")
 # The sweep trains with seed 0, so the figures come from data and weights that it has not seen.
 FIRST_SEED = 1
 STEP_TIMING_S = 20
@@ -103,10 +102,9 @@ def measure(arena, winners, parts, seeds):
         runs = [step_time(arena, seed) for seed in seeds]
         ratios = [run["cotune"][name] / run["ddp"][name] for run in runs for name in MODELS]
         result |= {"step_time_over_ddp": geometric_mean(ratios), "step_times": runs}
-    for spine in ("congested", "idle"):
-        if spine in parts:
-            figures = summary([time_to_loss(arena, spine, winners[spine], seed) for seed in seeds])
-            result |= figures if spine == "congested" else {"idle": figures}
+    for spine, settings in winners.items():
+        figures = summary([time_to_loss(arena, spine, settings, seed) for seed in seeds])
+        result |= figures if spine == "congested" else {"idle": figures}
     return result
 
 
@@ -124,7 +122,7 @@ def main():
     )
     parser.add_argument("--repeats", type=int, default=1, help="alternating runs, a new seed each")
     parser.add_argument("--seed", type=int, default=FIRST_SEED, help="of the first repeat")
-    parser.add_argument("--workers", type=int, choices=(2, 4, 8), default=default_workers())
+    parser.add_argument("--workers", type=int, choices=(2, 4, 8), default=2, help="of each job")
     parser.add_argument("--sweep", action="store_true", help="find the settings anew; takes hours")
     parser.add_argument("--out", type=Path, help="a folder in which to keep cotune's histories")
     options = parser.parse_args()
@@ -135,8 +133,9 @@ def main():
 
     arena = Arena(options.workers, options.out)
     if options.sweep:
-        SWEEP_FILE.write_text(json.dumps(ddp_sweep.sweep(arena), indent=1) + "\n")
-    winners = json.loads(SWEEP_FILE.read_text())["winners"]
+        ddp_sweep.train_grid()
+    spines = [part for part in options.parts if part != "step-time"]
+    winners = {spine: ddp_sweep.winners(arena, spine, anew=options.sweep) for spine in spines}
     seeds = range(options.seed, options.seed + options.repeats)
     result = measure(arena, winners, options.parts, seeds)
     if options.json:

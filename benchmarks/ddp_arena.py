@@ -7,7 +7,6 @@ compute. The spine here is sized to keep that ratio, from this machine's measure
 
 import json
 import multiprocessing
-import os
 import subprocess
 import sys
 import tempfile
@@ -28,12 +27,7 @@ MICRO_BATCHES_PER_CROSSING = (1.5e9 * 8 * 40 / 100e9) / 0.4
 LOADS = (0.70, 0.85, 0.95, 0.80, 0.90)
 LOAD_S = 15
 FAST_SPINE = 10e9 / 8
-TIMING_S = 8
-
-
-def default_workers():
-    """Two a pod if each can have a core, with some to spare for the controller and the tenants."""
-    return 4 if len(os.sched_getaffinity(0)) >= 4 * len(MODELS) + 4 else 2
+TIMING_S = 15
 
 
 def micro_batch_s(name, workers, everyone):

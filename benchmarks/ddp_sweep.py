@@ -22,9 +22,10 @@ from cotune.scenario.recording_csv import read_recording
 from cotune.workloads.catalogue import WORKLOADS
 
 HERE = Path(__file__).parent
+GRID_FILE, WINNERS_FILE = HERE / "ddp_grid.jsonl", HERE / "ddp_winners.json"
 CODECS = ("fp32", "fp16", *(f"powersgd:{rank}" for rank in (2, 4, 8, 16, 32)))
 ACCUMULATIONS = (1, 2, 4, 8)
-RATES = (0.5, 1.0, 1.5, 2.25)
+RATES = (0.5, 0.7, 1.0, 1.5)
 MAX_BATCHES = 3000
 CANDIDATES = 3
 # An update and its coding, in micro-batches; it only has to be near enough to pick candidates.
@@ -32,7 +33,7 @@ STEP_OVERHEAD = 0.2
 
 
 def train_grid():
-    """One row for each run: its options, and its steps to the target or None."""
+    """Stores one row for each run: its options, and its steps to the target or None."""
 
     def train(point):
         name, codec, accumulation, rate = point
@@ -43,7 +44,8 @@ def train_grid():
         return {"model": name, **options, "steps": outcome["steps"] if outcome["reached"] else None}
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        return list(pool.map(train, product(MODELS, CODECS, ACCUMULATIONS, RATES)))
+        rows = list(pool.map(train, product(MODELS, CODECS, ACCUMULATIONS, RATES)))
+    GRID_FILE.write_text("".join(json.dumps(row) + "\n" for row in rows))
 
 
 def hook_bytes(name, codec):
@@ -113,10 +115,12 @@ def race_fixed(arena, spine):
     return min(fixed_candidates(arena, spine), key=geomean_s)
 
 
-def sweep(arena):
-    grid = train_grid()
-    winners = {
-        spine: {"ddp": race_ddp(arena, spine, grid), "fixed": race_fixed(arena, spine)}
-        for spine in ("congested", "idle")
-    }
-    return {"winners": winners, "grid": grid}
+def winners(arena, spine, anew):
+    """The stored ones, or else those of a race that is run now and stored."""
+    stored = json.loads(WINNERS_FILE.read_text())
+    key = f"{spine}, {arena.workers} workers"
+    if anew or key not in stored:
+        grid = [json.loads(line) for line in GRID_FILE.read_text().splitlines()]
+        stored[key] = {"ddp": race_ddp(arena, spine, grid), "fixed": race_fixed(arena, spine)}
+        WINNERS_FILE.write_text(json.dumps(stored, indent=2) + "\n")
+    return stored[key]
