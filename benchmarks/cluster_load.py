@@ -37,7 +37,7 @@ SCENARIO = f"""
 spine = "100 Mb/s"
 
 [[jobs]]
-name = "lm"
+name = "load-{int(time.time())}"
 count = 1000
 workers = 4
 gradient = "500 kB"

@@ -36,8 +36,10 @@ async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
 
 async def heal(garage: Garage, node_ids: Collection[str]) -> None:
     """Catch up, and also compare every row, which takes 256 round trips even if none differs."""
-    await _compare_tables(garage, node_ids)
-    await catch_up(garage, node_ids)
+    counts = [await _count_rows(garage, node) for node in node_ids]
+    if any(rows for each in counts for rows in each.values()):
+        await _compare_tables(garage, node_ids)
+        await catch_up(garage, node_ids)
     _log.info("healed", nodes=len(node_ids))
 
 
