@@ -10,6 +10,7 @@ gradient late has lag 1, and costs a fixed number of steps, which hurts more as 
 The corrections to B and to each rung's penalty drift with phase, as both do in real runs.
 """
 
+import math
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -26,6 +27,10 @@ _KNOTS = 2.5 + _SPACING * np.arange(6)
 # The share of a correction's variance that lasts for the whole run, and how slowly the rest drifts.
 _LASTING = 0.55
 _DRIFT_LENGTH = 2.5
+# Our own jobs weight their noise scale as their optimizer does, so it reads nearer the truth.
+_OWN_NOISE_SCALE = 0.5
+# The critical batch in warm-up says only this much about that in the rest of the run.
+_WARM_UP_PHASES, _WARM_UP_KINSHIP = (2.5, 5.5), 0.2
 _LAG_SPREAD = 0.35
 # The shares of a penalty's variance that it has with all rungs, with near ones, and alone.
 _ALL_RUNGS, _NEAR_RUNGS, _ONE_RUNG = 0.3, 0.45, 0.25
@@ -61,12 +66,15 @@ class Efficiency:
         self._lags = self._penalties + rungs * knots
         self._residuals = self._lags + rungs
         self.size = self._residuals + len(grid)
+        self._noise_shift = math.log(_OWN_NOISE_SCALE) if own_codecs else 0.0
         self.rungs = priors.Rungs(grid.rungs, own_codecs)
 
     def prior_covariance(self) -> Reals:
         grid = self.grid
         drift = np.exp(-np.abs(_KNOTS[:, None] - _KNOTS) / _DRIFT_LENGTH)
         over_phase = _LASTING + (1 - _LASTING) * drift
+        kinship = np.interp(_KNOTS, _WARM_UP_PHASES, (_WARM_UP_KINSHIP, 1.0))
+        batch_over_phase = over_phase * np.outer(kinship, kinship) + np.diag(1 - kinship**2)
         # A model that suffers from one rung tends to suffer from its neighbours, and from all.
         apart = np.abs(np.log2(grid.rungs[:, None] / grid.rungs))
         over_rungs = _ALL_RUNGS + _NEAR_RUNGS * np.exp(-apart / 1.5) + _ONE_RUNG * (apart == 0)
@@ -75,7 +83,7 @@ class Efficiency:
         alike = (same_accumulation, same_rung, same_accumulation & same_rung)
         return np.asarray(
             block_diag(
-                over_phase,
+                batch_over_phase,
                 np.kron(over_rungs * np.outer(self.rungs.spread, self.rungs.spread), over_phase),
                 _LAG_SPREAD**2 * over_rungs,
                 sum(
@@ -108,7 +116,9 @@ class Efficiency:
         rung = self.grid.rung_of[points.setting]
         phase = np.minimum(np.maximum(points.phase, _KNOTS[0]), _KNOTS[-1])
         near = np.maximum(1 - np.abs(phase[:, None] - _KNOTS) / _SPACING, 0.0)
-        log_batch, batch_spread = priors.critical_batch(points.noise_scale, points.phase)
+        log_batch, batch_spread = priors.critical_batch(
+            points.noise_scale + self._noise_shift, points.phase
+        )
         batch = np.exp(log_batch + batch_spread * (near @ corrections[: self._penalties]))
         accumulation = self.grid.accumulation[points.setting]
         log_gain = np.log((1 + batch / REFERENCE_ACCUMULATION) / (1 + batch / accumulation))

@@ -27,9 +27,9 @@ _VERBS: dict[FailureKind, str] = {
 }
 
 # Prior weights of the kinds of cause.
-_FEW_BITS, _LARGE_BATCH, _SMALL_BATCH = 0.4, 0.2, 0.03
+_FEW_BITS, _LARGE_BATCH, _SMALL_BATCH = 0.4, 0.2, 0.1
 _FEW_BITS_IN_LARGE_BATCH, _FEW_BITS_IN_SMALL_BATCH = 0.2, 0.05
-_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.015
+_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.004
 # A plateau is believed in at this chance, and is taken to reach this far in phase.
 _PLATEAU_CERTAINTY, _PLATEAU_PHASE = 0.7, 0.5
 # The odds of a failure that a cause does not explain, against one that it does.
