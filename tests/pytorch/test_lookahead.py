@@ -22,7 +22,9 @@ def path(optimizer, rungs):
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adam"])
-def test_error_feedback_leads_along_the_last_update_and_a_higher_rung_takes_the_lead_back(optimizer):
+def test_error_feedback_leads_along_the_last_update_and_a_higher_rung_takes_the_lead_back(
+    optimizer,
+):
     plain, led = path(optimizer, [32] * 5), path(optimizer, [32, 0.5, 0.25, 2, 4])
     assert torch.equal(led[0], plain[0])
     torch.testing.assert_close(led[3], plain[3] + 2.25 * (plain[3] - plain[2]))

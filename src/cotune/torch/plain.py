@@ -1,5 +1,6 @@
 """Steps with no cluster: alone, or on stock DistributedDataParallel over gloo."""
 
+import gc
 from typing import Any
 
 import numpy as np
@@ -74,6 +75,10 @@ class OnDDP(Alone):
         self._reduced = False
 
     def close(self) -> None:
+        # If DDP outlives the group, its destructor joins gloo's threads while it holds the GIL,
+        # which they may need: a deadlock.
+        del self._ddp
+        gc.collect()
         if self._owns_group:
             dist.destroy_process_group()
 
