@@ -10,7 +10,7 @@ from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory
-from cotune.tuning.stalls import blame, find_flat, wariness
+from cotune.tuning.stalls import blame, find_flat, unproven, wariness
 from cotune.tuning.trace import phase_of
 
 # A setting this likely to fail is ruled out; one this likely has stalled on slighter evidence.
@@ -24,6 +24,8 @@ _INTERRUPTED_DOUBT = 1.5
 # A divergence within this many steps of a switch speaks for the setting before it.
 _AT_ONCE_STEPS = 1
 _MAX_FAILURES = 32
+# The charge on going back to a setting that may have stalled unnoticed.
+_UNPROVEN = 1.5
 # On a plateau, a job is as patient as if it had already stalled this often.
 _PLATEAU_STALLS = 13
 
@@ -44,6 +46,7 @@ class Hazards:
         memory, phase = self._memory, phase_of(self._memory.progress)
         earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
         on_plateau = self._family.is_plateau(phase)
+        self._distrust_unproven()
         if on_plateau:
             memory.wariness.clear()
             earlier = _PLATEAU_STALLS
@@ -110,6 +113,17 @@ class Hazards:
             setting = self._grid.settings[index]
             related = Reason("suspect", f"{setting} may share the fault of {names}")
             yield setting, direct.get(setting, related)
+
+    def _distrust_unproven(self) -> None:
+        """Once a family has stalled, a job goes back only to a setting that it saw working."""
+        memory = self._memory
+        stalls = [
+            each for each in self._family.failures if each.kind == "stalled" and each.doubt < 1
+        ]
+        if stalls:
+            since = min(each.phase for each in stalls) - _SLOPE_LAG
+            for setting in unproven(memory.trace, since) - {memory.setting}:
+                memory.wariness[setting] = max(_UNPROVEN, memory.wariness.get(setting, 0.0))
 
     def _fail(self, setting: Setting, kind: FailureKind, doubt: float) -> Failure:
         memory, curve = self._memory, self._family.learner.curve

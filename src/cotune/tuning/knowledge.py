@@ -21,7 +21,7 @@ FORMAT = 1
 # Families are remembered after their last job ends, the most recent first, up to these numbers.
 _KEPT_HISTORIES, _KEPT_FAMILIES = 6, 64
 # These bound the time of a pass. Refits are counted in blocks of history.
-_REFIT_BUDGET, _REFIT_OVERHEAD, _MOST_STALL_CHECKS = 300, 40, 20
+_REFIT_BUDGET, _REFIT_OVERHEAD, _MOST_STALL_CHECKS = 260, 40, 16
 _USUAL_MICRO_BATCH_S = 0.3
 
 _State = TypeVar("_State")

@@ -13,7 +13,7 @@ from cotune.tuning.damping import MoveBudget, least_gain
 from cotune.tuning.queueing import step_time
 
 # These bound the time of a pass. The next pass goes on where this one stopped.
-_MOST_ROUNDS, _MOST_CANDIDATES = 5, 48
+_MOST_ROUNDS, _MOST_CANDIDATES = 5, 40
 # Jobs fall into step and take turns, so they harm each other less than random arrivals would.
 _PRICE = 0.8
 # A setting is expected to last as long again as the load has held, within these bounds.

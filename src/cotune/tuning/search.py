@@ -26,7 +26,7 @@ from cotune.tuning.trials import begin_trials, continue_trials
 # little, and a few lavish ones can cost minutes.
 _OPENING_CROWD = 4.0
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
-_MOST_OUTLOOKS = 20
+_MOST_OUTLOOKS = 18
 
 
 class SearchPolicy:

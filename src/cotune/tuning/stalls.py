@@ -3,6 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +13,7 @@ from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Reals
 from cotune.tuning.curve import Curve
 from cotune.tuning.failures import FailureKind
-from cotune.tuning.trace import PROGRESS_OFFSET, Block, Trace
+from cotune.tuning.trace import PROGRESS_OFFSET, Block, Trace, phase_of
 
 # The slope before a suspected stall is taken over this much phase.
 _LOOK_BACK, _ANCHOR = 0.8, 0.3
@@ -41,6 +43,7 @@ _CLEAR_EVIDENCE, _SOME_EVIDENCE, _MOST_EVIDENCE = 2.0, 0.9, 10.0
 # The odds, before any evidence, that a setting which a job leaves had stalled.
 _STALL_ODDS = 0.1
 _WARINESS = 0.02
+_PROOF_DEVIATIONS = 2.0
 # A point's variance over the median square of its distance from its neighbours' line.
 _VARIANCE_PER_MEDIAN = 1.5
 _RIDGE, _TINY = 1e-9, 1e-30
@@ -147,6 +150,20 @@ def blame(
             yield setting, "stalled", rest + jobs * math.exp(2 - evidence)
         elif evidence >= _SOME_EVIDENCE and setting != current:
             yield setting, "doubtful", (rest + jobs * math.exp(-evidence)) / _STALL_ODDS
+
+
+def unproven(trace: Trace, since: float) -> set[Setting]:
+    """Settings whose last stint ended after phase `since` without a clear fall in its later half."""
+    proven, progress = {}, trace.origin
+    for setting, group in groupby(trace.blocks, key=attrgetter("setting")):
+        blocks = list(group)
+        progress += sum(block.progress for block in blocks)
+        middle, last = blocks[(len(blocks) - 1) // 2], blocks[-1]
+        variance = trace.loss_variance / setting.accumulation
+        variance *= 1 / (middle.losses + _TINY) + 1 / (last.losses + _TINY)
+        fell = middle.loss - last.loss > _PROOF_DEVIATIONS * math.sqrt(variance)
+        proven[setting] = fell or phase_of(progress) < since
+    return {setting for setting, is_proven in proven.items() if not is_proven}
 
 
 def wariness(flat: Flat) -> float:
