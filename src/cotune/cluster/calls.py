@@ -46,6 +46,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     etcd_cluster: int = 0
     # Garage's file of which node holds what; empty before the store's first start.
     layout: bytes = b""
+    # A store node that has had every other's list of jobs since it started.
+    knows_jobs: bool = False
     # A store node that has caught up with every other since it started.
     healed: bool = False
 

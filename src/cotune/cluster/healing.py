@@ -17,9 +17,21 @@ _TIMEOUTS_S = (0.5, 2.0, 8.0)
 _BLOCK_TRIES = 4
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
 # The repair covers only these tables, so we rely on no other.
-_TABLE_ROWS = re.compile(r"^ +(bucket_v2|key|object|version|block_ref) +(\d+) ", re.MULTILINE)
+_JOB_TABLES = ("bucket_v2", "key")
+_TABLES = (*_JOB_TABLES, "object", "version", "block_ref")
+_TABLE_ROWS = re.compile(rf"^ +({'|'.join(_TABLES)}) +(\d+) ", re.MULTILINE)
+
+Tables = tuple[str, ...]
 
 _log = structlog.get_logger()
+
+
+async def learn_jobs(garage: Garage, node_ids: Collection[str]) -> None:
+    """Return once this node has every key and bucket that these nodes have. It is quick."""
+    if await _holds_anything(garage, node_ids):
+        await _compare_tables(garage, node_ids, _JOB_TABLES)
+        while await _lacks_rows(garage, node_ids, _JOB_TABLES):
+            await _compare_tables(garage, node_ids, _JOB_TABLES)
 
 
 async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
@@ -29,16 +41,15 @@ async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
     """
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
-    while await _lacks_rows(garage, node_ids):
-        await _compare_tables(garage, node_ids)
+    while await _lacks_rows(garage, node_ids, _TABLES):
+        await _compare_tables(garage, node_ids, _TABLES)
     await _copy_blocks(garage)
 
 
 async def heal(garage: Garage, node_ids: Collection[str]) -> None:
     """Catch up, and also compare every row, which takes 256 round trips even if none differs."""
-    counts = [await _count_rows(garage, node) for node in node_ids]
-    if any(rows for each in counts for rows in each.values()):
-        await _compare_tables(garage, node_ids)
+    if await _holds_anything(garage, node_ids):
+        await _compare_tables(garage, node_ids, _TABLES)
         await catch_up(garage, node_ids)
     _log.info("healed", nodes=len(node_ids))
 
@@ -59,39 +70,46 @@ async def _copy_blocks(garage: Garage) -> None:
         await _on(garage, "self", "RetryBlockResync", {"all": True})
 
 
-async def _compare_tables(garage: Garage, node_ids: Collection[str]) -> None:
+async def _compare_tables(garage: Garage, node_ids: Collection[str], tables: Tables) -> None:
     """Each node pushes the rows that its peers lack. If that fails, it only logs a warning."""
-    await asyncio.gather(*(_push_tables(garage, node) for node in node_ids))
+    await asyncio.gather(*(_push_tables(garage, node, tables) for node in node_ids))
 
 
-async def _lacks_rows(garage: Garage, node_ids: Collection[str]) -> bool:
+async def _holds_anything(garage: Garage, node_ids: Collection[str]) -> bool:
+    counts = [await _count_rows(garage, node) for node in node_ids]
+    return any(rows for each in counts for rows in each.values())
+
+
+async def _lacks_rows(garage: Garage, node_ids: Collection[str], tables: Tables) -> bool:
     theirs = [await _count_rows(garage, node) for node in node_ids]
     await asyncio.sleep(_POLL_S)  # For rows that are on their way.
     ours = await _count_rows(garage, "self")
-    return any(ours[table] < rows for counts in theirs for table, rows in counts.items())
+    return any(ours[table] < counts[table] for counts in theirs for table in tables)
 
 
 async def _count_rows(garage: Garage, node: str) -> dict[str, int]:
     text = (await _on(garage, node, "GetNodeStatistics"))["freeform"]
-    if not (rows := _TABLE_ROWS.findall(text)):
+    if len(rows := _TABLE_ROWS.findall(text)) != len(_TABLES):
         raise GarageError("this version of Garage does not report its tables as 2.2 does")
     return {table: int(count) for table, count in rows}
 
 
-async def _push_tables(garage: Garage, node: str) -> None:
-    await _await_workers(garage, node, " Merkle", _drained)
+async def _push_tables(garage: Garage, node: str, tables: Tables) -> None:
+    await _await_workers(garage, node, tuple(f"{table} Merkle" for table in tables), _drained)
     await _on(garage, node, "LaunchRepairOperation", {"repairType": "tables"})
-    await _await_workers(garage, node, " sync", _drained)
+    await _await_workers(garage, node, tuple(f"{table} sync" for table in tables), _drained)
 
 
 async def _await_workers(
-    garage: Garage, node: str, named: str, finished: Callable[[Any], bool]
+    garage: Garage, node: str, names: str | tuple[str, ...], finished: Callable[[Any], bool]
 ) -> None:
     """Each needs to be seen finished only once, since new writes give them new work."""
     seen = set()
     while True:
         await asyncio.sleep(_POLL_S)
-        workers = [w for w in await _on(garage, node, "ListWorkers", {}) if named in w["name"]]
+        workers = [
+            w for w in await _on(garage, node, "ListWorkers", {}) if w["name"].startswith(names)
+        ]
         seen |= {worker["id"] for worker in workers if finished(worker)}
         if all(worker["id"] in seen for worker in workers):
             return

@@ -18,7 +18,7 @@ from cotune.cluster.garage import (
     peers_address,
     run_garage,
 )
-from cotune.cluster.healing import catch_up, heal
+from cotune.cluster.healing import catch_up, heal, learn_jobs
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
@@ -47,9 +47,9 @@ class StoreSupervisor:
         self._layout = self._layout_copy.read_bytes() if self._layout_copy.exists() else b""
         self._serving: Garage | None = None
         self._caught_up = False
-        # The nodes that this one is connected to, and those it has healed with; itself too.
+        # Sets of nodes, each with this one in it.
         self._connected: set[int] = set()
-        self._healed_with = {number}
+        self._jobs_from, self._healed_with = {number}, {number}
         self._excused: set[int] = set()
         self._failure = ""
         self._admitting = asyncio.Lock()
@@ -66,7 +66,8 @@ class StoreSupervisor:
             except (CotuneError, OSError) as error:
                 self._failure = str(error)
                 _log.warning("garage_stopped", why=self._failure)
-            self._caught_up, self._healed_with = False, {self._number}
+            self._caught_up = False
+            self._jobs_from, self._healed_with = {self._number}, {self._number}
             await asyncio.sleep(_RETRY_S)
 
     async def answer(self, request: Request) -> NodeReport:
@@ -95,7 +96,8 @@ class StoreSupervisor:
 
     async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
         try:
-            await race(work, self._keep_connected(garage), garage.child.raise_when_ended())
+            upkeep = (self._keep_connected(garage), self._keep_learning_jobs(garage))
+            await race(work, *upkeep, garage.child.raise_when_ended())
         finally:
             self._serving, self._connected = None, set()
 
@@ -108,6 +110,14 @@ class StoreSupervisor:
                 if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
                     await self._connect(garage, lost)
             await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
+
+    async def _keep_learning_jobs(self, garage: Garage) -> None:
+        while True:
+            if self._layout and (nodes := self._connected) - self._jobs_from:
+                with contextlib.suppress(GarageError):
+                    await learn_jobs(garage, [self._ids[number] for number in nodes])
+                    self._jobs_from |= nodes
+            await asyncio.sleep(_POLL_S)
 
     async def _connect(self, garage: Garage, numbers: list[int]) -> None:
         """Without waiting long, since a call to a frozen node hangs."""
@@ -169,7 +179,7 @@ class StoreSupervisor:
         access = self._cluster.store_access(job)
         if await _buckets_of(garage, access.key_id):
             return
-        await self._require_all_healed()
+        await self._require_all_to_know_jobs()
         if (buckets := await _buckets_of(garage, access.key_id)) is None:
             key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
             await garage.call("ImportKey", key)
@@ -180,23 +190,29 @@ class StoreSupervisor:
             alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": allow}
             await garage.call("CreateBucket", {"localAlias": alias})
 
-    async def _require_all_healed(self) -> None:
+    async def _require_all_to_know_jobs(self) -> None:
         """Or the bucket might exist after all, and a second would hide its checkpoints."""
         reports = await gather_reports(self._cluster, self._nodes)
         for node, report in zip(self._nodes, reports, strict=True):
-            if node.number in self._connected and not getattr(report, "healed", False):
+            if node.number in self._connected and not getattr(report, "knows_jobs", False):
                 raise CotuneError(f"{node} has not yet caught up with every other store node")
 
     def _describe(self) -> NodeReport:
-        behind = [n for n in range(len(self._nodes)) if n not in self._healed_with | self._excused]
-        needs = tuple(number for number in behind if number not in self._connected)
+        awaited = set(range(len(self._nodes))) - self._excused
+        needs = tuple(sorted(awaited - self._jobs_from - self._connected))
         names = ", ".join(str(self._nodes[number]) for number in needs)
-        fields: dict[str, Any] = {"layout": self._layout, "healed": not behind, "needs": needs}
+        fields: dict[str, Any] = {
+            "layout": self._layout,
+            "needs": needs,
+            "knows_jobs": awaited <= self._jobs_from,
+            "healed": awaited <= self._healed_with,
+        }
         if (free := shutil.disk_usage(self._disk).free) < _NEARLY_FULL_BYTES:
             detail = f"its disk is full: {free >> 20} MiB are free at {self._disk}"
             return NodeReport(state="failing", detail=detail, **fields)
         if self._serving:
             detail = names and f"admits no new job, since {names} may know of one that it forgot"
+            detail = detail or ("" if fields["healed"] else "still comparing with the others")
             return NodeReport(state="serving", detail=detail, **fields)
         if self._failure:
             return NodeReport(state="failing", detail=self._failure, **fields)
