@@ -147,7 +147,8 @@ class YieldingWindow:
         A round trip includes the queues of both directions, so the one that happens to lead would
         otherwise keep the other from filling its link.
         """
-        windows = lag / max(self._bytes, 2 * self.quantum)
+        # Judged just after one of our writes has arrived, level directions differ by half a write.
+        windows = (lag + self.quantum / 2) / max(self._bytes, 2 * self.quantum)
         self._balance = exp(max(-_MOST_CHANGE, min(windows, _MOST_CHANGE)))
 
     def lost(self, now: float) -> None:

@@ -8,8 +8,9 @@ from cotune.core.configuration import Grant
 from cotune.protocol.pacing import Progress, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
-# One write, and also a connection's bytes in flight, may be this share of an interval's grant.
-BURST_SHARE = 1 / 8
+# One write may be this share of an interval's grant, and none starts with as much in flight. So the
+# bucket, a write and all that a socket can hold come to less than a quarter.
+BURST_SHARE = 1 / 16
 LARGEST_WRITE = 1 << 21
 
 _SMALLEST_WRITE = 64

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cotune.protocol.pacing import YieldingWindow, insistence
 from cotune.transport import tcp
-from cotune.transport.pacer import Pacer, wire_bytes
+from cotune.transport.pacer import BURST_SHARE, Pacer, wire_bytes
 
 # How often the kernel's own counts are read while there is traffic.
 _AUDIT_S = 0.01
@@ -152,6 +152,8 @@ class Throttle:
     def _poll(self, now: float) -> None:
         self.read_acknowledgements()
         self._heard_at = now
+        if self._writes and now - self._writes[0].at > self._pacer.interval * BURST_SHARE:
+            self._charged = 0  # Stalled bytes are charged again when the kernel does send them.
         offset = self.written - tcp.unacknowledged(self._socket)
         if self._writes and self._writes[0].end <= offset:
             self._advance(offset, None)
