@@ -1,0 +1,110 @@
+"""The operator's host: it gives commands, and reads the ledger from each etcd member directly."""
+
+import base64
+import json
+import random
+import subprocess
+import time
+import zlib
+
+import msgspec
+import safetensors.numpy
+
+from benchmarks.audit.host import Host, in_background
+from benchmarks.audit.plan import CONTROLLERS, JOBS, PATIENCE_S, PINNED_BITS, sleep_until
+from benchmarks.audit.samples import SIDE, digest
+from cotune.cluster import find_cluster
+
+ETCD_PORT = 7403
+READ_EVERY_S = 0.5
+LAST_READS_S = 2.0
+
+
+class Desk(Host):
+    def run(self) -> None:
+        self._tls = []
+        certificates = find_cluster(self.folder).certificates()
+        for flag, content in zip(("cacert", "cert", "key"), certificates, strict=True):
+            (self.folder / flag).write_bytes(content)
+            self._tls.append(f"--{flag}={self.folder / flag}")
+        for member in CONTROLLERS:
+            in_background(self._read_ledger, member)
+        sleep_until(self.plan.start)
+        for thread in in_background(self._steer), in_background(self._copy_out):
+            thread.join()
+        self._read_back()
+        time.sleep(LAST_READS_S)
+
+    def _read_ledger(self, member: int) -> None:
+        endpoint = f"--endpoints=https://{self.plan.addresses[member]}:{ETCD_PORT}"
+        hasty = "--dial-timeout=1s", "--command-timeout=1s"
+        command = ["etcdctl", endpoint, *self._tls, *hasty, "get", "--prefix", "data/entry/"]
+        known = set()
+        while True:
+            began = time.time()
+            answer = subprocess.run([*command, "--write-out=json"], capture_output=True)
+            if answer.returncode == 0:
+                items = [item["value"] for item in json.loads(answer.stdout).get("kvs", [])]
+                entries = {item: decode(base64.b64decode(item)) for item in items}
+                heads = {e["configuration"]["job"]: e["number"] for e in entries.values()}
+                new = [entry for item, entry in entries.items() if item not in known]
+                self.note("read", began=began, member=member, heads=heads, new=new)
+                known = set(items)
+            time.sleep(READ_EVERY_S)
+
+    def _steer(self) -> None:
+        draw = random.Random(self.plan.seed)
+        while time.time() < self.plan.at(1):
+            job = draw.choice(sorted(PINNED_BITS))
+            setting = [draw.choice(PINNED_BITS[job]), draw.choice([1, 2, 4])]
+            pin = "pin", job, "--bits", setting[0], "--accumulation", setting[1]
+            orders = [(pin, job, setting)] * 6 + [(("unpin", job), job, None)] * 2
+            orders += [(("freeze",), "frozen", True)] + [(("unfreeze",), "frozen", False)] * 3
+            words, what, value = draw.choice(orders)
+            self._ask(*words, sets=what, to=value)
+            self._ask("status")
+
+    def _copy_out(self) -> None:
+        draw = random.Random(self.plan.seed)
+        while time.time() < self.plan.at(1):
+            job = draw.choice([job for job in JOBS if self.plan.at(job.begins) < time.time()]).name
+            self._export(job, job)
+            if draw.random() < 0.3:
+                name = f"{job}-fork-{time.time_ns()}"
+                self._ask("fork", job, "--name", name, "--out", self.folder / name)
+            time.sleep(2)
+
+    def _read_back(self) -> None:
+        """Once the jobs have ended, every kept checkpoint must be there, and each fork's."""
+        jobs = []
+        while time.time() < self.plan.at(1) + PATIENCE_S:
+            jobs = ((self._ask("status") or {}).get("fleet") or {}).get("jobs", [])
+            if jobs and all(job["state"] in ("finished", "forked") for job in jobs):
+                break
+        for job in jobs:
+            name, source = job["name"], job["name"].partition("-")[0]
+            reads = [in_background(self._export, name, source, s) for s in job["checkpoints"]]
+            for thread in reads:
+                thread.join()
+
+    def _export(self, name: str, source: str, step: int | None = None) -> None:
+        folder = self.folder / f"export-{name}-{time.time_ns()}"
+        began, which = time.time(), () if step is None else ("--step", step)
+        if answer := self._ask("export", name, folder, *which, must=step is not None):
+            tensors = safetensors.numpy.load_file(folder / "0.shard").values()
+            [weights] = [digest(tensor) for tensor in tensors if tensor.shape == (SIDE, SIDE)]
+            facts = {"began": began, "newest": step is None, "step": answer["step"]}
+            self.note("export", name=name, job=source, weights=weights, **facts)
+
+    def _ask(self, *words: object, **facts: object) -> dict | None:
+        began, done = time.time(), self.cotune(*words, "--json")
+        answer = json.loads(done.stdout) if done.returncode == 0 else None
+        said = {"words": list(map(str, words)), "answer": answer, "error": done.stderr[-2000:]}
+        self.note("command", began=began, **said, **facts)
+        return answer
+
+
+def decode(value: bytes) -> dict:
+    if value.startswith(b"z"):
+        value = zlib.decompress(value[1:])
+    return msgspec.msgpack.decode(value[1:])

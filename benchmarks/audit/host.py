@@ -1,0 +1,230 @@
+"""Keeps one host's processes running, as systemd or torchrun would, and strikes them on time."""
+
+import contextlib
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from functools import partial
+from pathlib import Path
+from threading import Lock, Thread
+
+from benchmarks.audit import plan as plans
+from benchmarks.audit.plan import CONTROLLERS, JOBS, PODS, STORES, Fault, Plan, log, sleep_until
+
+FIRST_GROUP, FIRST_LEAD_PORT = 52_000, 7500
+COUNT_EVERY_S = 0.25
+FIREWALL = """table inet audit
+delete table inet audit
+table inet audit {
+    set deaf { type ipv4_addr; }
+    set mute { type ipv4_addr; }
+    chain arriving { type filter hook input priority 0; ip saddr @deaf drop; }
+    chain counting { type filter hook output priority 0; }
+    chain leaving { type filter hook postrouting priority 0; ip daddr @mute drop; }
+}"""
+
+
+def nft(script: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def in_background(work, *arguments) -> Thread:
+    thread = Thread(target=work, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class Host:
+    def __init__(self, plan: Plan, number: int, folder: Path, out: Path):
+        self.plan, self.number, self.folder, self.out = plan, number, folder, out
+        self.note = partial(log, out, f"host-{number}", host=number)
+        self._cutting = Lock()
+        nft(FIREWALL)
+
+    def command(self, *words: object) -> list[str]:
+        return [sys.executable, "-m", "cotune", *map(str, words), "--cluster", str(self.folder)]
+
+    def cotune(self, *words: object) -> subprocess.CompletedProcess:
+        return subprocess.run(self.command(*words), capture_output=True, text=True)
+
+    def suffer(self) -> None:
+        for number, fault in enumerate(self.plan.faults()):
+            if fault.at > time.time():
+                sleep_until(fault.at)
+                if self.number in fault.hosts or (fault.leader and self.leads()):
+                    in_background(self.strike, fault, partial(self._struck, number, fault))
+
+    def leads(self) -> bool:
+        return False
+
+    def strike(self, fault: Fault, struck) -> None:
+        """cut: from every host. deafen: one way. orphan: from the controllers only."""
+        hosts = CONTROLLERS if fault.action == "orphan" else range(plans.HOSTS)
+        others = ",".join(self.plan.addresses[host] for host in hosts if host != self.number)
+        sets = ["deaf"] if fault.action == "deafen" else ["deaf", "mute"]
+        with self._cutting:
+            nft("\n".join(f"add element inet audit {name} {{ {others} }}" for name in sets))
+            struck(fault.action)
+            time.sleep(fault.seconds)
+            nft("\n".join(f"flush set inet audit {name}" for name in sets))
+
+    def _struck(self, number: int, fault: Fault, action: str) -> None:
+        facts = {"seconds": fault.seconds, "worker": fault.worker, "leader": self.leads()}
+        self.note("fault", number=number, action=action, **facts)
+
+
+class NodeHost(Host):
+    def run(self) -> None:
+        self._kind = "controller" if self.number in CONTROLLERS else "store"
+        name = f"{self._kind}-{self.number % len(CONTROLLERS)}"
+        self._name, self._log = name, self.out / f"{name}.log"
+        self._disk = self.folder / "nodes" / name / "disk"
+        self._old_disk = self.folder / f"old-{name}"
+        self._busy = Lock()
+        if self.number == 0 and time.time() < self.plan.start:
+            self.cotune("up", "--first", "--detach").check_returncode()
+            self.cotune("down").check_returncode()
+        self._start()
+        in_background(self._copy_disk)
+        in_background(self.suffer)
+        while time.time() < self.plan.at(1) + 2 * plans.PATIENCE_S:
+            time.sleep(1)
+            with self._busy:
+                if (status := self._process.poll()) is not None:
+                    self.note("crash", text=f"{self._name} ended by itself, with status {status}")
+                    self._start()
+        self._process.terminate()
+
+    def leads(self) -> bool:
+        text = self._log.read_bytes()[self._log_start :]
+        return text.rfind(b'"elected"') > text.rfind(b'"term_ended"')
+
+    def strike(self, fault: Fault, struck) -> None:
+        action = fault.action
+        if action in ("cut", "deafen"):
+            return super().strike(fault, struck)
+        if action in ("wipe", "roll back") and not self._may_lose_disk(fault):
+            action = "kill"
+        with self._busy:
+            struck(action)
+            self._signal(signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+            time.sleep(fault.seconds)
+            if action == "pause":
+                return self._signal(signal.SIGCONT)
+            self._process.wait()
+            if action != "kill":
+                lost = self._disk.rename(self.folder / f"lost-{self._name}")
+                if action == "roll back":
+                    self._old_disk.rename(self._disk)
+                shutil.rmtree(self._old_disk, ignore_errors=True)
+                lost.rename(self._old_disk)
+            self._start()
+
+    def _may_lose_disk(self, fault: Fault) -> bool:
+        while time.time() < fault.at + plans.DISK_PATIENCE_S / 2:
+            nodes = json.loads(self.cotune("status", "--json").stdout)["cluster"]["nodes"]
+            kin = [node for node in nodes if node["node"].startswith(self._kind)]
+            if all(node["state"] == "serving" and not node["detail"] for node in kin):
+                return time.time() < fault.at + plans.DISK_PATIENCE_S and self._old_disk.exists()
+        return False
+
+    def _copy_disk(self) -> None:
+        sleep_until(self.plan.start + plans.WARM_UP_S)
+        with self._busy:
+            if self._disk.exists() and not self._old_disk.exists():
+                self._signal(signal.SIGSTOP)
+                subprocess.run(["cp", "-a", self._disk, self._old_disk], check=False)
+                self._signal(signal.SIGCONT)
+
+    def _start(self) -> None:
+        with self._log.open("ab") as output:
+            self._log_start = output.tell()
+            command = self.command("node", self._name)
+            self._process = subprocess.Popen(command, stderr=output, process_group=0)
+
+    def _signal(self, how: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, how)
+
+
+class PodHost(Host):
+    def run(self) -> None:
+        self._pod, self._workers, self._busy = PODS.index(self.number), {}, {}
+        # Forking from a server that has imported torch saves seconds at each restart.
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload(["torch._dynamo", "benchmarks.audit.client"])
+        self._context.Process().start()
+        in_background(self._count_bytes)
+        in_background(self.suffer)
+        for thread in [in_background(self._launch, job) for job in JOBS if self._pod in job.pods]:
+            thread.join(self.plan.at(1) + plans.PATIENCE_S - time.time())
+
+    def strike(self, fault: Fault, struck) -> None:
+        if fault.action in ("cut", "orphan"):
+            return super().strike(fault, struck)
+        if fault.worker not in self._workers:
+            return
+        with self._busy[fault.worker]:
+            pid = self._workers[fault.worker].pid
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
+                struck(fault.action)
+                if fault.action == "replace":
+                    self._start(*fault.worker)
+                time.sleep(fault.seconds / 2 if fault.action == "kill" else fault.seconds)
+                if fault.action != "kill":
+                    os.kill(pid, signal.SIGCONT)
+
+    def _launch(self, job: plans.JobPlan) -> None:
+        sleep_until(self.plan.at(job.begins))
+        while self.cotune("ticket", job.name, "--out", self.folder / job.name).returncode:
+            time.sleep(1)
+        ranks = [rank for rank, pod in enumerate(job.pods) if pod == self._pod]
+        for thread in [in_background(self._keep, job.name, rank) for rank in ranks]:
+            thread.join()
+
+    def _keep(self, name: str, rank: int) -> None:
+        busy = self._busy[name, rank] = Lock()
+        self._start(name, rank)
+        while (status := self._workers[name, rank].exitcode) != 0:
+            with busy:
+                if status is not None and not self._workers[name, rank].is_alive():
+                    self._start(name, rank)
+            time.sleep(0.1)
+
+    def _start(self, name: str, rank: int) -> None:
+        from benchmarks.audit.client import work
+
+        index = [job.name for job in JOBS].index(name)
+        job = JOBS[index]
+        environment = {
+            "RANK": str(rank),
+            "WORLD_SIZE": str(len(job.pods)),
+            "MASTER_ADDR": self.plan.addresses[PODS[job.pods[0]]],
+            "COTUNE_PORT": str(FIRST_LEAD_PORT + index),
+            "COTUNE_POD": str(self._pod),
+            "COTUNE_TICKET": str(self.folder / name),
+        }
+        arguments = job, rank, self.plan.at(job.ends), FIRST_GROUP + index, self.out, environment
+        process = self._context.Process(target=work, args=arguments, daemon=True)
+        process.start()
+        self._workers[name, rank] = process
+
+    def _count_bytes(self) -> None:
+        across = [host for host in PODS if host != self.number] + list(STORES if self._pod else ())
+        addresses = ",".join(self.plan.addresses[host] for host in across)
+        for group, job in enumerate(JOBS, FIRST_GROUP):
+            rule = f'ip daddr {{ {addresses} }} meta skgid {group} counter name "n_{job.name}"'
+            nft(f"add counter inet audit n_{job.name}\nadd rule inet audit counting {rule}")
+        while True:
+            began = time.time()
+            listing = subprocess.check_output(["nft", "-j", "list counters table inet audit"])
+            counters = [item["counter"] for item in json.loads(listing)["nftables"][1:]]
+            sent = {counter["name"].removeprefix("n_"): counter["bytes"] for counter in counters}
+            self.note("bytes", began=began, pod=self._pod, sent=sent)
+            time.sleep(COUNT_EVERY_S)

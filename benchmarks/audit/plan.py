@@ -1,0 +1,113 @@
+"""The hosts, jobs and faults of a run. Every host derives them alike, and so needs no orders."""
+
+import json
+import random
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+CONTROLLERS, STORES, PODS, OPERATOR = (0, 1, 2), (3, 4, 5), (6, 7, 8), 9
+HOSTS = OPERATOR + 1
+FLEET_CAP = 1e6
+CONTROL_INTERVAL_S = 1.0
+# No fault begins this soon after the start of the run, or before the end of what it strikes.
+WARM_UP_S, CALM_S = 12.0, 10.0
+LONGEST_FAULT_S = 5.0
+# A disk is lost only if its kin are all serving, as the docs require, within this long.
+DISK_PATIENCE_S = 8.0
+PATIENCE_S = 90.0
+
+
+class JobPlan(NamedTuple):
+    name: str
+    # Each rank's pod. The store is in pod 0, so a job outside it uploads within its grant.
+    pods: tuple[int, ...]
+    options: dict
+    # As shares of the run. Jobs that come and go make the others' grants rise and fall.
+    begins: float = 0.0
+    ends: float = 1.0
+    # Its loss is NaN at fewer bits than this, which the tuner must find out and remember.
+    needs_bits: float = 0.0
+
+
+JOBS = (
+    JobPlan("exact", (0, 0, 1, 1), {"mode": "rate-only"}),
+    JobPlan("wide", (2, 0, 1, 2), {"min_bits": 1}),
+    JobPlan("far", (1, 2, 2), {}),
+    JobPlan("fragile", (0, 2), {}, begins=0.1, needs_bits=16),
+    JobPlan("early", (1, 0), {"min_bits": 16}, begins=0.15, ends=0.45),
+    JobPlan("late", (2, 1), {"min_bits": 16}, begins=0.55, ends=0.8),
+)
+PINNED_BITS = {"wide": (32, 16, 8, 4, 2, 1), "far": (32, 32, 16, 8, 4, 1, 0.5, 0.125)}
+
+
+class Fault(NamedTuple):
+    at: float
+    seconds: float
+    action: str
+    hosts: tuple[int, ...] = ()
+    # Also strikes whichever controller leads.
+    leader: bool = False
+    worker: tuple[str, int] | None = None
+
+
+@dataclass(frozen=True)
+class Plan:
+    addresses: list[str]
+    seed: int
+    start: float
+    seconds: float
+
+    def at(self, share: float) -> float:
+        return self.start + share * self.seconds
+
+    def cluster_file(self) -> str:
+        lines = ["[checkpoints]", "pod = 0"]
+        for table, hosts in ("controllers", CONTROLLERS), ("stores", STORES):
+            lines += [f'[[{table}]]\nhost = "{self.addresses[host]}"' for host in hosts]
+        lines += [f'[[pods]]\nspine = "100 Mb/s"\nfleet_cap = "{FLEET_CAP * 8e-6:g} Mb/s"'] * 3
+        return "\n".join(lines)
+
+    def faults(self) -> list[Fault]:
+        draw = random.Random(self.seed)
+        streams = self._on_nodes(draw, CONTROLLERS), self._on_nodes(draw, STORES)
+        faults = [fault for stream in (*streams, self._on_workers(draw)) for fault in stream]
+        return sorted(faults, key=lambda fault: fault.at)
+
+    def _on_nodes(self, draw: random.Random, kin: tuple[int, ...]) -> Iterator[Fault]:
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(3, 9)) < self.at(1) - CALM_S:
+            seconds = draw.uniform(0.2, LONGEST_FAULT_S)
+            action = draw.choice(["kill", "kill", "pause", "cut", "deafen", "wipe", "roll back"])
+            if action in ("wipe", "roll back"):
+                yield Fault(at, seconds / 2, action, (draw.choice(kin),))
+                at += DISK_PATIENCE_S / 2
+                continue
+            leader = kin == CONTROLLERS and draw.random() < 0.6
+            count = draw.choice([0, 0, 1] if leader else [1, 1, 2, 3])
+            yield Fault(at, seconds, action, tuple(draw.sample(kin, count)), leader)
+
+    def _on_workers(self, draw: random.Random) -> Iterator[Fault]:
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(1, 5)) < self.at(1) - CALM_S:
+            seconds = draw.uniform(0.2, LONGEST_FAULT_S)
+            job = draw.choice(
+                [j for j in JOBS if self.at(j.begins) < at < self.at(j.ends) - CALM_S]
+            )
+            action = draw.choice(["kill"] * 4 + ["pause", "pause", "replace", "cut", "orphan"])
+            # A paused lead still holds its port, so on one host only the others can be replaced.
+            lead = action != "replace" and draw.random() < 0.5
+            rank = 0 if lead else draw.randrange(1, len(job.pods))
+            yield Fault(at, seconds, action, (PODS[job.pods[rank]],), worker=(job.name, rank))
+
+
+def log(folder: Path, writer: str, kind: str, **fields: object) -> None:
+    """One write a line, so that a kill loses nothing that was logged."""
+    with (folder / f"{writer}.jsonl").open("a") as file:
+        file.write(json.dumps({"kind": kind, "at": time.time(), **fields}) + "\n")
+
+
+def sleep_until(when: float) -> None:
+    time.sleep(max(0.0, when - time.time()))

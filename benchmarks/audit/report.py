@@ -1,0 +1,78 @@
+"""Judges a record, and then spoiled copies of it, to show that each check can fail."""
+
+import json
+from collections import Counter
+from pathlib import Path
+
+from benchmarks.audit import spoilers
+from benchmarks.audit.plan import CONTROLLERS, JOBS
+from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
+from benchmarks.audit.record import JobRecord, Record
+
+BINDING_SHARE = 0.8
+BREACHES_SHOWN = 3
+
+
+def report(folder: Path, as_json: bool) -> bool:
+    lines = [line for path in folder.rglob("*.jsonl") for line in path.read_text().splitlines()]
+    text = f"[{','.join(lines)}]"
+    record, verdicts = Record(json.loads(text)), {}
+    for promise in (*OF_EACH_JOB, *OF_THE_CLUSTER):
+        evidence, breaches = weigh(promise, record)
+        spoiled = Record(json.loads(text))
+        getattr(spoilers, promise.__name__)(spoiled)
+        noticed = len(weigh(promise, spoiled)[1]) > len(breaches)
+        verdicts[promise.__name__] = {
+            "evidence": evidence,
+            "breaches": breaches,
+            "can_fail": noticed,
+        }
+    summary = {"promises": verdicts, **tally(record)}
+    print(json.dumps(summary, indent=2)) if as_json else show(**summary)
+    return all(each["can_fail"] and not each["breaches"] for each in verdicts.values())
+
+
+def weigh(promise, record: Record) -> tuple[int, list[str]]:
+    if promise in OF_THE_CLUSTER:
+        findings = list(promise(record))
+    else:
+        jobs = [JobRecord(record, plan) for plan in JOBS]
+        findings = [text and f"{job.name}: {text}" for job in jobs for text in promise(job)]
+    return len(findings), list(dict.fromkeys(filter(None, findings)))
+
+
+def tally(record: Record) -> dict[str, Counter]:
+    struck = {fault["number"]: fault for fault in record.of("fault")}.values()
+    jobs = [JobRecord(record, plan) for plan in JOBS]
+    shares = [sent / allowed for job in jobs for *_, sent, allowed in rate_windows(job)]
+    return {
+        "faults": Counter(f"{fault['action']} {_victim(fault)}" for fault in struck),
+        "rounds by bits": Counter(f"{r[0]['setting'][0]:g}" for job in jobs for r in job.rounds),
+        "entries": Counter(entry.kind for job in jobs for entry in job.entries),
+        "rate windows": Counter("bound" if s > BINDING_SHARE else "slack" for s in shares),
+        "commands": Counter(
+            command["words"][0] + ("" if command["answer"] else " unanswered")
+            for command in record.of("command")
+        ),
+    }
+
+
+def _victim(fault: dict) -> str:
+    if fault["worker"]:
+        return "worker" if fault["worker"][1] else "lead"
+    return (
+        "leader" if fault["leader"] else "controller" if fault["host"] in CONTROLLERS else "store"
+    )
+
+
+def show(promises: dict, **counts: Counter) -> None:
+    for name, counted in counts.items():
+        print(
+            f"{name}, {counted.total()}:", ", ".join(f"{k} {n}" for k, n in sorted(counted.items()))
+        )
+    print(f"\n{'promise':<30} evidence  breaches  spoiled record")
+    for name, verdict in promises.items():
+        spoiled = "caught" if verdict["can_fail"] else "NOT CAUGHT"
+        print(f"{name:<30} {verdict['evidence']:>8}  {len(verdict['breaches']):>8}  {spoiled}")
+        for breach in verdict["breaches"][:BREACHES_SHOWN]:
+            print(f"    {breach:.600}")

@@ -1,0 +1,91 @@
+"""For each promise, an edit of the record that breaks it. The judge must notice every one."""
+
+from benchmarks.audit.record import Record
+
+
+def _entries(record: Record, job: str) -> list[dict]:
+    entries = (entry for read in record.of("read") for entry in read["new"])
+    return [entry for entry in entries if entry["configuration"]["job"] == job]
+
+
+def one_configuration_a_round(record):
+    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1]
+
+
+def right_sum(record):
+    gots = record.of("got", job="exact", rank=1, outcome="applied")
+    gots[9]["sum"] = gots[8]["sum"]
+
+
+def each_sample_once(record):
+    sends = record.of("sent", job="exact", rank=1)
+    sends[9]["samples"] = sends[8]["samples"]
+
+
+def saved_settings_only(record):
+    """A switch lands one step early, on every worker alike."""
+    sends = record.of("sent", job="wide")
+    switch = next(sent for sent in sends if sent["setting"] != sends[0]["setting"])
+    for sent in sends:
+        if sent["step"] == switch["step"] - 1:
+            sent["setting"] = switch["setting"]
+
+
+def no_version_skipped(record):
+    for entry in _entries(record, "wide"):
+        if entry["configuration"]["version"] == 2:
+            entry["configuration"]["setting"] = [32.0, 3]
+
+
+def trains_on_without_controller(record):
+    for sent in record.of("sent", job="exact"):
+        sent["setting"] = [16.0, 1]
+
+
+def restarts_from_newest(record):
+    for restore in record.of("restore"):
+        restore["step"] = max(0, restore["step"] - 1)
+
+
+def checkpoints_can_be_read(record):
+    record.of("export")[-1]["step"] -= 1
+
+
+def within_grant(record):
+    for count in record.of("bytes", pod=1):
+        count["sent"]["exact"] *= 1.3
+
+
+def bad_settings_stay_ruled_out(record):
+    entries = _entries(record, "fragile")
+    for entry in entries:
+        entry["configuration"]["setting"] = entries[0]["configuration"]["setting"]
+
+
+def pins_are_obeyed(record):
+    for command in record.of("command"):
+        if command["words"][0] == "pin":
+            command["to"] = [32.0, 3]
+
+
+def every_job_finishes(record):
+    record.of("finish")[-1]["step"] -= 1
+
+
+def nothing_saved_is_lost(record):
+    record.of("read")[-1]["heads"]["early"] -= 1
+
+
+def within_fleet_cap(record):
+    for entry in _entries(record, "exact"):
+        entry["configuration"]["grant"]["ceiling"] *= 1.1
+
+
+def commands_hold(record):
+    for command in record.of("command"):
+        if command["words"] == ["status"] and command["answer"]:
+            command["answer"]["fleet"]["frozen"] = True
+
+
+def nodes_stay_up(record):
+    record.add({"kind": "crash", "at": 0.0, "text": "a node ended by itself"})
