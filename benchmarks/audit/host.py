@@ -140,6 +140,8 @@ class NodeHost(Host):
                 self._signal(signal.SIGSTOP)
                 subprocess.run(["cp", "-a", self._disk, self._old_disk], check=False)
                 self._signal(signal.SIGCONT)
+                # Or a loss of power after a roll back would take what the node believes is synced.
+                subprocess.run(["find", self._old_disk, "-exec", "sync", "{}", "+"], check=False)
 
     def _start(self) -> None:
         with self._log.open("ab") as output:
