@@ -1,5 +1,6 @@
 import asyncio
 import os
+import random
 import re
 from pathlib import Path
 
@@ -60,6 +61,12 @@ def test_a_generated_file_gives_back_its_fleet(tmp_path):
 def test_a_mistake_is_named(tmp_path, old, new, message):
     with pytest.raises(InputError, match=f"cluster.toml: .*{message}"):
         cluster_of(EXAMPLE.replace(old, new), tmp_path)
+
+
+def test_clusters_that_have_not_started_get_different_ports(tmp_path, monkeypatch):
+    monkeypatch.setattr(random.SystemRandom, "sample", lambda _, ports, count: ports)
+    first, second = (create_cluster(tmp_path / name) for name in "ab")
+    assert set(first.controllers).isdisjoint(second.controllers)
 
 
 def test_a_private_file_never_replaces_a_link_or_a_pipe(tmp_path):

@@ -182,7 +182,15 @@ def _free_ports(count: int) -> int:
         try:
             for port in range(first, first + count):
                 socket.create_server((LOOPBACK, port)).close()
+            _reserve(first)
         except OSError:
             continue
         return first
     raise CotuneError(f"found no {count} free ports in a row on {LOOPBACK}")
+
+
+def _reserve(first: int) -> None:
+    """Keep other new clusters off these ports until this process ends; ours are not yet bound."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        claim.bind(f"\0cotune-ports-{first}")
+        claim.detach()
