@@ -99,6 +99,7 @@ SPOILED = {
     "saved-first": [
         ("never saved", [*sound(), *applied(10, 2, 8, 3)]),
         ("before it was saved", edit(ev.EntrySaved, lambda e: e.entry.number == 3, at=4.5)),
+        ("unsaved version 0", [*sound(), ev.GrantHeard(6.5, "job", 0, 0, 0, 1.0)]),
         ("going back", [*sound(), *applied(5.5, 1, 6, 1)]),
         ("was replaced", [*sound(), saved(9, 5, "generation", 2, 3, 5, checkpoint=4)]),
         ("follows entry 5", [*sound(), saved(9, 7, "change", 2, 3, 9, checkpoint=4)]),
@@ -127,14 +128,7 @@ SPOILED = {
     "send-rate": [
         ("ran ahead", [*without(ev.SpineCounted), *counts(lambda at: 1e6)]),
         ("ran ahead", [*without(ev.SpineCounted), *counts(lambda at: 1.1e5)]),
-        (
-            "ran ahead",
-            [
-                *without(ev.SpineCounted),
-                ev.GrantHeard(2.2, "job", 0, 0, 1, 1.0),
-                *counts(lambda at: 1e6),
-            ],
-        ),
+        ("higher ceiling", [*sound(), ev.GrantHeard(6.5, "job", 0, 0, 1, 1.0)]),
         ("higher ceiling", without(ev.GrantHeard, lambda e: e.version == 2)),
     ],
 }
@@ -146,6 +140,12 @@ SPOILED = {
 )
 def test_a_spoiled_history_is_caught(promise, words, events):
     assert any(v.promise == promise and words in v.text for v in judge(events).violations)
+
+
+def test_a_replaced_gateway_that_wakes_does_not_speak_for_its_successor():
+    successor = ev.GrantHeard(6, "job", 0, 0, 2, 1.0, generation=2)
+    woken = ev.GrantHeard(6.5, "job", 0, 0, 1, 1.0, generation=1)
+    assert judge([*sound(), successor, woken]).violations == []
 
 
 def test_a_burst_within_one_interval_is_no_breach():

@@ -123,6 +123,8 @@ class GrantHeard(Event, frozen=True):
     pod: int
     version: int
     share: float
+    # Tells a replaced process from its successor. The simulator has no such pair, and leaves it 0.
+    generation: int = 0
 
 
 # Written by the job lead.

@@ -169,8 +169,10 @@ class Rounds:
     def _obey(self, obey: Obey) -> None:
         self.exchange.obey(obey.grant)
         if self._share is not None:
-            place = self._placement
-            self._recorder.record(GrantHeard, place.rank, place.pod, obey.version, self._share)
+            place, generation = self._placement, self.stamp.generation
+            self._recorder.record(
+                GrantHeard, place.rank, place.pod, obey.version, self._share, generation
+            )
 
     def _commit(self, commit: Committed) -> None:
         if commit.result_finite and not commit.non_finite_ranks:

@@ -36,21 +36,21 @@ class Ceilings:
 def check_rates(job: JobEvidence, verdict: Verdict) -> None:
     if not job.log:
         return
-    in_order = _without_stale(job.heard)
-    _check_hearing(job, in_order, verdict)
+    current = _without_replaced(job.heard)
+    _check_hearing(job, current, verdict)
     for pod, counts in job.counted.items():
         # The simulator speaks for all of a job's gateways through rank 0.
-        heard = [event for event in in_order if event.pod == pod] or in_order
+        heard = [event for event in current if event.pod == pod] or current
         _check_counts(job, counts, Ceilings(job, heard), verdict)
 
 
-def _without_stale(heard: list[GrantHeard]) -> list[GrantHeard]:
-    """A replaced gateway that wakes from a pause may log an old version. That grants nothing."""
+def _without_replaced(heard: list[GrantHeard]) -> list[GrantHeard]:
+    """A replaced gateway that wakes from a pause may log late, but not for its successor."""
     newest: dict[int, int] = {}
     kept = []
     for event in heard:
-        if event.version >= newest.get(event.rank, 0):
-            newest[event.rank] = event.version
+        if event.generation >= newest.get(event.rank, 0):
+            newest[event.rank] = event.generation
             kept.append(event)
     return kept
 
