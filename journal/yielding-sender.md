@@ -38,6 +38,12 @@ a gateway can see which one trails. Feeding that into the target put one integra
 with one job it swung every 150 ms and reached only 0.78 to 0.84 of the link. Scaling the window
 directly (`2845571`) gave 0.99 to 1.01.
 
+Where tenants have priority, one packet of ours can wait several buffers' time behind theirs. With
+the delay target scaled to three buffers, the median transfer was at the link's limit, which hid a
+tail: on a busy machine the mean of 42 transfers was 611 ms for a limit of 430, and the worst 1,307.
+With eight buffers and a gentler levelling of the directions they were 424 and 446. A longer
+retransmission timeout, my first guess, changed nothing.
+
 ## What failed
 
 - **A gain of 3.5**, to react sooner, lowered use to 0.87 through oscillation.
@@ -55,11 +61,14 @@ directly (`2845571`) gave 0.99 to 1.01.
 
 ## The token bucket
 
-`benchmarks/grants.py` and the live check found three ways past a grant:
+`benchmarks/grants.py` and the live check found four ways past a grant:
 
 - Retransmissions were booked against the idle time before them. After a partition, a sender at its
   full grant stayed 0.4 s ahead for 4 s. They are now repaid when they are seen.
 - A write that had been paid for before a thousandfold cut still left after it. It is now forfeit.
+- With writes of an eighth of an interval's grant, bytes paid for before a partition could still put a
+  sender over a quarter ahead when it healed: for up to 2.6 s, in 2 of 8 runs. Writes are now a
+  sixteenth, and stalled bytes are charged again.
 - Reading the code for that check showed that a job in one pod had no gateway, so its checkpoints
   crossed the spine unpaced. Its head is now one.
 

@@ -18,8 +18,9 @@ from cotune.exchange.stand_in import StandInAttempt
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 
-# Where other tenants are served first, our queue costs them nothing, and it drains more slowly.
-_PROTECTED_BUFFERS = 3.0
+# Where other tenants are served first, our queue costs them nothing, and a packet of ours may
+# wait several buffers' time behind theirs even if it is the only one.
+_PROTECTED_BUFFERS = 8.0
 
 
 class Exchange:

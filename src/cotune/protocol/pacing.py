@@ -62,6 +62,8 @@ _TARGET_PER_E_FOLD = 0.05
 _LEAST_TARGET, _MOST_TARGET = 0.1, 1.0
 # The most that a window grows or shrinks in a round trip, in e-folds: about twofold.
 _MOST_CHANGE = 0.7
+# E-folds of window for each window of lag. At 1 the two directions begin to swing.
+_LEVELLING_GAIN = 0.6
 _RESTART_SHARE = 1 / 16
 _LONGEST_PAUSE_S = 0.5
 # A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
@@ -149,7 +151,7 @@ class YieldingWindow:
         """
         # Judged just after one of our writes has arrived, level directions differ by half a write.
         windows = (lag + self.quantum / 2) / max(self._bytes, 2 * self.quantum)
-        self._balance = exp(max(-_MOST_CHANGE, min(windows, _MOST_CHANGE)))
+        self._balance = exp(max(-_MOST_CHANGE, min(_LEVELLING_GAIN * windows, _MOST_CHANGE)))
 
     def lost(self, now: float) -> None:
         """A loss shows that a queue is full, even to a sender that has never seen it empty."""
