@@ -1,6 +1,7 @@
 """Runs a scenario live, from the first namespace to the last event of its history."""
 
 import asyncio
+import errno
 import itertools
 import signal
 import tempfile
@@ -10,6 +11,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
 
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import Ticket
 from cotune.history.events import FORMAT, RunEnded, RunStarted
 from cotune.history.files import HistoryWriter
@@ -61,6 +63,10 @@ def run_scenario(
             return asyncio.run(_until_signalled(work))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+            raise CotuneError(f"the disk of {out} is full; a larger --scale needs less") from None
 
 
 def _build_network(scenario: Scenario, machines: Machines | None) -> Edge:
