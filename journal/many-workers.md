@@ -21,6 +21,5 @@ Larkspur on two cores (4,480 workers in about 900 processes, for three minutes, 
 | workers' niceness | result |
 | --- | --- |
 | 5 | the hundreds of workers outweighed the services: 6 needless elections, and the store missed its quorum |
-| such that a core's workers together weigh as much as one service (19 here) | none of either. **Chosen** |
-
-A fixed 19 would starve a small run that shares its machine with other programs.
+| 19, from the number of processes a core | none of either. But in the full-size run, which has cores to spare, workers this nice straggled behind any busy neighbour: a crossing took 0.25 to 0.35 s against 0.10 to 0.17 |
+| from how far the workers' CPU demand overfills the cores: 18 here, 5 at full size on 32 cores, 0 in the demo | **Chosen** |
