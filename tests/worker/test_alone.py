@@ -190,6 +190,22 @@ def test_strangers_are_turned_away_and_the_job_goes_on():
     asyncio.run(main())
 
 
+def test_a_job_launched_twice_keeps_its_running_workers(tmp_path, caplog):
+    async def main():
+        placements, trainers = places([0, 0], history=tmp_path), [Held(0, 2, 5), Toy(1, 2, 5)]
+        job = asyncio.gather(*map(launch, placements, trainers))
+        await trainers[0].arrived.wait()
+        second = launch(placements[1], Toy(1, 2, 5))
+        while "launched twice" not in caplog.text and not job.done():
+            await asyncio.sleep(0.01)
+        second.cancel()
+        trainers[0].go.set()
+        await job
+        assert trainers[1].accumulated == [1, 2, 3, 4, 5]
+
+    asyncio.run(main())
+
+
 def test_waiting_for_an_absent_worker_ends_with_its_name():
     (error,) = run_all(places([0, 0, 0], patience=1.0)[:1], [Toy(0, 3, 1)])
     assert "ranks [1, 2] have been out of reach" in str(error)

@@ -118,7 +118,11 @@ class Stop(Message, frozen=True):
     why: str
 
 
-ToLead = Hello | Present | Uploaded | Finished | Stop
+class Ping(Message, frozen=True):
+    """Another process claims this rank. The lead asks the holder, which says it back if it runs."""
+
+
+ToLead = Hello | Present | Uploaded | Finished | Stop | Ping
 
 
 # From the lead straight to a rank.
@@ -144,4 +148,4 @@ class Start(Message, frozen=True):
     checkpoint_source: Address | None
 
 
-FromLead = RollCall | Start | Finished | Stop
+FromLead = RollCall | Start | Finished | Stop | Ping

@@ -7,12 +7,14 @@ from collections.abc import Callable
 
 import msgspec
 
-from cotune.protocol.round_messages import Finished, Hello, Present, Stop, ToLead, Uploaded
+from cotune.protocol.round_messages import Finished, Hello, Ping, Present, Stop, ToLead, Uploaded
 from cotune.protocol.round_roster import Mail, Roster
 from cotune.transport import Channel, ChannelClosed
 
 # How long a lead that is done waits for the last ranks to hear of it.
 FAREWELL_S = 10.0
+# A connected process that does not answer for this long loses its rank to one that claims it.
+HOLDER_SILENT_S = 3.0
 
 _decode = msgspec.msgpack.Decoder(ToLead).decode
 _log = logging.getLogger(__name__)
@@ -30,9 +32,12 @@ class Gathering:
         self._on_answer, self._on_uploaded = on_answer, on_uploaded
         self._clock = asyncio.get_running_loop().time
         self._channels: dict[int, Channel] = {}
+        self._processes: dict[int, int] = {}
+        # Set when the rank's holder answers a ping, or goes.
+        self._pings: dict[int, asyncio.Event] = {}
         self._away_since = dict.fromkeys(range(workers), self._clock())
         self._to_see_off: set[int] = set()
-        self._all_gone = asyncio.Event()
+        self._ending, self._all_gone = asyncio.Event(), asyncio.Event()
 
     def away_longer_than(self, seconds: float) -> list[int]:
         before = self._clock() - seconds
@@ -45,6 +50,7 @@ class Gathering:
 
     async def see_off(self) -> None:
         """Wait until every rank has heard that the job is over."""
+        self._ending.set()
         self._leave(0)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAREWELL_S):
@@ -52,6 +58,12 @@ class Gathering:
 
     async def attend(self, channel: Channel) -> None:
         hello = msgspec.msgpack.decode(await channel.receive(), type=Hello)
+        if await self._is_held_by_another(hello):
+            _log.warning("a second process wants rank %d; was the job launched twice?", hello.rank)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._ending.wait(), HOLDER_SILENT_S)
+            if not self._ending.is_set():
+                return  # It dials again, in case the holder is about to go.
         if refusal := self._roster.refusal(hello):
             _log.warning("turned a worker away: %s", refusal.why)
             channel.send(msgspec.msgpack.encode(refusal))
@@ -59,7 +71,7 @@ class Gathering:
         rank = hello.rank
         if earlier := self._channels.get(rank):
             earlier.abort()
-        self._channels[rank] = channel
+        self._channels[rank], self._processes[rank] = channel, hello.process
         self._away_since.pop(rank, None)
         self._to_see_off.add(rank)
         self.post(self._roster.hello(hello))
@@ -77,6 +89,22 @@ class Gathering:
                 del self._channels[rank]
                 self._away_since[rank] = self._clock()
                 self._roster.disconnected(rank)
+                self._settle_ping(rank)
+
+    async def _is_held_by_another(self, hello: Hello) -> bool:
+        """A job launched twice by mistake must not evict its own healthy workers."""
+        rank, holder = hello.rank, self._channels.get(hello.rank)
+        if holder is None or self._processes[rank] == hello.process or self._roster.refusal(hello):
+            return False
+        settled = self._pings.setdefault(rank, asyncio.Event())
+        self.post([(rank, Ping())])
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(settled.wait(), HOLDER_SILENT_S)
+        return settled.is_set() and self._channels.get(rank) is holder
+
+    def _settle_ping(self, rank: int) -> None:
+        if settled := self._pings.pop(rank, None):
+            settled.set()
 
     def _handle(self, rank: int, message: ToLead) -> None:
         match message:
@@ -85,6 +113,8 @@ class Gathering:
                 self._on_answer()
             case Uploaded():
                 self._on_uploaded(message)
+            case Ping():
+                self._settle_ping(rank)
             case Stop() | Finished():
                 self.post(self._roster.end_job(message))
                 self._leave(rank)

@@ -11,6 +11,7 @@ from cotune.protocol.round_messages import (
     Finished,
     FromLead,
     Hello,
+    Ping,
     Present,
     RollCall,
     Start,
@@ -95,6 +96,8 @@ class Member:
                     await self._answer(order)
                 case Start():
                     self._start(order)
+                case Ping():
+                    self._send(order)
                 case Finished() | Stop():
                     return order
 
