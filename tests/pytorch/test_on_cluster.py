@@ -19,7 +19,7 @@ from cotune.history.files import read_history
 from cotune.torch import Job
 from tests.pytorch import restarting
 from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import Line, classifier, plain_pytorch, weights
+from tests.pytorch.toys import Line, classifier, line_job, plain_pytorch, weights
 
 
 @pytest.fixture(scope="module")
@@ -167,3 +167,22 @@ def test_a_long_evaluation_on_rank_0_aborts_nothing(cotune, tmp_path):
     pair = launcher(cotune, tmp_path, "evaluating")
     assert pair.run(evaluate_on_rank_0, 7) == [["applied"] * 3] * 2
     assert not any(isinstance(event, RoundAborted) for event in read_history(tmp_path / "history"))
+
+
+def samples_by_step(epochs):
+    model, job = line_job([[1], [2], [3], [4]], epochs=epochs, pin=(32, 1))
+    taken = []
+    for step in job.steps():
+        taken.append(list(step))
+        step.commit()
+    return taken
+
+
+def test_launching_a_finished_job_again_offers_no_step_and_passes_no_data(cotune, tmp_path):
+    pair = launcher(cotune, tmp_path, "again")
+    one_epoch = [[[[1]], [[3]]], [[[2]], [[4]]]]
+    assert [pair.run(samples_by_step, epochs) for epochs in (1, 1, 2)] == [
+        one_epoch,
+        [[], []],
+        one_epoch,
+    ]

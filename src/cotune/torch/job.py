@@ -146,6 +146,9 @@ class Job(Generic[Batch]):
             engine = stack.enter_context(closing(self._engine(stack)))
             while (setting := engine.next_step()) is not None:
                 step = Step(self._learner, engine, setting, self._on_commit)
+                if self._learner.state.progress.finished:
+                    step.commit()  # Launched again after its end: an empty round ends it.
+                    continue
                 yield step
                 if not step.committed:
                     raise CotuneError("the last step was left without step.commit()")

@@ -1,5 +1,6 @@
 """One worker's side of a step, on the user's thread, whatever carries the exchange."""
 
+import logging
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -19,6 +20,8 @@ from cotune.torch.statistics import Statistics
 from cotune.torch.tally import Tally, spread
 from cotune.torch.updates import Goal, StepResult, Updater
 from cotune.worker.trainer import Commit, Contribution
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -41,7 +44,11 @@ class Learner(Generic[Batch]):
 
     def restore(self, shards: Sequence[bytes]) -> None:
         self.state.load(shards)
-        self.state.progress.finished = self.goal.met(self.state.progress)
+        progress = self.state.progress
+        progress.finished = self.goal.met(progress)
+        if self.rank == 0 and progress.step:
+            news = "has already finished" if progress.finished else "resumes"
+            _log.warning("the job %s, from the checkpoint of step %d", news, progress.step)
         self.stop_requested = False
         self.updater.reset()
         self._forget_statistics()
@@ -94,10 +101,8 @@ class Learner(Generic[Batch]):
             self.buffers.undo()
         self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
 
-        if tally.more:
-            progress.position += setting.accumulation * self.workers
-        elif not progress.finished:
-            progress.epoch, progress.position = progress.epoch + 1, 0
+        if not progress.finished:
+            progress.pass_data(setting.accumulation * self.workers, epoch_ends=not tally.more)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         return result, self._signals(result, tally)
 

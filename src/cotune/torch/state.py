@@ -35,6 +35,12 @@ class Progress(msgspec.Struct):
     noise_scale: float | None = None
     finished: bool = False
 
+    def pass_data(self, micro_batches: int, epoch_ends: bool) -> None:
+        if epoch_ends:
+            self.epoch, self.position = self.epoch + 1, 0
+        else:
+            self.position += micro_batches
+
 
 class TrainingState:
     def __init__(self, parts: Mapping[str, Stateful], weights: Sequence[Tensor]) -> None:
