@@ -120,7 +120,7 @@ def test_a_trace_stays_bounded_and_keeps_its_progress_through_merges_and_rewinds
 
 def chances(failed, traces=(), after=None):
     failures = [Failure("job", each, "diverged", 100, 2.5, 0.5, 0.0, after) for each in failed]
-    return dict(zip(GRID.settings, suspicion(GRID, failures, traces).chance, strict=True))
+    return dict(zip(GRID.settings, suspicion(GRID, failures, traces), strict=True))
 
 
 def test_failures_cast_suspicion_on_the_cause_that_explains_them_all():

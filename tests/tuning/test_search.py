@@ -159,3 +159,18 @@ def test_one_jobs_wild_signals_leave_every_decision_sound(value):
 def test_a_policy_that_cannot_be_made_says_why(name, cause):
     with pytest.raises(InputError, match=cause):
         make_policy(name, FLEET)
+
+
+def test_a_job_that_diverges_at_once_on_every_quantised_rung_is_soon_given_floating_point():
+    ladder = (32.0, 16.0, 8.0, 4.0, 2.0, 1.0, 0.5, 0.25, 0.125, 0.0625)
+    offered = tuple(Setting(bits, 2**power) for bits in ladder for power in range(6))
+    policy = make_policy("joint", FleetSpec((LinkSpec(0, 1e8), LinkSpec(1, 1e8))))
+    policy.admit(0.0, spec(offered=offered, own_codecs=True), None)
+    tried = [policy.start(0.0, "job", "first", 0, {}).setting]
+    while tried[-1].bits < 16 and len(tried) < 20:
+        step = Measurement(
+            "job", len(tried), 1, 1, tried[-1], 1, 0.3, 0, (), Signals(math.nan), True
+        )
+        policy.observe_step(0.0, step)
+        tried.append(policy.start(0.0, "job", "diverged", 0, {}).setting)
+    assert len(tried) <= 7, [str(each) for each in tried]

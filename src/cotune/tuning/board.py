@@ -14,6 +14,7 @@ from cotune.tuning.outlook import Outlook
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
 _OFF_LIMITS = 100
+# The weight that a job gives to its step's time in a surge of load.
 _SURGE_SHARE = 0.006
 
 # The board's arrays, each with the value that a new row starts from. Tables are jobs by settings.

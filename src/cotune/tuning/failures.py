@@ -8,7 +8,7 @@ explains them too. Healthy training under a setting that a cause would have brok
 from collections.abc import Sequence
 from itertools import groupby
 from operator import attrgetter
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -17,10 +17,9 @@ from cotune.core.configuration import Reason, Setting
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.trace import Trace, phase_of
 
-FailureKind = Literal["stalled", "stuck", "diverged", "doubtful", "interrupted"]
+FailureKind = Literal["stalled", "diverged", "doubtful", "interrupted"]
 _VERBS: dict[FailureKind, str] = {
     "stalled": "stalled",
-    "stuck": "stayed on a plateau for too long",
     "diverged": "diverged",
     "doubtful": "may have stalled",
     "interrupted": "was on trial when it restarted",
@@ -29,9 +28,7 @@ _VERBS: dict[FailureKind, str] = {
 # Prior weights of the kinds of cause.
 _FEW_BITS, _LARGE_BATCH, _SMALL_BATCH = 0.4, 0.2, 0.1
 _FEW_BITS_IN_LARGE_BATCH, _FEW_BITS_IN_SMALL_BATCH = 0.2, 0.05
-_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.004
-# A plateau is believed in at this chance, and is taken to reach this far in phase.
-_PLATEAU_CERTAINTY, _PLATEAU_PHASE = 0.7, 0.5
+_ONE_RUNG, _ONE_SETTING, _PLATEAU = 0.1, 0.1, 0.03
 # The odds of a failure that a cause does not explain, against one that it does.
 _COINCIDENCE = 0.05
 # The odds that a clear failure says nothing about its setting.
@@ -58,8 +55,8 @@ class Failure(Struct, frozen=True, array_like=True):
 
     @property
     def is_verdict(self) -> bool:
-        """Whether the job must not take the setting again, unless a plateau was to blame."""
-        return self.kind in ("stalled", "stuck", "diverged")
+        """Whether the job must not take the setting again."""
+        return self.kind in ("stalled", "diverged")
 
     @property
     def reason(self) -> Reason:
@@ -67,20 +64,11 @@ class Failure(Struct, frozen=True, array_like=True):
         return Reason(self.kind, text)
 
 
-class Suspicion(NamedTuple):
-    # For each setting, the chance that it would fail where others would not.
-    chance: Reals
-    # The phases at which, it seems, every setting stalls for a while.
-    plateaus: list[float]
-
-    def is_plateau(self, phase: float) -> bool:
-        return any(abs(phase - plateau) < _PLATEAU_PHASE for plateau in self.plateaus)
-
-
-def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) -> Suspicion:
-    chance, plateaus = np.zeros(len(grid)), []
+def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) -> Reals:
+    """For each setting, the chance that it would fail where others would not."""
+    chance = np.zeros(len(grid))
     if not failures:
-        return Suspicion(chance, [])
+        return chance
     causes, prior = _causes(grid)
     stints = _Stints(grid, traces)
     explains = causes[:, grid.indices(failure.setting for failure in failures)]
@@ -95,13 +83,11 @@ def suspicion(grid: Grid, failures: Sequence[Failure], traces: Sequence[Trace]) 
         odds *= np.exp(np.minimum(explains @ (support * alike) - contradiction, _LARGEST_LOG_ODDS))
         if failure.after and failure.after in grid.index:
             odds *= np.where(causes[:, grid.index[failure.after]], _COINCIDENCE, 1.0)
-        odds /= odds.sum() + _FLUKE + failure.doubt
-        # A plateau, the last cause, would stop every setting alike, so it speaks against none.
-        if failure.kind == "stalled" and odds[-1] > _PLATEAU_CERTAINTY:
-            plateaus.append(failure.phase)
-        else:
-            chance = np.maximum(chance, odds[:-1] @ causes[:-1])
-    return Suspicion(chance, plateaus)
+        # A plateau, the last cause, would stall every setting alike, so it speaks against none.
+        odds[-1] *= not diverged[index]
+        blamed = odds[:-1] @ causes[:-1] / (odds.sum() + _FLUKE + failure.doubt)
+        chance = np.maximum(chance, blamed)
+    return chance
 
 
 def _causes(grid: Grid) -> tuple[Mask, Reals]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.tuning.arrays import Reals
-from cotune.tuning.failures import Failure, Suspicion, suspicion
+from cotune.tuning.failures import Failure, suspicion
 from cotune.tuning.learner import MAX_ROWS, Learner, most_telling
 from cotune.tuning.trace import Trace
 
@@ -36,7 +36,7 @@ class Family:
         self._settings |= {failure.setting for failure in self.failures}
         self._own_codecs = False
         self._learner: Learner | None = None
-        self._suspicion = Suspicion(np.zeros(0), [])
+        self._suspicion: Reals = np.zeros(0)
         # Which settings some member has trained under for a while.
         self.tried: set[Setting] = set()
         # Phase that members have advanced since the last fit; infinite if a refit cannot wait.
@@ -65,10 +65,7 @@ class Family:
         if not self.failures:
             return np.zeros(len(settings))
         indices = self.learner.grid.indices(settings)
-        return self._suspicion.chance[indices]
-
-    def is_plateau(self, phase: float) -> bool:
-        return self._suspicion.is_plateau(phase)
+        return self._suspicion[indices]
 
     def join(self, spec: JobSpec, trace: Trace) -> None:
         self.traces[spec.name] = trace

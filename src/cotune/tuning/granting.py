@@ -46,11 +46,8 @@ class Granter:
             if not view or not view.changeable or belief.memory.first_skipped:
                 continue
             held, trial = view.current, belief.memory.trial
-            setting, grant, reason = (
-                view.pinned or board.setting(row),
-                held.grant,
-                moves.get(seat.name),
-            )
+            setting = view.pinned or board.setting(row)
+            grant, reason = held.grant, moves.get(seat.name)
             risky = trial is not None and trial.is_risky and trial.setting == setting
             if reason is None and held.risky and not risky:
                 reason = Reason("kept", f"{held.setting} has done no harm on trial")

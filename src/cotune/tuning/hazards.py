@@ -1,6 +1,6 @@
 """One job's failures: noticing them, and what they and its relatives' mean for each setting."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -10,11 +10,14 @@ from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory
-from cotune.tuning.stalls import blame, find_flat, unproven, wariness
+from cotune.tuning.stalls import Flat, find_flat
 from cotune.tuning.trace import phase_of
+from cotune.tuning.verdicts import CLEAR_EVIDENCE, blame, unproven, wariness
 
 # A setting this likely to fail is ruled out; one this likely has stalled on slighter evidence.
 _RULED_OUT, _SUSPECT = 0.85, 0.6
+# Each further divergence of one job lowers the first of those, down to this.
+_TIGHTENING, _TIGHTEST = 0.7, 0.25
 # What a failure costs: the time to notice it, and a share of the run for the work that is undone.
 _FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
 # The slope at a failure is read this much phase before it, where the failure has not bent it.
@@ -26,8 +29,6 @@ _AT_ONCE_STEPS = 1
 _MAX_FAILURES = 32
 # The charge on going back to a setting that may have stalled unnoticed.
 _UNPROVEN = 1.5
-# On a plateau, a job is as patient as if it had already stalled this often.
-_PLATEAU_STALLS = 13
 
 
 class Hazards:
@@ -45,34 +46,13 @@ class Hazards:
         """Judge the newest blocks. Returns whether that changed anything."""
         memory, phase = self._memory, phase_of(self._memory.progress)
         earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
-        on_plateau = self._family.is_plateau(phase)
         self._distrust_unproven()
-        if on_plateau:
-            memory.wariness.clear()
-            earlier = _PLATEAU_STALLS
         curve, step_s = self._family.learner.curve, memory.timing.step_s.value
         flat = find_flat(memory.trace, curve, self._spec.target_loss, step_s, earlier)
         self.is_on_hump = flat is not None and flat.is_hump and not flat.is_stall
         if flat is None or self.is_on_hump or not wariness(flat):
             return False
-        if on_plateau:
-            if flat.is_stall and memory.setting:
-                del memory.trace.blocks[flat.onset :]
-                self._fail(memory.setting, "stuck", 1.0)
-            return flat.is_stall
-        blocks = memory.trace.blocks[flat.onset :]
-        settings = dict.fromkeys(block.setting for block in blocks)
-        for setting in settings:
-            if setting != memory.setting:
-                memory.wariness[setting] = max(wariness(flat), memory.wariness.get(setting, 0.0))
-        if flat.is_clear and self._family.suspicion_of(settings).min() > _SUSPECT:
-            flat = flat._replace(is_stall=True)
-        if flat.is_stall:
-            # Those steps made no progress, so the fit must not see them.
-            del memory.trace.blocks[flat.onset :]
-            memory.open_block = None
-        for verdict in blame(flat, blocks, memory.setting, earlier, len(self._family.traces)):
-            self._fail(*verdict)
+        self._judge(flat, earlier)
         return True
 
     def restarted(self, cause: StartCause, given: Setting | None) -> Failure | None:
@@ -97,10 +77,11 @@ class Hazards:
     def ruled_out(self) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
         chance = self._family.suspicion_of(self._grid.settings)
-        bars = np.where(chance > _RULED_OUT, chance, 0.0)
+        divergences = sum(failure.kind == "diverged" for failure in self._memory.failures)
+        limit = max(_RULED_OUT * _TIGHTENING ** max(divergences - 1, 0), _TIGHTEST)
+        bars = np.where(chance > limit, chance, 0.0)
         for age, failure in enumerate(self._memory.failures):
-            is_excused = failure.kind == "stalled" and self._family.is_plateau(failure.phase)
-            if failure.is_verdict and not is_excused and failure.setting in self._grid.index:
+            if failure.is_verdict and failure.setting in self._grid.index:
                 bars[self._grid.index[failure.setting]] = 2 + age
         return bars
 
@@ -114,16 +95,30 @@ class Hazards:
             related = Reason("suspect", f"{setting} may share the fault of {names}")
             yield setting, direct.get(setting, related)
 
+    def _judge(self, flat: Flat, earlier: int) -> None:
+        memory, blocks = self._memory, self._memory.trace.blocks[flat.onset :]
+        settings = dict.fromkeys(block.setting for block in blocks)
+        self._beware(settings, wariness(flat))
+        if flat.evidence >= CLEAR_EVIDENCE and self._family.suspicion_of(settings).min() > _SUSPECT:
+            flat = flat._replace(is_stall=True)
+        if flat.is_stall:
+            # Those steps made no progress, so the fit must not see them.
+            del memory.trace.blocks[flat.onset :]
+            memory.open_block = None
+        for verdict in blame(flat, blocks, memory.setting, earlier, len(self._family.traces)):
+            self._fail(*verdict)
+
+    def _beware(self, settings: Iterable[Setting], charge: float) -> None:
+        memory = self._memory
+        for setting in settings:
+            if setting != memory.setting:
+                memory.wariness[setting] = max(charge, memory.wariness.get(setting, 0.0))
+
     def _distrust_unproven(self) -> None:
         """Once a family has stalled, a job goes back only to a setting that it saw working."""
-        memory = self._memory
-        stalls = [
-            each for each in self._family.failures if each.kind == "stalled" and each.doubt < 1
-        ]
-        if stalls:
-            since = min(each.phase for each in stalls) - _SLOPE_LAG
-            for setting in unproven(memory.trace, since) - {memory.setting}:
-                memory.wariness[setting] = max(_UNPROVEN, memory.wariness.get(setting, 0.0))
+        failures = self._family.failures
+        if phases := [each.phase for each in failures if each.kind == "stalled" and each.doubt < 1]:
+            self._beware(unproven(self._memory.trace, min(phases) - _SLOPE_LAG), _UNPROVEN)
 
     def _fail(self, setting: Setting, kind: FailureKind, doubt: float) -> Failure:
         memory, curve = self._memory, self._family.learner.curve

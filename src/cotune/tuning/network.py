@@ -63,15 +63,10 @@ class Network:
             self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])
 
     def observe_transfers(self, now: float, traffic: Traffic) -> None:
-        uses, blame, share, rate, floor = traffic
+        uses, blame, share, rate, _ = traffic
         seconds = self._fleet.control_interval
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
-        if due := float(share @ floor):
-            seen = self.floors_honoured * float(rate @ (floor > 0)) / due
-            seen = min(max(seen, _LEAST_HONOURED), 1.0)
-            self.floors_honoured *= (seen / self.floors_honoured) ** min(
-                1.0, seconds / _FLOOR_MEMORY_S
-            )
+        self._observe_floors(traffic)
         links = np.c_[implied_capacity(uses, share, rate), share @ uses, share @ blame].tolist()
         log_yield = total = 0.0
         for forecast, (capacity, busy, weight) in zip(self._forecasts.values(), links, strict=True):
@@ -85,3 +80,10 @@ class Network:
             least, most = _YIELD_BOUNDS
             seen = min(max(math.exp(log_yield / total), least), most)
             self._yield *= (seen / self._yield) ** min(1.0, seconds / _YIELD_MEMORY_S)
+
+    def _observe_floors(self, traffic: Traffic) -> None:
+        if due := float(traffic.share @ traffic.floor):
+            seen = self.floors_honoured * float(traffic.rate @ (traffic.floor > 0)) / due
+            seen = min(max(seen, _LEAST_HONOURED), 1.0)
+            pace = min(1.0, self._fleet.control_interval / _FLOOR_MEMORY_S)
+            self.floors_honoured *= (seen / self.floors_honoured) ** pace

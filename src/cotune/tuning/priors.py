@@ -18,6 +18,7 @@ _BATCH_SPREAD = 1.3
 # The critical batch outgrows a sound noise scale as a run goes on, and has a floor in warm-up.
 _SOUND_PHASES, _BATCH_PER_NOISE_SCALE = (3.3, 5.0), (0.8, 2.3)
 _WARM_UP_BATCH = 0.6
+# How far a sound one is off, early and late; and the doubt that is left when one is trusted.
 _SOUND_SPREADS, _TRUSTED_SPREAD = (1.1, 0.5), 0.85
 # A broken one may be off by a hundred times.
 _BROKEN_SPREAD = 3.0
@@ -81,6 +82,7 @@ _OWN_LOW_RANK = _Usual(
     spread=0.6,
 )
 
+# The most that an unusual error moves a penalty.
 _LARGEST_ERROR_SHIFT = 2.0
 # Theory fixes a quantiser's error to within this, so a larger gap is the signal's fault.
 _QUANTISER_SLACK = 1.0
@@ -94,6 +96,7 @@ def critical_batch(noise_scale: Reals, phase: Reals) -> tuple[Reals, Reals]:
     absent = np.isnan(reading)
     surprise = np.where(absent, 0.0, reading - typical)
 
+    # A mixture of two Gaussians: the variances of the surprise if the signal is sound, or broken.
     sound_spread = np.interp(phase, _SOUND_PHASES, _SOUND_SPREADS)
     sound, broken = _BATCH_SPREAD**2 + sound_spread**2, _BATCH_SPREAD**2 + _BROKEN_SPREAD**2
     log_odds = np.log(_BROKEN_SHARE / (1 - _BROKEN_SHARE) * (sound / broken) ** 0.5)

@@ -22,8 +22,9 @@ _BINS_PER_E = 2.5
 _MAX_BINS = 14
 # Some of the crossing counts as hidden if that leaves this share of the misfit, or less.
 _HIDDEN_EVIDENCE = 0.5
+# Until it is seen, this share of the exchange is hoped to hide it, if that fits to within jitter.
 _HOPE, _JITTER = 0.9, 0.03
-_SPLITTING_BITS = 16.0
+_LEAST_FLOATING_BITS = 16.0
 # A real job streams its gradient during this share of its last micro-batch.
 _STREAMED_SHARE = 0.35
 # Work that hides a crossing grows by this share when it must also relay a gradient in fp32.
@@ -169,7 +170,8 @@ class Timing(Struct, array_like=True):
 
 
 def _kind(bits: float) -> int:
-    return (bits >= 1) + (bits >= _SPLITTING_BITS)
+    """Low rank, a quantiser or floating point."""
+    return (bits >= 1) + (bits >= _LEAST_FLOATING_BITS)
 
 
 def nominal_bytes(spec: JobSpec, bits: float) -> float:

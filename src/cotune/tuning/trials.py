@@ -15,11 +15,11 @@ from cotune.tuning.outlook import Outlook
 from cotune.tuning.planner import Planner
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
-# A trial adds this share to the job's progress.
-_LENGTH = 0.35
-_LARGEST_SHARE_OF_REST, _LONGEST_S = 0.3, 900.0
+# A trial adds this share to the job's progress, within a share of what is left, and a time.
+_LENGTH, _LARGEST_SHARE_OF_REST, _LONGEST_S = 0.35, 0.3, 900.0
 # Warm-up says little about the rest of a run.
 _EARLIEST_PROGRESS = 25.0
+# A setting that looks this much worse than the present one is never tried.
 _WORST_LOOK = 0.6
 # A trial is judged against the job's own past or, more sharply, against its relatives. Each way has
 # a factor on the error of the trial's mean loss, and an error that no amount of data removes.
@@ -30,6 +30,7 @@ _SHELF_LIFE, _RELATIVES_SHARE = 0.6, 0.5
 _WORTH_IT = 0.02
 # A rung below this, and below any that the family has used, may do harm for this long unnoticed.
 _RISKY_BITS, _RISKY_S = 1.0, 120.0
+# The share of the fleet that may be on trial at once.
 _TRYING_SHARE = 0.15
 # A trial is dropped if congestion makes it this much worse than the best setting.
 _HOPELESS = 0.7
@@ -83,12 +84,14 @@ def best_trial(
     """`extra_cost` is each setting's cost less the current one's, as the planner sees them.
     `relatives_left` is the progress that the job's family has still to make, beside its own."""
     curve, memory = belief.family.learner.curve, belief.memory
-    length = min(_LENGTH * outlook.progress, _LARGEST_SHARE_OF_REST * outlook.progress_left)
-    length = min(
-        length, _LONGEST_S / memory.timing.step_s.value / math.exp(outlook.log_steps[current])
-    )
     if curve is None or outlook.progress < _EARLIEST_PROGRESS:
         return None
+    progress_s = memory.timing.step_s.value * math.exp(outlook.log_steps[current]) + 1e-9
+    length = min(
+        _LENGTH * outlook.progress,
+        _LARGEST_SHARE_OF_REST * outlook.progress_left,
+        _LONGEST_S / progress_s,
+    )
     factor, least_error = _WITH_RELATIVES if relatives_left else _ALONE
     width = math.log1p(length / (outlook.progress + PROGRESS_OFFSET))
     samples = length * np.exp(outlook.log_steps) * belief.grid.accumulation
