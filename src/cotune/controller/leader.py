@@ -91,6 +91,9 @@ class Leader:
 
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, and `TermOver`."""
+        # An empty write proves that no successor has saved anything that the answer would lack.
+        if await self.term.commit(Transaction(0, {}, {})) is not Outcome.SAVED or self._over:
+            raise TermOver
         match request:
             case Status():
                 return status.fleet_status(self.controller, now())
