@@ -170,7 +170,7 @@ def test_a_long_evaluation_on_rank_0_aborts_nothing(cotune, tmp_path):
 
 
 def samples_by_step(epochs):
-    model, job = line_job([[1], [2], [3], [4]], epochs=epochs, pin=(32, 1))
+    _, job = line_job([[1], [2], [3], [4]], epochs=epochs, pin=(32, 1))
     taken = []
     for step in job.steps():
         taken.append(list(step))

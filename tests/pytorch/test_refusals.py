@@ -89,6 +89,18 @@ def test_a_misused_step_changes_nothing(misuse, words):
     assert model.weight.item() == 0
 
 
+def test_a_scheduler_that_the_script_steps_too():
+    model = Line()
+    optimizer = torch.optim.SGD(model.parameters())
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 10)
+    with pytest.raises(CotuneError, match="remove scheduler"):
+        for step in Job(model, optimizer, [1, 1], epochs=1, scheduler=scheduler).steps():
+            for value in step:
+                step.backward(model(value), count=1)
+            step.commit()
+            scheduler.step()
+
+
 def test_the_owners_limits_bound_what_is_offered():
     limits = Limits(3, None, 8, None, max_global_batch=256, global_micro_batch=48)
     assert set(limits.offered()) == {Setting(b, a) for b in (32, 16, 8) for a in (1, 2, 3, 4)}

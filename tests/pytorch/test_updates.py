@@ -56,6 +56,23 @@ def test_clipping_sees_the_whole_step():
     assert moves(line_updates([[10], [-9], [10], [10]], options)) == pytest.approx([0.5, 1])
 
 
+def train_with_leftover_calls():
+    model, job = line_job([[2], [4], [6], [8]], accumulation=2)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    for step in job.steps():
+        for batch in step:
+            optimizer.zero_grad()
+            step.backward(model(batch), count=1)
+            nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+            optimizer.step()
+        step.commit()
+    return model.weight.item()
+
+
+def test_calls_left_over_from_a_ddp_script_spoil_no_gradient(pair):
+    assert pair.run(train_with_leftover_calls) == [-5, -5]
+
+
 def train_with_spare_parameters():
     model = nn.ModuleDict({name: Line() for name in ("always", "early", "never", "frozen")})
     model["frozen"].requires_grad_(False)

@@ -1,6 +1,7 @@
 """Steps with no cluster: alone, or on stock DistributedDataParallel over gloo."""
 
 import gc
+from contextlib import nullcontext
 from typing import Any
 
 import numpy as np
@@ -59,20 +60,23 @@ class OnDDP(Alone):
             if not frozen.requires_grad:
                 dist.broadcast(frozen.detach(), 0)
         self._reduced = False
+        self._set_aside: dict[Tensor, Tensor | None] = {}
 
     def backward(self, loss: Tensor, last: bool) -> None:
-        if last:
+        self._put_back()
+        with nullcontext() if last else self._ddp.no_sync():
             super().backward(self._ddp(loss), last)
-        else:
-            with self._ddp.no_sync():
-                super().backward(self._ddp(loss), last)
         self._reduced = last
+        # As on a cluster, a stray clip, zero_grad or optimizer step then finds nothing to spoil.
+        for parameter in self._learner.gradients.parameters:
+            self._set_aside[parameter], parameter.grad = parameter.grad, None
 
     def end_backward(self) -> None:
         if not self._reduced:
             # The others wait for this worker, though it had no last micro-batch.
             self.backward(0 * self._learner.gradients.parameters[0].sum(), last=True)
         self._reduced = False
+        self._put_back()
 
     def close(self) -> None:
         # If DDP outlives the group, its destructor joins gloo's threads while it holds the GIL,
@@ -81,6 +85,11 @@ class OnDDP(Alone):
         gc.collect()
         if self._owns_group:
             dist.destroy_process_group()
+
+    def _put_back(self) -> None:
+        while self._set_aside:
+            parameter, parameter_grad = self._set_aside.popitem()
+            parameter.grad = parameter_grad
 
     def _verdict(self, contribution: Contribution) -> Commit:
         workers = self._learner.workers

@@ -10,7 +10,7 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
 # A rule's name, or a function of the batch over the owner's own batch.
@@ -23,6 +23,7 @@ class Schedule:
     lr: Callable[[int], float] | None
     scheduler: LRScheduler | None
     scaling: Scaling
+    _position: int | None = None
 
     def __post_init__(self) -> None:
         if self.lr is not None and self.scheduler is not None:
@@ -59,6 +60,8 @@ class Schedule:
 
         They are put back afterwards, as most schedulers compute each rate from the last.
         """
+        if getattr(self.scheduler, "last_epoch", None) != self._position:
+            raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
         groups = self.optimizer.param_groups
         bases = [self.lr(samples_seen) if self.lr else group["lr"] for group in groups]
         for group, base in zip(groups, bases, strict=True):
@@ -74,6 +77,10 @@ class Schedule:
         if self.scheduler is not None:
             for _ in range(_whole(after) - _whole(before)):
                 self.scheduler.step()
+            self.note_position()
+
+    def note_position(self) -> None:
+        self._position = getattr(self.scheduler, "last_epoch", None)
 
 
 def _whole(batches: float) -> int:

@@ -60,8 +60,9 @@ class Updater:
         self.reset()
 
     def reset(self) -> None:
-        """Forget what no checkpoint holds."""
+        """After a restore: forget what no checkpoint holds."""
         self._lookahead = Lookahead(self.schedule.optimizer)
+        self.schedule.note_position()
 
     def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
