@@ -59,6 +59,14 @@ async def test_leads_and_operators_follow_the_latest_term_past_a_leader_that_doe
 
 
 @synchronous
+async def test_a_deposed_leader_gives_no_stale_answer():
+    async with Rig() as rig:
+        rig.ledger.terms += 1  # A successor that the operator cannot reach.
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(rig.status(), 0.3)
+
+
+@synchronous
 async def test_a_replica_that_leads_again_begins_afresh_from_the_ledger():
     async with Rig() as rig:
         job = await rig.start()
