@@ -106,7 +106,7 @@ class NodeHost(Host):
 
     def strike(self, fault: Fault, struck) -> None:
         action = fault.action
-        if action in ("cut", "deafen"):
+        if action in ("cut", "deafen", "orphan"):
             return super().strike(fault, struck)
         if action in ("wipe", "roll back") and not self._may_lose_disk(fault):
             action = "kill"

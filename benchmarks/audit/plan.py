@@ -72,8 +72,8 @@ class Plan:
 
     def faults(self) -> list[Fault]:
         draw = random.Random(self.seed)
-        streams = self._on_nodes(draw, CONTROLLERS), self._on_nodes(draw, STORES)
-        faults = [fault for stream in (*streams, self._on_workers(draw)) for fault in stream]
+        faults = [*self._on_nodes(draw, CONTROLLERS), *self._on_nodes(draw, STORES)]
+        faults += [*self._on_workers(draw), *self._on_leader(draw)]
         return sorted(faults, key=lambda fault: fault.at)
 
     def _on_nodes(self, draw: random.Random, kin: tuple[int, ...]) -> Iterator[Fault]:
@@ -88,6 +88,12 @@ class Plan:
             leader = kin == CONTROLLERS and draw.random() < 0.6
             count = draw.choice([0, 0, 1] if leader else [1, 1, 2, 3])
             yield Fault(at, seconds, action, tuple(draw.sample(kin, count)), leader)
+
+    def _on_leader(self, draw: random.Random) -> Iterator[Fault]:
+        """Jobs and operators still reach it, so for a while two replicas claim to lead."""
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(15, 35)) < self.at(1) - CALM_S:
+            yield Fault(at, draw.uniform(2, LONGEST_FAULT_S), "orphan", leader=True)
 
     def _on_workers(self, draw: random.Random) -> Iterator[Fault]:
         at = self.start + WARM_UP_S
