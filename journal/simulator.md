@@ -34,6 +34,18 @@ tuner's, not the simulator's.
 - **A cut in rate was exempt from `largest_move` only on the overloaded link.** A job has one ceiling, so the
   same cut counted as herding on its other link. A hand-made history caught it.
 
+## Links that UDP overfills
+
+Live, the fleet does not get its `min_share` there. With four jobs under `fixed:1:4`, a step took 2.0, 3.8
+and 4.0 s at loads of 1.0, 1.1 and 1.25, where the simulator gives 1.5 s. Crossings ran at a half to a fifth
+of the floor, and past 1.0 each step lost about another second.
+
+A model with the drop rate p = 1 - 1/load, goodput (1 - p)^3.5 and a timeout for each lost vote was fitted
+to one run at 1.4. It gave 1.5, 1.8 and 2.2 s for the other three: the harm comes almost whole as soon as the
+queue is always full, whatever the overload. A step function would fit, but it would describe this sender on
+this emulated queue, and would hide that the sender falls short of what a scenario promises. The simulator
+keeps the promise and says so in a note. The gap is the sender's to close.
+
 ## The best fixed setting
 
 Simulating every setting is slow, and most of the time goes on hopeless ones: `untuned` runs Larkspur for

@@ -57,6 +57,12 @@ def test_jobs_that_fill_a_link_end_when_it_has_carried_all_their_bytes(tmp_path)
     assert outcome.tenants_kept > 0.999 and outcome.free_capacity_used > 0.95
 
 
+@pytest.mark.parametrize(("transport", "notes"), [("udp", 1), ("tcp", 0)])
+def test_the_results_say_when_a_flooded_link_makes_them_optimistic(tmp_path, transport, notes):
+    tenants = background((0, 0.5), (20, 1.1), extra=f'transport = "{transport}"')
+    assert len(run_policy(sample(tmp_path, rest=tenants), "fixed:4:1").notes) == notes
+
+
 def test_scaling_leaves_times_as_they_are_and_a_seed_decides_all(tmp_path):
     scenario = sample(tmp_path, job="count = 3\ncompute_jitter = 0.1", rest=background((0, 0.6)))
     assert simulate(scenario, "joint") == simulate(scenario, "joint")

@@ -5,7 +5,7 @@ from functools import partial
 
 from cotune.core.errors import InputError
 from cotune.history import events as ev
-from cotune.scenario.loads import Background
+from cotune.scenario.loads import Background, LoadCurve
 from cotune.scenario.model import ReplayJob, Scenario
 from cotune.scenario.replay import Replay
 from cotune.simulator.control_plane import ControlPlane
@@ -18,6 +18,11 @@ from cotune.tuning.policies import make_policy
 
 # A run ends once nothing has moved for this long, and nothing is scheduled that could change that.
 STANDSTILL_S = 1800.0
+
+FLOODED = (
+    "UDP tenants filled a link. The simulator gives the fleet its floors there, but real TCP "
+    "loses packets and waits for timeouts, so a live run would be slower."
+)
 
 
 def simulate(scenario: Scenario, policy: str) -> list[ev.Event]:
@@ -70,6 +75,8 @@ class Simulation:
         self._monitors.read()
         if self._unfinished:
             world.record(ev.Note(world.clock.now, "The deadline passed with jobs unfinished."))
+        if _flooded(world.scenario, until=world.clock.now):
+            world.record(ev.Note(world.clock.now, FLOODED))
         world.record(ev.RunEnded(world.clock.now))
 
     def _submit(self, actor: JobActor) -> None:
@@ -100,6 +107,16 @@ class Simulation:
             for actor in self._submitted:
                 if actor.phase is not Phase.OVER:
                     actor.give_up(actor.obstacle)
+
+
+def _flooded(scenario: Scenario, until: float) -> bool:
+    """Whether tenants that never back off filled a link on which the fleet may insist."""
+    curves = (
+        LoadCurve([each for each in scenario.backgrounds_on(pod) if each.transport == "udp"])
+        for pod in range(scenario.network.pods)
+    )
+    loads = (load for curve in curves for _, load in curve.segments(0.0, until))
+    return not scenario.network.protect_tenants and any(load >= 1 for load in loads)
 
 
 def _last_scheduled_change(scenario: Scenario) -> float:
