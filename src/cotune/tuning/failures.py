@@ -36,6 +36,8 @@ _FLUKE = 0.02
 _LARGEST_LOG_ODDS = 200.0
 # A healthy setting keeps this share of the curve's slope; losses ripple by this much phase.
 _HEALTHY_SHARE, _RIPPLE = 0.7, 0.02
+# Relatives reach the same loss at phases this far apart, so only what comes later counts.
+_ONSET_SLACK = 0.1
 # One setting's losses are never allowed to say more than this for a cause, or against it.
 _HEALTH_BOUNDS = (-5.0, 8.0)
 
@@ -136,7 +138,7 @@ class _Stints:
         """For each setting: the log odds by which, from the failure's phase on and over all jobs,
         its losses favour a healthy fall over none."""
         healthy = _HEALTHY_SHARE * failure.slope
-        weight = (self._phase > failure.phase) / (
+        weight = (self._phase > failure.phase + _ONSET_SLACK) / (
             self._variance + (_RIPPLE * failure.slope) ** 2 + 1e-30
         )
         middle = np.bincount(self._stint, weight * self._phase) / (

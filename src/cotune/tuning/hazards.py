@@ -19,7 +19,7 @@ _RULED_OUT, _SUSPECT = 0.85, 0.6
 # Each further divergence of one job lowers the first of those, down to this.
 _TIGHTENING, _TIGHTEST = 0.7, 0.25
 # What a failure costs: the time to notice it, and a share of the run for the work that is undone.
-_FAILURE_S, _FAILURE_SHARE = 70.0, 0.1
+_FAILURE_S, _FAILURE_SHARE = 70.0, 0.05
 # The slope at a failure is read this much phase before it, where the failure has not bent it.
 _SLOPE_LAG = 0.2
 # The odds that a trial which a restart cut short had nothing to do with it.
@@ -69,7 +69,8 @@ class Hazards:
         """What each setting's risk adds to the logarithm of the job's time."""
         stake = _FAILURE_SHARE + _FAILURE_S / (seconds_left + _FAILURE_S)
         chance = np.minimum(self._family.suspicion_of(self._grid.settings), _RULED_OUT)
-        allowance = np.log1p(stake * chance / np.sqrt(1 - chance))
+        # The stake is lost if the setting fails, and its advantage is won only if it does not.
+        allowance = np.log1p(stake * chance / (1 - chance))
         if wary := self._memory.wariness:
             allowance += [wary.get(setting, 0.0) for setting in self._grid.settings]
         return np.asarray(allowance)

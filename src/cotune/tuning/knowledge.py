@@ -108,7 +108,8 @@ class Knowledge:
 
     def learn(self) -> None:
         """Check for stalls, and refit the families with most news, within a pass's bounds."""
-        for job in list(islice(self._unchecked, _MOST_STALL_CHECKS)):
+        fitted = (job for job in self._unchecked if not self.beliefs[job].family.is_unfitted)
+        for job in list(islice(fitted, _MOST_STALL_CHECKS)):
             del self._unchecked[job]
             if self._levers.learning:
                 self.beliefs[job].check_for_stall()

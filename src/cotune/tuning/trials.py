@@ -19,8 +19,8 @@ from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 _LENGTH, _LARGEST_SHARE_OF_REST, _LONGEST_S = 0.35, 0.3, 900.0
 # Warm-up says little about the rest of a run.
 _EARLIEST_PROGRESS = 25.0
-# A setting that looks this much worse than the present one is never tried.
-_WORST_LOOK = 0.6
+# A setting that looks this much worse than the present one, or this likely to fail, is not tried.
+_WORST_LOOK, _MOST_SUSPICION = 0.6, 0.15
 # A trial is judged against the job's own past or, more sharply, against its relatives. Each way has
 # a factor on the error of the trial's mean loss, and an error that no amount of data removes.
 _ALONE, _WITH_RELATIVES = (4.0, 0.2), (2.5, 0.1)
@@ -68,6 +68,7 @@ def begin_trials(
             if other := relative.memory.trial:
                 extra_cost[belief.grid.bits == other.setting.bits] = math.inf
         extra_cost[[each in belief.memory.wariness for each in belief.grid.settings]] = math.inf
+        extra_cost[belief.family.suspicion_of(belief.grid.settings) > _MOST_SUSPICION] = math.inf
         trial = best_trial(belief, outlook, board.choice[row], extra_cost, relatives_left)
         if trial and planner.move(row, belief.grid.index[trial.setting]):
             belief.memory.trial, room = trial, room - 1
