@@ -35,6 +35,8 @@ class Injector:
         """Make it before any node starts. It leaves alone the targets on other machines."""
         self._stage = stage
         self._struck = 0
+        # Faults in force that will end.
+        self.healing = 0
         self._faults = [
             (fault, found)
             for fault in stage.scenario.faults
@@ -69,12 +71,14 @@ class Injector:
         if not (nodes := await victims.resolve(fault)):
             return
         self._struck += 1
+        self.healing += fault.duration is not None
         self._stage.history.write(Fault(time.time(), fault.label, str(fault.target)))
         async with AsyncExitStack() as in_force:
             effects = (each for node in nodes for each in self._effects(fault, node, old_disks))
             await asyncio.gather(*map(in_force.enter_async_context, effects))
             await asyncio.to_thread(shutil.rmtree, old_disks, ignore_errors=True)
             await asyncio.sleep(math.inf if fault.duration is None else fault.duration)
+        self.healing -= 1
         self._stage.history.write(Fault(time.time(), fault.label, str(fault.target), healed=True))
 
     def _effects(

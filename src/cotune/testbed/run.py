@@ -6,15 +6,16 @@ import itertools
 import signal
 import tempfile
 import time
-from collections.abc import AsyncIterator, Coroutine, Iterable
-from contextlib import asynccontextmanager, closing, suppress
+from asyncio import FIRST_COMPLETED
+from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import Any
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Ticket
-from cotune.history.events import FORMAT, RunEnded, RunStarted
-from cotune.history.files import HistoryWriter
+from cotune.history.events import FORMAT, RunEnded, RunStarted, TargetReached
+from cotune.history.files import HistoryWriter, read_file
 from cotune.scenario.faults import Target
 from cotune.scenario.model import Scenario
 from cotune.testbed import sizing
@@ -29,6 +30,8 @@ from cotune.testbed.shaping import LinkShape
 from cotune.testbed.stage import Stage
 
 Work = Coroutine[Any, Any, object]
+
+_SAVING_GRACE_S = 30.0
 
 
 def run_scenario(
@@ -111,12 +114,42 @@ class _Workforce:
         return [self._injector.run(), watch_processors(self._stage)]
 
     async def train(self, tickets: list[Ticket]) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(self._stage.scenario.deadline):
-                await asyncio.gather(*(self._jobs[each.job].run(each) for each in tickets))
+        """Until every job has ended, or the rest are stranded, or the deadline has come."""
+        jobs = {each.job: asyncio.create_task(self._jobs[each.job].run(each)) for each in tickets}
+        ends = asyncio.gather(*jobs.values()), asyncio.create_task(self._until_stranded(jobs))
+        try:
+            deadline = self._stage.scenario.deadline
+            ended, _ = await asyncio.wait(ends, timeout=deadline, return_when=FIRST_COMPLETED)
+            await asyncio.gather(*ended)
+        finally:
+            for end in ends:
+                end.cancel()
+            await asyncio.gather(*ends, return_exceptions=True)
+
+    async def _until_stranded(self, jobs: Mapping[str, asyncio.Task[None]]) -> None:
+        """Jobs at their targets would wait for ever to be saved by a cluster that is gone."""
+        stranded = False
+        while True:
+            await asyncio.sleep(_SAVING_GRACE_S)
+            left = {name for name, task in jobs.items() if not task.done()}
+            only_saving = left <= _reached(self._stage.out) and not self._injector.healing
+            if stranded and only_saving:
+                break
+            stranded = only_saving
+        self._stage.note(
+            "The run ended without waiting longer for the cluster to save the last checkpoint of "
+            f"{', '.join(sorted(left))}."
+        )
 
     def _victims(self, target: Target) -> Victims | None:
         return self._services if target.job is None else self._jobs[target.job]
+
+
+def _reached(out: Path) -> set[str]:
+    """Trainers keep their word on this in small files of their own."""
+    paths = [*out.glob("recordings.jsonl"), *out.glob("target-*.jsonl")]
+    events = itertools.chain.from_iterable(map(read_file, paths))
+    return {event.job for event in events if isinstance(event, TargetReached)}
 
 
 async def _run_cluster(
