@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -113,6 +114,19 @@ def test_corrupt_bytes_are_never_returned():
         with pytest.raises(StoreError, match="its copy is corrupt"):
             await store().get(shard)
 
+    run(test)
+
+
+def test_an_error_never_shows_a_signed_url(monkeypatch):
+    async def time_out(self, key, data):
+        raise aiohttp.ConnectionTimeoutError(f"timeout to host {await self._url('PUT', key)}")
+
+    async def test(store, endpoints):
+        with pytest.raises(StoreError, match="timeout to host http") as raised:
+            await store(patience=0).put(1, 10, DATA)
+        assert "Signature" not in str(raised.value)
+
+    monkeypatch.setattr(bucket.Bucket, "put", time_out)
     run(test)
 
 

@@ -107,7 +107,7 @@ class Store:
                 except Failure as failure:
                     failures[bucket.endpoint] = failure
                 except (OSError, aiohttp.ClientError, BaseError) as error:
-                    failures[bucket.endpoint] = Failure(str(error) or "it fell silent")
+                    failures[bucket.endpoint] = Failure(_describe(error))
                 self._buckets.remove(bucket)
                 self._buckets.append(bucket)
             deadline = deadline or clock() + self._patience
@@ -123,6 +123,11 @@ class Store:
 
 async def is_intact(shard: Shard, data: bytes) -> bool:
     return len(data) == shard.size and await _digest(data) == shard.digest
+
+
+def _describe(error: Exception) -> str:
+    """Without any URL's query, since a signed URL is a credential."""
+    return re.sub(r"\?\S+", "", str(error)).partition("\n")[0] or "it fell silent"
 
 
 def _waiting_is_no_cure(failures: Iterable[Failure]) -> bool:
