@@ -36,13 +36,19 @@ every start.
 - A full comparison takes 256 round trips in series: about 1 s on loopback, and 17 s between tunnelled machines. With
   a power cut every half minute, the store hardly ever served. A node that lacks no rows and no blocks now serves at
   once, and the comparison follows in the background.
+- Tickets waited for that full comparison, lest a node that had forgotten a job made it a second bucket. With a fault
+  every ten seconds none ever ended, and no job got a ticket for ten minutes. Keys and buckets are one partition each,
+  so they are now shared first, and tickets wait only for that.
+- A call to a peer that had just restarted hung for 9 s, until Garage next wrote to the dead connection. Asking again
+  after 0.5 s is that write.
 
 ## Pacing
 
 obstore's own sockets would bypass the job's grant, and a multipart upload's smallest part, 5 MB, is too large a
 burst. So obstore only signs the request, and the body goes through our socket in 16 kB pieces. That also lets a
-transfer end on silence instead of duration, which a low grant needs. Unpaced, a download is about 25% slower than
-obstore's (305 against 437 MB/s, and 290 against 401), since Python joins the pieces.
+transfer end on silence instead of duration, which a low grant needs. Joining a list of pieces made a download 25%
+slower than obstore's, and 16 at once ran at 130 MB/s. Writing into one buffer took that to 294 to 415 MB/s; those
+runs were not interleaved, and uploads, which did not change, were also half again as fast in the later ones.
 
 ## What is left
 

@@ -25,8 +25,8 @@ synced it. "Saved" already meant that a majority of the configured replicas repo
 supported path. Backup and restore became the same code. A restored cluster has a new ID, so members of different
 epochs cannot talk to each other.
 
-It costs two more syncs a write, in series. One writer gets about 80 commits a second on a busy shared disk. That
-is why the leader merges all waiting transactions into one write: 400 writers then get about 6,000.
+It costs two more syncs a write, in series. One writer got 76 commits a second on a busy shared disk. That
+is why the leader merges all waiting transactions into one write: 400 writers then got 6,080 there.
 
 ## Telling epochs apart
 
@@ -55,3 +55,5 @@ a restore, where the operator has accepted loss.
 A new member learns its ID from a peer's list of members. A peer with a stale list could hand it the ID of its old,
 removed self. The supervisor checks the ID at the member's first answer and kills it if it is wrong, but does not
 prevent it. The model does not cover this, and no soak has shown it.
+
+A few rejoins in each soak still take 6 s, probably the same lost announcement by another path.
