@@ -212,14 +212,18 @@ def test_training_under_autocast_stops_at_the_target(dtype):
     assert np.mean([result.loss for result in results[-25:]]) < 0.3 < results[0].loss
 
 
-def test_sparse_gradients_are_summed_dense():
+def train_sparse():
     model = nn.Embedding.from_pretrained(torch.zeros(3, 2), freeze=False, sparse=True)
     job = Job(model, torch.optim.SGD(model.parameters(), lr=1), [0, 2], accumulation=2, epochs=1)
     for step in job.steps():
         for index in step:
             step.backward(model(torch.tensor([index])).sum(), count=1)
         step.commit()
-    assert weights(model).tolist() == [-0.5, -0.5, 0, 0, -0.5, -0.5]
+    return weights(model).tolist()
+
+
+def test_sparse_gradients_are_summed_dense(pair):
+    assert pair.run(train_sparse) == [[-0.5, -0.5, 0, 0, -0.5, -0.5]] * 2
 
 
 def stop_from_rank_1():

@@ -93,6 +93,10 @@ class Job(Generic[Batch]):
         self._placement = launch.placement(checkpoint_every)
         batch_size = getattr(loader, "batch_size", None)
         global_micro_batch = batch_size and batch_size * self.workers
+        has_fixed_data = target_loss is None and (epochs or max_samples)
+        if has_fixed_data and not (max_accumulation or max_global_batch or pin):
+            # A larger batch would pass the same data in fewer updates, and end at a higher loss.
+            max_accumulation = accumulation
         limits = Limits(
             accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
         )

@@ -60,10 +60,15 @@ class OnDDP(Alone):
             if not frozen.requires_grad:
                 dist.broadcast(frozen.detach(), 0)
         self._reduced = False
+        tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
+        self._sparse = [table.weight for table in tables if table.sparse]
         self._set_aside: dict[Tensor, Tensor | None] = {}
 
     def backward(self, loss: Tensor, last: bool) -> None:
         self._put_back()
+        for weight in self._sparse:
+            if weight.requires_grad and weight.grad is None:
+                weight.grad = torch.zeros_like(weight)  # A sparse gradient added to it stays dense.
         with nullcontext() if last else self._ddp.no_sync():
             super().backward(self._ddp(loss), last)
         self._reduced = last
