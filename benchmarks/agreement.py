@@ -7,6 +7,8 @@ Each live history is set beside a simulation under the same policy and seed. Bes
 it compares the parts of a mean step, which show where any gap comes from.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import json
 from collections.abc import Sequence

@@ -6,6 +6,8 @@ leads are real, but stand for their workers (see control_plane_leads.py). Jobs c
     python benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 20 --json
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import asyncio
 import json

@@ -7,6 +7,8 @@ The generator draws typical fleets. These are the unusual ones: odd grids, odd l
 hardware and odd links, each a small change to one plain scenario.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import math
 from collections.abc import Callable, Iterable

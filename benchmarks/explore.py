@@ -5,6 +5,8 @@ python benchmarks/explore.py --first 782 --schedules 1     # one schedule again
 python benchmarks/explore.py --exhaustive
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import json
 import sys

@@ -7,6 +7,8 @@ Each run lowers, keeps or raises every constant. A regression with one level for
 gives each change's own effect. Use seeds that no reported result uses.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import json
 import math
 import multiprocessing

@@ -1,5 +1,7 @@
 """How long the simulator takes over 30 minutes of 40 jobs with 256 workers each, on one core."""
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import json
 import time

@@ -4,6 +4,8 @@ Each day it weighs the leading controller, its policy included, and the ledger. 
 is checked against the promises once the job is long over, and then dropped.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import gc
 import json

@@ -8,6 +8,8 @@ A result is reused until a source file that it depends on changes. Scenarios are
 folder, so any one can be run again with `cotune simulate`.
 """
 
+import cotune.cli  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import hashlib
 import math

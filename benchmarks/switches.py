@@ -3,6 +3,8 @@
 Every worker is a process, and checks every sum. Exits 1 on a mixed round, a wrong sum or a hang.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import json
 import sys

@@ -4,6 +4,8 @@ Workers are processes in two pods on loopback, under a real cluster. They comput
 eight values, so a step is all protocol. A killed process is replaced at once, by a fork.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import argparse
 import asyncio
 import json
