@@ -1,0 +1,41 @@
+# Telling a stall from noise, a rest and a hump
+
+**Problem.** A setting can stop learning without warning, and must be left within about two minutes. But
+real loss curves rest: the wide model sits at 2.9 for 30 steps, and the small one's slope falls threefold
+within a doubling of its steps. A false alarm bans a good setting.
+
+All figures are simulated.
+
+| design | what happened |
+| --- | --- |
+| a hinge fit within one setting, 2.6 deviations, the ban spread by simple rules (`9e94e84`) | false alarms in over half of all runs of two recordings; bans cascaded until jobs ran at 32 bits or never finished |
+| the line after the onset anchored only by the blocks just before it | false alarms in 0 to 5% of runs: the bend of the curve had been read as a stall |
+| the test made across settings, since jobs wander while stalled | 1.037 times `best-fixed` on honest scenarios, from 0.956: deleting a false stall's blocks left a cliff, which made the next stretch look flat |
+| the healthy slope capped by the fitted curve's (`330503b`) | 0.957 |
+| one relative's verdict makes the others convict on slight evidence | 40 copies of a job with loss noise 0.22 ran 1.2 to 1.66 times slower than the oracle in four seeds of eight: among 40 jobs one false alarm is nearly certain |
+| doubt grows with the family's size, and all relatives' slopes are pooled for and against each cause (`50907ff`) | 1.04 to 1.10 in all eight |
+| an explicit plateau state that lifts bans (`12dc27a`) | it never fired in six scenarios meant to need it, and was removed; the plateau remains as a cause that blames no setting |
+
+**How long it takes.** With a stall injected at a random point of the three real recordings, the median time
+to a verdict was about 60 s at a loss noise of 0.02, 85 to 135 s at 0.1, and 130 to 200 s at 0.22, where one in ten
+took over 7 minutes. That is set by the noise: the fall that a healthy run would have made must stand out from
+it. The fit often moves a job away sooner, without a verdict.
+
+**Why `repeated_bad_trials` is not always 0.** It counts a return to a setting in which the recording had
+stalled, even for a few seconds, whether or not any measurement could have shown it. No job in these runs
+went back to a setting in which the tuner had found it stalled or diverged. The repeats that remain mostly follow
+stints of 4 to 50 s under loud noise. Three remedies were measured on 30 to 50 scenarios, a third to a half of them with traps:
+
+| remedy | repeats | time |
+| --- | --- | --- |
+| a charge on returning to a setting left during a flat stretch, as the square of the evidence | 17 to 13 | no cost |
+| relatives' flat losses may testify more strongly | 41 to 23 | no cost |
+| once a family has stalled, return only to settings that were seen to work | 54 to 34 | +0.4% on misleading scenarios |
+
+All three are in. Only never returning to any setting would reach 0, and a job could then not follow the load.
+
+**What is still poor.** A hump or a long plateau that every setting shares. Under the replay rule, each switch
+on a hump begins the climb again, so a job now holds its setting there; that took the made-up spike from 1.5 times
+`best-fixed` to between 1.15 and 1.35, depending on the run. A higher prior for plateaus helps those cases and
+allows more repeats in true stalls: at 0.004 the made-up plateau took 1.86 with 17 repeats over eleven
+scenarios, and at 0.03 it took 1.06 with 29. It is 0.03.
