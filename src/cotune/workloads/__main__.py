@@ -10,6 +10,9 @@ from collections import Counter
 from dataclasses import replace
 from typing import Annotated, Any
 
+# As torchrun does, and before PyTorch loads: on models this small, more threads only spin.
+os.environ.setdefault("OMP_NUM_THREADS", "1")
+
 import typer
 from torch.utils.data import DataLoader
 
