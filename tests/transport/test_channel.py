@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import os
 import socket
 import struct
 
@@ -99,5 +100,32 @@ def test_listeners_keep_to_their_port_range_and_both_ends_mark_their_packets():
             with session.socket as sock:
                 assert sock.getsockopt(socket.IPPROTO_IP, socket.IP_TOS) == 8 << 2
         listener.close()
+
+    asyncio.run(run())
+
+
+def test_a_forked_child_keeps_neither_the_port_nor_a_connection_open():
+    async def run():
+        near, far = socket.socketpair()
+        async with echoing() as server:
+            channel = await connect(server.address, "bob", KEYS["bob"])
+            channel.send(b"1")
+            await channel.receive()
+            if not (child := os.fork()):
+                near.close()
+                far.send(b"running")
+                far.recv(1)
+                os._exit(0)
+            near.recv(10)
+            channel.send(b"2")
+            assert await channel.receive() == b"bob2"
+        try:
+            async with asyncio.timeout(30):
+                with pytest.raises(ChannelClosed):
+                    await channel.receive()
+            (await serve(server.address, KEYS.get, None)).close()
+        finally:
+            near.close()
+            os.waitpid(child, 0)
 
     asyncio.run(run())

@@ -3,8 +3,10 @@
 import asyncio
 import errno
 import logging
+import os
 import random
 import socket
+import weakref
 from collections.abc import Callable
 
 from cotune.core.errors import CotuneError
@@ -20,6 +22,18 @@ _ACCEPTS_PER_TURN = 16
 _OUT_OF_FILES_PAUSE_S = 0.1
 
 _log = logging.getLogger(__name__)
+_opened: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def _close_inherited() -> None:
+    """A forked child, such as a data loader, may outlive a killed worker. It must not keep that
+    worker's port taken, nor hide its death from its peers.
+    """
+    for sock in list(_opened):
+        sock.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited)
 
 
 async def dial(
@@ -84,6 +98,7 @@ class Listener:
                 self._loop.remove_reader(self._socket)
                 self._loop.call_later(_OUT_OF_FILES_PAUSE_S, self._resume)
                 return
+            _opened.add(sock)
             sock.setblocking(False)
             if len(self._strangers) >= MAX_STRANGERS:
                 self._drop_oldest()
@@ -126,6 +141,7 @@ def _new_socket(host: str, dscp: int) -> socket.socket:
         sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setblocking(False)
+    _opened.add(sock)
     return sock
 
 
