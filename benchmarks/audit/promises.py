@@ -114,7 +114,10 @@ def no_version_skipped(job: JobRecord):
     done = [(sent, got) for life in job.lives for sent, got in life.done]
     for old, new in pairwise(job.entries):
         if new.version != old.version:
-            ran = any(s["step"] == old.step and s["setting"] == old.setting for s, _ in done)
+            # It may have run just before a restart that still found it pending.
+            named = (entry for versions in job.generations.values() for entry in versions)
+            steps = {entry.step for entry in named if entry.version == old.version}
+            ran = any(s["step"] in steps and s["setting"] == old.setting for s, _ in done)
             in_order = new.version == old.version + 1
             in_order &= new.generation > old.generation or new.step > old.step
             yield unless(ran and in_order, f"{old} was replaced by {new} before it ran")
