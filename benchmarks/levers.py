@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 from statistics import geometric_mean
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 import numpy as np
 import suite
 from matplotlib.figure import Figure

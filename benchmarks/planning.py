@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 import numpy as np
 
 from cotune.scenario.loading import load
