@@ -18,16 +18,16 @@ change at all, so differences under 0.5% mean nothing.
 
 | step | time |
 | --- | --- |
-| prior only, flat over the run | 0.949 |
-| with learning and trials, once false stalls were cured ([stalls.md](stalls.md)) | 0.957 without trials |
-| codec priors that follow the phase: low rank is cheap early, quantisers late | 0.933 |
+| the prior alone, with codec priors flat over the run | 0.949 |
+| with learning, once false stalls were cured ([stalls.md](stalls.md)) | 0.957 |
+| trials, and codec priors that follow the phase: low rank is cheap early, quantisers late | 0.933 |
 | critical batch at 2.6 times the noise scale late in a run, not 2 (2.3 in the end) | 0.931 |
 | the slowest worker's lag grows as the root of the accumulation | 0.928 |
 | the oracle, with the same planner | 0.876 |
 
 **What the learning is for.** On honest recordings it gains nothing: on 24 fleets of 40 like jobs, the
 prior alone took 0.915 and `joint` 0.926, because the prior was drawn from those same three recordings and
-trials are not free. Without learning, jobs on misleading recordings do not finish. The 1% is the premium
+trials are not free. Without learning, some jobs on misleading recordings never finish. The 1% is the premium
 on that insurance.
 
 **Wrong guesses.**

@@ -8,8 +8,8 @@ All figures are simulated.
 
 | design | what happened |
 | --- | --- |
-| a hinge fit within one setting, 2.6 deviations, the ban spread by simple rules (`9e94e84`) | false alarms in over half of all runs of two recordings; bans cascaded until jobs ran at 32 bits or never finished |
-| the line after the onset anchored only by the blocks just before it | false alarms in 0 to 5% of runs: the bend of the curve had been read as a stall |
+| a hinge fit within one setting, 2.6 deviations, the ban spread by simple rules (`9e94e84`) | false alarms and their bans cascaded until jobs ran at 32 bits or never finished |
+| the line after the onset anchored only by the blocks just before it | false alarms fell from over half of the runs of one recording to 5% or less: the bend of the curve had been read as a stall |
 | the test made across settings, since jobs wander while stalled | 1.037 times `best-fixed` on honest scenarios, from 0.956: deleting a false stall's blocks left a cliff, which made the next stretch look flat |
 | the healthy slope capped by the fitted curve's (`330503b`) | 0.957 |
 | one relative's verdict makes the others convict on slight evidence | 40 copies of a job with loss noise 0.22 ran 1.2 to 1.66 times slower than the oracle in four seeds of eight: among 40 jobs one false alarm is nearly certain |
@@ -22,9 +22,8 @@ took over 7 minutes. That is set by the noise: the fall that a healthy run would
 it. The fit often moves a job away sooner, without a verdict.
 
 **Why `repeated_bad_trials` is not always 0.** It counts a return to a setting in which the recording had
-stalled, even for a few seconds, whether or not any measurement could have shown it. No job in these runs
-went back to a setting in which the tuner had found it stalled or diverged. The repeats that remain mostly follow
-stints of 4 to 50 s under loud noise. Three remedies were measured on 30 to 50 scenarios, a third to a half of them with traps:
+stalled, even for a few seconds, whether or not any measurement could have shown it. The repeats that
+remain mostly follow stints of 4 to 50 s under loud noise. Three remedies were measured on 30 to 50 scenarios, a third to a half of them with traps:
 
 | remedy | repeats | time |
 | --- | --- | --- |
