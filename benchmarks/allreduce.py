@@ -7,6 +7,8 @@ A time runs from when all workers start to when the last holds the result, codec
 result is checked: against the plain sum at 32 bits, and for equal bits on all workers at any.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
 import argparse
 import asyncio
 import itertools

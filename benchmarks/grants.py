@@ -7,6 +7,8 @@ partitions begin just before a change, so the socket holds bytes from the old gr
     python benchmarks/grants.py --seconds 120 --json
 """
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
 import argparse
 import asyncio
 import itertools

@@ -6,6 +6,8 @@ over real TCP, and starts again. There is no controller: grants are fixed, and c
     python benchmarks/sharing.py --jobs 40 --load 0.7 --tenant udp --json
 """
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
 import argparse
 import asyncio
 import itertools

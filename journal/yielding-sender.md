@@ -58,6 +58,10 @@ retransmission timeout, my first guess, changed nothing.
   and held the flow at its floor. Capped at ten segments, they save a third and cost nothing.
 - **Timing from the write on a fast link** took a busy receiver for a queue. Writes of 64 kB or more
   use the kernel's round trip, which is fresh by then.
+- **Reaching the floor on an overfull link** is unsolved. Two jobs beside UDP at 100 to 140% get a quarter
+  of `min_share`, about two segments a round trip, which points at TCP's own window under loss. Linear
+  timeouts (0.25) and writing at the floor whatever is in flight (0.26) changed nothing, and BBR was
+  worse (0.08 to 0.19). More connections for each gateway are untried.
 
 ## The token bucket
 
