@@ -17,8 +17,8 @@ All figures are simulated.
 | an explicit plateau state that lifts bans (`12dc27a`) | it never fired in six scenarios meant to need it, and was removed; the plateau remains as a cause that blames no setting |
 
 **How long it takes.** With a stall injected at a random point of the three real recordings, the median time
-to a verdict was about 60 s at a loss noise of 0.02, 85 to 135 s at 0.1, and 130 to 200 s at 0.22, where one in ten
-took over 7 minutes. That is set by the noise: the fall that a healthy run would have made must stand out from
+to a verdict was 61 to 66 s at a loss noise of 0.02, 92 to 135 s at 0.1, and 172 to 258 s at 0.22, where one in ten
+took over 8 to 16 minutes. Of 360 healthy runs, 5 had a false verdict. The delay is set by the noise: the fall that a healthy run would have made must stand out from
 it. The fit often moves a job away sooner, without a verdict.
 
 **Why `repeated_bad_trials` is not always 0.** It counts a return to a setting in which the recording had
