@@ -41,6 +41,10 @@ every start.
   so they are now shared first, and tickets wait only for that.
 - A call to a peer that had just restarted hung for 9 s, until Garage next wrote to the dead connection. Asking again
   after 0.5 s is that write.
+- Each launch of a table repair queues one more full comparison. We retried ten times a second while a peer was
+  dying, so after 75 faults on separate machines one node had minutes of them queued, and the two that waited for it
+  stayed closed though they lacked nothing. A launch now waits for the last, a failure backs off, and catching up ends
+  as soon as the row counts agree. The independent check found this.
 
 ## Pacing
 

@@ -9,9 +9,11 @@ from typing import Any
 import structlog
 
 from cotune.cluster.garage import Garage, GarageError
+from cotune.cluster.tasks import race
 
 _POLL_S = 0.1
 _RETRY_S = 0.5
+_AFTER_FAILURE_S = 1.0
 _TIMEOUTS_S = (0.5, 2.0, 8.0)
 # An upload that was cut short leaves a block that no node has, so errors may never reach zero.
 _BLOCK_TRIES = 4
@@ -30,8 +32,7 @@ async def learn_jobs(garage: Garage, node_ids: Collection[str]) -> None:
     """Return once this node has every key and bucket that these nodes have. It is quick."""
     if await _holds_anything(garage, node_ids):
         await _compare_tables(garage, node_ids, _JOB_TABLES)
-        while await _lacks_rows(garage, node_ids, _JOB_TABLES):
-            await _compare_tables(garage, node_ids, _JOB_TABLES)
+        await _fetch_rows(garage, node_ids, _JOB_TABLES)
 
 
 async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
@@ -41,8 +42,7 @@ async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
     """
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
-    while await _lacks_rows(garage, node_ids, _TABLES):
-        await _compare_tables(garage, node_ids, _TABLES)
+    await _fetch_rows(garage, node_ids, _TABLES)
     await _copy_blocks(garage)
 
 
@@ -70,9 +70,30 @@ async def _copy_blocks(garage: Garage) -> None:
         await _on(garage, "self", "RetryBlockResync", {"all": True})
 
 
+async def _fetch_rows(garage: Garage, node_ids: Collection[str], tables: Tables) -> None:
+    """Ends when no row is lacking, however many comparisons a peer still has queued."""
+
+    async def until_none_lacks() -> None:
+        while await _lacks_rows(garage, node_ids, tables):
+            await asyncio.sleep(_RETRY_S)
+
+    async def keep_comparing() -> None:
+        while True:
+            await _compare_tables(garage, node_ids, tables)
+
+    if await _lacks_rows(garage, node_ids, tables):
+        await race(until_none_lacks(), keep_comparing())
+
+
 async def _compare_tables(garage: Garage, node_ids: Collection[str], tables: Tables) -> None:
     """Each node pushes the rows that its peers lack. If that fails, it only logs a warning."""
-    await asyncio.gather(*(_push_tables(garage, node, tables) for node in node_ids))
+    try:
+        async with asyncio.TaskGroup() as pushes:
+            for node in node_ids:
+                pushes.create_task(_push_tables(garage, node, tables))
+    except ExceptionGroup as failures:
+        await asyncio.sleep(_AFTER_FAILURE_S)
+        raise failures.exceptions[0] from None
 
 
 async def _holds_anything(garage: Garage, node_ids: Collection[str]) -> bool:
@@ -96,8 +117,11 @@ async def _count_rows(garage: Garage, node: str) -> dict[str, int]:
 
 async def _push_tables(garage: Garage, node: str, tables: Tables) -> None:
     await _await_workers(garage, node, tuple(f"{table} Merkle" for table in tables), _drained)
+    syncing = tuple(f"{table} sync" for table in tables)
+    # Each launch queues a whole comparison, so retries must not pile them up.
+    await _await_workers(garage, node, syncing, _drained)
     await _on(garage, node, "LaunchRepairOperation", {"repairType": "tables"})
-    await _await_workers(garage, node, tuple(f"{table} sync" for table in tables), _drained)
+    await _await_workers(garage, node, syncing, _drained)
 
 
 async def _await_workers(

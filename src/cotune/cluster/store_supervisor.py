@@ -31,6 +31,7 @@ _QUORUM = 2
 _CAPACITY = 10**12
 _NEARLY_FULL_BYTES = 64 << 20
 _NOT_FOUND = 404
+_READ_WRITE = {"read": True, "write": True}
 
 _log = structlog.get_logger()
 
@@ -177,17 +178,18 @@ class StoreSupervisor:
         if (garage := self._serving) is None:
             raise CotuneError(self._describe().detail)
         access = self._cluster.store_access(job)
-        if await _buckets_of(garage, access.key_id):
-            return
+        if buckets := await _buckets_of(garage, access.key_id):
+            return await _allow(garage, access.key_id, buckets[0])
         await self._require_all_to_know_jobs()
         if (buckets := await _buckets_of(garage, access.key_id)) is None:
             key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
             await garage.call("ImportKey", key)
-        if not buckets:
+        if buckets:
+            await _allow(garage, access.key_id, buckets[0])
+        else:
             # Only this key knows the bucket's name. A global name would be in a table that Garage's
             # repair leaves out.
-            allow = {"read": True, "write": True}
-            alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": allow}
+            alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": _READ_WRITE}
             await garage.call("CreateBucket", {"localAlias": alias})
 
     async def _require_all_to_know_jobs(self) -> None:
@@ -223,11 +225,18 @@ class StoreSupervisor:
 
 
 async def _buckets_of(garage: Garage, key_id: str) -> list[Any] | None:
-    """Those that the key can name and write to; None if there is no such key."""
+    """Those that the key can name; None if there is no such key."""
     try:
         buckets = (await garage.call("GetKeyInfo", id=key_id))["buckets"]
     except GarageError as error:
         if error.status != _NOT_FOUND:
             raise
         return None
-    return [each for each in buckets if each["localAliases"] and each["permissions"]["write"]]
+    return [each for each in buckets if each["localAliases"]]
+
+
+async def _allow(garage: Garage, key_id: str, bucket: Any) -> None:
+    """Garage names a new bucket and then opens it to the key, and may have died in between."""
+    if not bucket["permissions"]["write"]:
+        grant = {"bucketId": bucket["id"], "accessKeyId": key_id, "permissions": _READ_WRITE}
+        await garage.call("AllowBucketKey", grant)
