@@ -79,6 +79,8 @@ class Hello(Message, frozen=True):
     workers: int
     # A hash of what all ranks must agree on: the job, and the shapes of its gradient.
     fingerprint: int
+    # The last generation that this process was in.
+    last_generation: int = 0
 
 
 class Ports(Struct, frozen=True, array_like=True):

@@ -59,6 +59,9 @@ class Gathering:
     async def attend(self, channel: Channel) -> None:
         hello = msgspec.msgpack.decode(await channel.receive(), type=Hello)
         if await self._is_held_by_another(hello):
+            if hello.last_generation and self._roster.running:
+                taken = Stop(f"another process has taken over rank {hello.rank}")
+                return channel.send(msgspec.msgpack.encode(taken))
             _log.warning("a second process wants rank %d; was the job launched twice?", hello.rank)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._ending.wait(), HOLDER_SILENT_S)

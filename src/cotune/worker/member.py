@@ -83,7 +83,7 @@ class Member:
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
         """Returns how the job ended, or None if only the channel did."""
-        self._send(self._hello)
+        self._send(msgspec.structs.replace(self._hello, last_generation=self._last_generation))
         for uploaded in self._uploaded.values():
             self._send(uploaded)
         while True:
