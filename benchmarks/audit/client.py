@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from benchmarks.audit.plan import JobPlan, log
+from benchmarks.audit.plan import TOO_LATE, JobPlan, log
 from benchmarks.audit.samples import MICRO_BATCH, SIDE, digest, gradient_of
 from cotune.torch import Job
 
@@ -44,7 +44,8 @@ def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environme
         train(plan, ends, note)
     except Exception as error:
         note("error", text=f"{type(error).__name__}: {error}")
-        raise
+        if TOO_LATE not in str(error):
+            raise
 
 
 def train(plan: JobPlan, ends: float, note) -> None:

@@ -165,6 +165,8 @@ class PodHost(Host):
         in_background(self.suffer)
         for thread in [in_background(self._launch, job) for job in JOBS if self._pod in job.pods]:
             thread.join(self.plan.at(1) + plans.PATIENCE_S - time.time())
+        for process in multiprocessing.active_children():
+            process.join(plans.CALM_S)
 
     def strike(self, fault: Fault, struck) -> None:
         if fault.action in ("cut", "orphan"):

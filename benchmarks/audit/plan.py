@@ -18,6 +18,7 @@ LONGEST_FAULT_S = 5.0
 # A disk is lost only if its kin are all serving, as the docs require, within this long.
 DISK_PATIENCE_S = 8.0
 PATIENCE_S = 90.0
+TOO_LATE = "the job has already finished"
 
 
 class JobPlan(NamedTuple):

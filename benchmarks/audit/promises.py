@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.audit.plan import CONTROL_INTERVAL_S, FLEET_CAP, JOBS, PINNED_BITS, PODS
+from benchmarks.audit.plan import CONTROL_INTERVAL_S, FLEET_CAP, JOBS, PINNED_BITS, PODS, TOO_LATE
 from benchmarks.audit.record import Entry, JobRecord, Life, Record, in_force
 from benchmarks.audit.samples import MICRO_BATCH, SIDE, digest, gradient_of
 
@@ -276,8 +276,11 @@ def every_job_finishes(job: JobRecord):
     saved = {(export["step"], export["weights"]) for export in job.of("export")}
     everyone = {end["rank"] for end in ends} == set(range(len(job.plan.pods)))
     yield unless(everyone and len(last) == 1 and last <= saved, f"it ended with {ends}")
+    trained = {(restore["rank"], restore["process"]) for restore in job.of("restore")}
     for error in job.of("error"):
-        if "has taken over rank" not in error["text"]:
+        # A replacement whose forerunner woke in time is kept waiting until the job ends.
+        spare = TOO_LATE in error["text"] and (error["rank"], error["process"]) not in trained
+        if not spare and "has taken over rank" not in error["text"]:
             yield f"rank {error['rank']} failed at {error['at']:.1f}: {error['text']}"
 
 
