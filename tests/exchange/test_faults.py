@@ -37,7 +37,11 @@ class Cable:
                 writer.close()
 
         async def serve(near_reader, near_writer):
-            far_reader, far_writer = await asyncio.open_connection(*address)
+            # Small buffers, so that rank 0's bytes soon stick in its socket when the cable is shut.
+            far = socket.socket()
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32_768)
+            far.connect(address)
+            far_reader, far_writer = await asyncio.open_connection(sock=far, limit=4096)
             self.tasks += [
                 asyncio.create_task(carry(near_reader, far_writer, True)),
                 asyncio.create_task(carry(far_reader, near_writer, False)),
@@ -261,9 +265,13 @@ def test_bytes_stuck_in_a_socket_are_dropped_after_a_cut_and_never_burst_out():
             sock = members[0].exchange._mesh.links[1].connection._socket
             cable.open.clear()
             members.begin(Stamp(1, 1, 0, 1), 32.0)
-            await until(lambda: tcp.unacknowledged(sock) > 10_000)
-            await asyncio.sleep(0.5)
-            members[0].exchange.obey(Grant(10_000, 0))
+            # Bytes that are merely on their way do not count.
+            before, stuck = None, 0
+            while stuck != before or not stuck:
+                await asyncio.sleep(0.5)
+                before, stuck = stuck, tcp.unacknowledged(sock)
+            # They are a whole interval's worth of the new grant.
+            members[0].exchange.obey(Grant(stuck / members[0].exchange.pacer.interval, 0))
             await until(lambda: members[0].troubles)
             assert "new grant" in members[0].troubles[0][2] and sock.fileno() < 0
 
