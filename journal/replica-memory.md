@@ -33,3 +33,11 @@ The last three changes were measured together, so their shares are not known.
 - Standbys that follow the ledger with a policy already loaded would take part of the second or so of
   loading out of a failover at 400 jobs. Each would then be as large as the leader, and at 40 jobs a
   failover already takes 0.7 s.
+
+## The leader kept growing
+
+An hour's soak left the leader growing by 5 kB a second, and 400 jobs by 23, while the standbys and the simulated
+week were flat. We first blamed ended jobs and traces that had not reached their limits. But a loop of bare commits
+grew by 1.1 kB each, with no more Python objects. Each commit asks every member for its revision, and cancelled the
+slowest call once a majority had answered; grpc.aio does not free a cancelled call. With those calls left to end by
+themselves, 7,500 commits added 0.2 MB where they had added 8.4.

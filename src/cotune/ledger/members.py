@@ -90,7 +90,8 @@ class Member:
         """
         pause = _FIRST_POLL_S
         while True:
-            status = await self.status()
+            # grpc.aio leaks about a kilobyte for each call that is cancelled, so let this one end.
+            status = await asyncio.shield(self.status())
             if status is not None and not status.isLearner:
                 held = Point.of(status)
                 if held.cluster_id == point.cluster_id and held.revision >= point.revision:
