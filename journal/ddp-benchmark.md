@@ -54,3 +54,10 @@ Batches to the target, trained without a network:
 | the same without the lookahead | 827 | 503 | 1,797 |
 | PowerSGD at its winning settings | 982 | 722 | 1,908 |
 | the same given our lookahead, which is no longer stock | 684 | 526 | 1,576 |
+
+## Four workers a job
+
+DDP's ring crosses the spine 1.5 times with four workers, so we expected a larger lead there. One
+run on a 32-vCPU machine that other work was loading gave 258 s for the better of two DDP heats and
+129 s for `joint`: a ratio of 2.0, no larger. With half the compute a step, the update and the
+exchange's fixed costs weigh twice as much, and DDP spreads its own over four micro-batches.
