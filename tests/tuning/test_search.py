@@ -5,6 +5,7 @@ from itertools import pairwise
 from statistics import geometric_mean, median
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import InputError
@@ -134,6 +135,26 @@ def test_a_job_in_rate_only_mode_keeps_its_setting_and_is_still_assessed():
     best, *rest = bench.policy.assess("job")
     assert best.relative_time == 1 and best.setting != Setting(32.0, 1)
     assert [each.relative_time for each in rest] == sorted(each.relative_time for each in rest)
+
+
+@pytest.mark.parametrize("trouble", ["diverging", "restarted"])
+def test_planned_moves_wait_while_restarts_take_up_a_quarter_of_the_link(trouble):
+    bench = Bench(*(spec(f"job-{number}") for number in range(12)))
+    troubled = ["job-0", "job-1", "job-2"]
+    for view in bench.views.values():
+        view.current = replace(view.current, setting=Setting(32.0, 1))
+
+    def movers(loss):
+        before = {name: view.current.setting for name, view in bench.views.items()}
+        decisions = bench.step(lambda name: Signals(loss if name in troubled else 5.0, 8.0))
+        return [each.job for each in decisions if each.setting != before[each.job]]
+
+    assert movers(5.0)
+    if trouble == "restarted":
+        for name in troubled:
+            bench.policy.start(1.0, name, "diverged", 0, bench.views)
+    assert not movers(math.nan if trouble == "diverging" else 5.0)
+    assert movers(5.0)
 
 
 @pytest.mark.parametrize("value", [None, 0.0, -1.0, 1e25, 1e300, math.inf, math.nan])

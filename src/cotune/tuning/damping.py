@@ -17,6 +17,8 @@ _REACTION_S, _DWELL_S, _DWELL_GAIN = 15.0, 60.0, 0.05
 _MOVING_SHARE = 0.1
 # Too few jobs to make a herd.
 _FEW_JOBS = 7
+# Restarts cannot wait, so other moves do, where together they would pass this share of the jobs.
+_SHARE_WITH_RESTARTS = 0.25
 
 
 def is_dwelling(now: float, news_at: Reals) -> Mask:
@@ -63,6 +65,11 @@ class MoveBudget:
         jobs = uses.sum(axis=0)
         allowed = np.maximum(np.floor(_MOVING_SHARE * jobs + 1e-9), 1.0)
         self._left = np.tile(np.where(jobs < _FEW_JOBS, np.inf, allowed), (2, 1))
+
+    def reserve(self, restarting: Mask) -> None:
+        """Keep room for jobs that restart in this interval, as they may move either way."""
+        room = np.floor(_SHARE_WITH_RESTARTS * self._uses.sum(axis=0)) - restarting @ self._uses
+        np.minimum(self._left, np.maximum(room, 0.0), out=self._left, where=self._left < np.inf)
 
     def has_room(self) -> Mask:
         """For each job, whether it may move one way or the other."""

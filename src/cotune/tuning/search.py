@@ -8,7 +8,7 @@ import numpy as np
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Mask, Reals
 from cotune.tuning.belief import Belief
 from cotune.tuning.board import RULED_OUT, Board, Seat
 from cotune.tuning.damping import is_dwelling
@@ -37,6 +37,8 @@ class SearchPolicy:
         self._beliefs = self._knowledge.beliefs
         self._network = Network(fleet)
         self._board = Board(self._network.pods)
+        # Jobs that have restarted since the last pass.
+        self._restarted: set[str] = set()
         # Both hold only until a job arrives or leaves.
         self._granter: Granter | None = None
         self._planner: Planner | None = None
@@ -65,6 +67,8 @@ class SearchPolicy:
         belief, view = self._beliefs[job], jobs.get(job)
         failure = self._knowledge.restart(job, cause, step, view.current.setting if view else None)
         self._follow(jobs)
+        if view:
+            self._restarted.add(job)
         setting = _forced(belief.spec, view) or self._opening(now, belief)
         reason = Reason("opening", f"{setting} is the best guess for the first steps")
         if failure:
@@ -78,6 +82,8 @@ class SearchPolicy:
         renewed = self._renew_outlooks()
         self._follow(jobs)
         planner = self._planner = self._survey(now)
+        planner.budget.reserve(self._restarting())
+        self._restarted.clear()
         board, beliefs = self._board, self._beliefs
         tunable = {
             name: beliefs[name]
@@ -137,6 +143,12 @@ class SearchPolicy:
             costs = board.costs(pace, np.zeros_like(pace), slice(row, row + 1))[0]
         board.choice[row] = costs.argmin()
         return board.setting(row)
+
+    def _restarting(self) -> Mask:
+        """For each job, whether it has just restarted, or is diverging and soon will."""
+        diverging = {name for name, each in self._beliefs.items() if each.memory.first_skipped}
+        names = self._restarted | diverging
+        return np.array([seat.name in names for seat in self._board.seats])
 
     def _renew_outlooks(self) -> list[str]:
         """Of the jobs with most news. Returns their names."""
