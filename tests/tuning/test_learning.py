@@ -141,16 +141,3 @@ def test_only_a_relative_whose_loss_goes_on_falling_clears_a_setting():
 
     assert chances([COARSE], [relative([2.1, 1.9, 1.7, 1.5])])[COARSE] < 0.1
     assert chances([COARSE], [relative([2.1, 2.0, 2.0, 2.0])])[COARSE] > 0.9
-
-
-def test_once_a_relative_has_failed_a_job_shuns_the_setting_that_it_left():
-    left, present = Setting(8.0, 2), Setting(8.0, 4)
-    student = Student(Model(), family="toy")
-    student.train(left, steps=40)
-    student.train(present, steps=20)
-    before = student.steps_over(left, present)
-    Student(Model(), knowledge=student.knowledge, name="relative", family="toy")
-    student.knowledge.restart("relative", "diverged", 0, Setting(0.5, 16))
-    assert student.steps_over(left, present) > 3 * before
-    student.train(left, steps=1)
-    assert student.steps_over(left, present) < before

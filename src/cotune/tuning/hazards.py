@@ -12,7 +12,7 @@ from cotune.tuning.family import Family
 from cotune.tuning.observer import JobMemory
 from cotune.tuning.stalls import Flat, find_flat
 from cotune.tuning.trace import phase_of
-from cotune.tuning.verdicts import CLEAR_EVIDENCE, blame, wariness
+from cotune.tuning.verdicts import CLEAR_EVIDENCE, blame, unproven, wariness
 
 # A setting this likely to fail is ruled out; one this likely has stalled on slighter evidence.
 _RULED_OUT, _SUSPECT = 0.85, 0.6
@@ -27,11 +27,8 @@ _INTERRUPTED_DOUBT = 1.5
 # A divergence within this many steps of a switch speaks for the setting before it.
 _AT_ONCE_STEPS = 1
 _MAX_FAILURES = 32
-# The charge on going back to a setting, once the family has met trouble. A stall in the last
-# seconds of a stay cannot be seen, so no setting that a job has left is known to be sound.
-_GOING_BACK = 1.5
-# A mere doubt counts as trouble until the job is this much phase past it.
-_DOUBT_LASTS = 0.5
+# The charge on going back to a setting that may have stalled unnoticed.
+_UNPROVEN = 1.5
 
 
 class Hazards:
@@ -49,6 +46,7 @@ class Hazards:
         """Judge the newest blocks. Returns whether that changed anything."""
         memory, phase = self._memory, phase_of(self._memory.progress)
         earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
+        self._distrust_unproven()
         curve, step_s = self._family.learner.curve, memory.timing.step_s.value
         flat = find_flat(memory.trace, curve, self._spec.target_loss, step_s, earlier)
         self.is_on_hump = flat is not None and flat.is_hump and not flat.is_stall
@@ -75,9 +73,6 @@ class Hazards:
         allowance = np.log1p(stake * chance / (1 - chance))
         if wary := self._memory.wariness:
             allowance += [wary.get(setting, 0.0) for setting in self._grid.settings]
-        if self._has_met_trouble():
-            left = set(self._memory.left)
-            allowance += [_GOING_BACK * (setting in left) for setting in self._grid.settings]
         return np.asarray(allowance)
 
     def ruled_out(self) -> Reals:
@@ -120,12 +115,11 @@ class Hazards:
             if setting != memory.setting:
                 memory.wariness[setting] = max(charge, memory.wariness.get(setting, 0.0))
 
-    def _has_met_trouble(self) -> bool:
-        recent = phase_of(self._memory.progress) - _DOUBT_LASTS
-        return any(
-            failure.is_verdict or (failure.kind == "doubtful" and failure.phase > recent)
-            for failure in self._family.failures
-        )
+    def _distrust_unproven(self) -> None:
+        """Once a family has stalled, a job goes back only to a setting that it saw working."""
+        failures = self._family.failures
+        if phases := [each.phase for each in failures if each.kind == "stalled" and each.doubt < 1]:
+            self._beware(unproven(self._memory.trace, min(phases) - _SLOPE_LAG), _UNPROVEN)
 
     def _fail(self, setting: Setting, kind: FailureKind, doubt: float) -> Failure:
         memory, curve = self._memory, self._family.learner.curve

@@ -66,8 +66,6 @@ class JobMemory(Struct, array_like=True):
     healthy_before: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
-    # Settings that the job has switched away from, and not gone back to.
-    left: list[Setting] = []
 
     @property
     def progress(self) -> float:
@@ -86,9 +84,7 @@ class Observer:
         memory, closed = self.memory, 0.0
         if step.setting != memory.setting:
             closed = self.close_block()
-            memory.left = [each for each in memory.left if each != step.setting]
             if memory.setting:
-                memory.left.append(memory.setting)
                 lost = steps_lost(memory.setting.accumulation, step.setting.accumulation)
                 self._steps_to_skip += int(lost)
             if not memory.first_skipped:

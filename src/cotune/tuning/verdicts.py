@@ -3,11 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import groupby
+from operator import attrgetter
 
 from cotune.core.configuration import Setting
 from cotune.tuning.failures import FailureKind
 from cotune.tuning.stalls import Flat
-from cotune.tuning.trace import Block
+from cotune.tuning.trace import Block, Trace, phase_of
 
 # Evidence against a setting that is enough for a doubt, enough for a verdict once a stall is known
 # or expected, and the most that is ever believed.
@@ -18,6 +20,7 @@ _STALL_ODDS = 0.1
 _REST_AGAIN = 0.3
 # The charge for a unit of evidence, squared.
 _WARINESS = 0.02
+_PROOF_DEVIATIONS = 2.0
 
 
 def blame(
@@ -45,6 +48,20 @@ def blame(
             yield setting, "stalled", rest + jobs * math.exp(2 - evidence)
         elif evidence >= _SOME_EVIDENCE and setting != current:
             yield setting, "doubtful", (rest + jobs * math.exp(-evidence)) / _STALL_ODDS
+
+
+def unproven(trace: Trace, since: float) -> set[Setting]:
+    """Settings whose last stint ended after phase `since`, and not on a clear fall."""
+    proven, progress = {}, trace.origin
+    for setting, group in groupby(trace.blocks, key=attrgetter("setting")):
+        blocks = list(group)
+        progress += sum(block.progress for block in blocks)
+        middle, last = blocks[(len(blocks) - 1) // 2], blocks[-1]
+        variance = trace.loss_variance / setting.accumulation
+        variance *= 1 / (middle.losses + 1e-30) + 1 / (last.losses + 1e-30)
+        fell = middle.loss - last.loss > _PROOF_DEVIATIONS * math.sqrt(variance)
+        proven[setting] = fell or phase_of(progress) < since
+    return {setting for setting, is_proven in proven.items() if not is_proven}
 
 
 def wariness(flat: Flat) -> float:
