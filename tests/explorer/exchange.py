@@ -105,11 +105,12 @@ class Exchange:
 
     @property
     def sending_rate(self):
-        """A gateway is taken to use all that it is allowed, while anyone listens."""
+        """A gateway is taken to use all that it is allowed, while another pod listens."""
         share = self.plan and self.plan.share(self.rank)
-        sending = self._attempt and self.process.running
-        sending = sending and any(link.is_alive(self) for link in self._links.values())
-        return share * self.grant.ceiling if share and sending else 0
+        if not (share and self._attempt and self.process.running):
+            return 0
+        listening = {self.plan.pod_of[p] for p, link in self._links.items() if link.is_alive(self)}
+        return share * self.grant.ceiling if listening - {self.plan.pod_of[self.rank]} else 0
 
     def obey(self, grant):
         self.grant = grant
