@@ -40,6 +40,12 @@ job-minute and cost nothing (0.934 against 0.937). Changes of priority and raise
 with every arrival, moving 85 to 95% of a link's jobs in one interval; they now wait for the same budget
 as settings do.
 
+**Restarts and the move budget.** Two relatives that diverged together restarted within a second of a planned move:
+3 of 11 jobs, a `largest_move` of 0.27. A restart cannot wait, so planned moves now do, where they would take the link
+past a quarter. Keeping room only for jobs that are diverging left it at 0.27, as the planned move then came just after
+the restarts. Counting also those that restarted since the last pass brought all of 58 scenarios to 0.2 or less, and
+changed their time by under 0.1%. Restarts alone can still pass a quarter; delaying them was not tried.
+
 **Planning time.** At 400 jobs on 20 pods the first version took 120 to 220 ms a pass. Nearly all of it was
 learning, not planning: refits, stall tests and outlooks. Each now has a budget a pass, most urgent first,
 so a large fleet learns a little later and a pass takes a bounded time.

@@ -31,7 +31,29 @@ remain mostly follow stints of 4 to 50 s under loud noise. Three remedies were m
 | relatives' flat losses may testify more strongly | 41 to 23 | no cost |
 | once a family has stalled, return only to settings that were seen to work | 54 to 34 | +0.4% on misleading scenarios |
 
-All three are in. Only never returning to any setting would reach 0, and a job could then not follow the load.
+All three are in.
+
+**Shunning every setting that a job has left: built, and taken out** (`1d4a616`). Several repeats follow a long,
+healthy stay that stalled in its last seconds, so a clear fall proves nothing. Stricter rules were measured on 58
+scenarios: seeds 1000 to 1039, and the 18 misleading ones from 1040 to 1099. Times are over those without the rule,
+on the 28 congested scenarios of the first 40, and on all 30 misleading ones.
+
+| a return is charged | repeats: first 40; all 58 | congested | misleading |
+| --- | --- | --- | --- |
+| as before | 12; 34 | 1 | 1 |
+| after any failure or doubt in the family, unless the stay ended on a clear fall | 4; 11 | 1.002 | 1.004 |
+| after a sure stall, however the stay ended | 4; 9 | 1.002 | 1.004 |
+| after a stall or a doubt, however it ended | 4; 9 | 1.003 | 1.006 |
+| after a stall, a divergence or a recent doubt, however it ended (`1d4a616`) | 0; 5 | 1.002 | 1.012 |
+| after any failure, and always if the job left past phase 4.5 | 0; 2 | 1.012 | 1.018 |
+| the same past phase 3, and no move before the last one is measured | 0; 0 | 1.016 | 1.027 |
+
+On the new seeds 2000 to 2039, `1d4a616` cut repeats from 19 in three scenarios to 3 in two, so it still missed the
+floor. It cost 1.6% on the congested ones, against a limit of 0.5% set beforehand. Most of that was one scenario with
+honest recordings, which took 42% longer: stall verdicts early in the wide model's run spread through its family, and
+jobs then ran in settings that really stall. Among the corners it cost 15% on the long plateau and 4 to 10% on those that
+diverge. With doubts that never expire, it also cost 9.5% on long runs. Time outranks the count, so the rule is out.
+Only the last row reached 0 everywhere.
 
 **What is still poor.** A hump or a long plateau that every setting shares. Under the replay rule, each switch
 on a hump begins the climb again, so a job now holds its setting there; that took the made-up spike from 1.5 times
