@@ -33,6 +33,8 @@ Live training of tiny models: six jobs, 17 workers, three pods, three controller
 | the same, with that corrected | 104 | 3,866 | passed |
 | ten machines, seed 2 | 283, and 18 power cuts or partitions | 7,817 | the store stalled (2), and one job never started |
 | the same, with (1) to (3) fixed | 324, and the same 18 | 9,236 | passed |
+| ten machines, seed 3, with a controller and a store destroyed and replaced | | 0 | no job started (6) |
+| one machine, seed 1, at commit 01a174c | 103 | 4,364 | passed |
 
 No run had a mixed round, a wrong sum, a repeated sample, a lost entry or checkpoint, or a rate over its grant.
 
@@ -50,6 +52,9 @@ No run had a mixed round, a wrong sum, a repeated sample, a lost entry or checkp
    broken. It now takes 5.
 5. **Dropping out-of-order grants had weakened `cotune check`:** it passed a gateway that went back to a
    higher grant. It now drops only a replaced generation's events.
+6. **A new store kept a layout that had not been applied,** in one of three new clusters on separate machines. It
+   showed `serving`, but never issued a ticket. The supervisor asked Garage for the version and then copied a file
+   that still held the one before. Reading the version from the file itself cured that cluster.
 
 ## Where the audit was wrong
 
@@ -65,3 +70,4 @@ No run had a mixed round, a wrong sum, a repeated sample, a lost entry or checkp
 - Jobs of over four workers, link monitors, other tenants, herding, clock skew, full disks, five replicas,
   `override`, `restore`, and training on from a fork.
 - Between machines the stores seldom finish comparing before the next fault, so few of their disks were lost there.
+- A machine replaced under load. The two that were replaced rejoined, but no job was running (6).
