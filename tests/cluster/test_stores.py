@@ -10,6 +10,7 @@ import pytest
 from cotune.checkpoints import Store, StoreError
 from cotune.cluster import admin, calls, health, issue_ticket
 from cotune.cluster.garage import layout_file
+from cotune.cluster.store_supervisor import _applied_layout
 from cotune.core.errors import CotuneError
 from tests.cluster.rig import Rig, eventually
 
@@ -41,6 +42,20 @@ def test_a_ticket_acts_on_its_own_job_alone(rig):
         assert await Store(theirs.store).get(shard) == b"weights"
 
     asyncio.run(run())
+
+
+def test_only_a_whole_layout_that_is_in_force_is_kept(rig, tmp_path):
+    applied = (rig[0].disk / "layout").read_bytes()
+    staged = msgspec.msgpack.decode(applied[6:]) | {"versions": [{"version": 0}]}
+    file = tmp_path / "layout"
+    for content, kept in [
+        (applied, applied),
+        (applied[:-5], b""),
+        (b"", b""),
+        (applied[:6] + msgspec.msgpack.encode(staged), b""),
+    ]:
+        file.write_bytes(content)
+        assert _applied_layout(file) == kept
 
 
 def test_a_corrupt_copy_is_passed_over(rig):

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import shutil
 from collections.abc import Coroutine
+from pathlib import Path
 from typing import Any
 
+import msgspec
 import structlog
 
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
@@ -31,6 +33,8 @@ _QUORUM = 2
 _CAPACITY = 10**12
 _NEARLY_FULL_BYTES = 64 << 20
 _NOT_FOUND = 404
+# Garage's layout file is a version marker, and then MessagePack.
+_LAYOUT_MARKER_BYTES = 6
 _READ_WRITE = {"read": True, "write": True}
 
 _log = structlog.get_logger()
@@ -45,7 +49,7 @@ class StoreSupervisor:
         self._disk = cluster.disk(Node("store", number))
         make_folder(self._disk)
         self._layout_copy = self._disk / "layout"
-        self._layout = self._layout_copy.read_bytes() if self._layout_copy.exists() else b""
+        self._layout = _applied_layout(self._layout_copy)
         self._serving: Garage | None = None
         self._caught_up = False
         # Sets of nodes, each with this one in it.
@@ -145,10 +149,7 @@ class StoreSupervisor:
     async def _lay_out(self, garage: Garage) -> None:
         """Once, when the store is new."""
         if (await garage.call("GetClusterLayout"))["version"]:
-            # Garage rewrites the file in place, so it is whole only if it stays the same.
-            layout = self._layout_file.read_bytes()
-            await asyncio.sleep(_POLL_S)
-            if layout == self._layout_file.read_bytes():
+            if layout := _applied_layout(self._layout_file):
                 self._keep_layout(layout)
         elif len(self._connected) == len(self._nodes):
             roles = [
@@ -222,6 +223,16 @@ class StoreSupervisor:
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
         return NodeReport(state="starting", detail="catching up", **fields)
+
+
+def _applied_layout(file: Path) -> bytes:
+    """Empty unless it is whole and in force: Garage rewrites the file in place, and late."""
+    try:
+        layout = file.read_bytes()
+        versions = msgspec.msgpack.decode(layout[_LAYOUT_MARKER_BYTES:])["versions"]
+    except (FileNotFoundError, msgspec.DecodeError):
+        return b""
+    return layout if versions[-1]["version"] else b""
 
 
 async def _buckets_of(garage: Garage, key_id: str) -> list[Any] | None:
