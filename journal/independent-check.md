@@ -35,6 +35,7 @@ Live training of tiny models: six jobs, 17 workers, three pods, three controller
 | the same, with (1) to (3) fixed | 324, and the same 18 | 9,236 | passed |
 | ten machines, seed 3, with a controller and a store destroyed and replaced | | 0 | no job started (6) |
 | one machine, seed 1, at commit 01a174c | 103 | 4,364 | passed |
+| one machine, after the last fix (`e06fadd`) | 103 | 4,083 | passed |
 
 No run had a mixed round, a wrong sum, a repeated sample, a lost entry or checkpoint, or a rate over its grant.
 
