@@ -9,7 +9,7 @@ import typer
 
 from cotune.cli.check import print_verdict
 from cotune.cli.output import JsonFlag, console, print_json, progress_console
-from cotune.cli.simulate import ScenarioPath, Seed
+from cotune.cli.simulate import PolicyName, ScenarioPath, Seed
 from cotune.cli.summary import print_results
 from cotune.core.errors import InputError
 
@@ -26,9 +26,7 @@ _INTERRUPTED = 130
 @app.command()
 def run(
     path: ScenarioPath,
-    policy: Annotated[
-        str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")
-    ] = "joint",
+    policy: PolicyName = "joint",
     scale: Annotated[
         float | None,
         typer.Option(help="Divides every byte count and rate. By default it fits this machine."),

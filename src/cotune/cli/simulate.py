@@ -19,15 +19,14 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file.")]
+PolicyName = Annotated[str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")]
 Seed = Annotated[int | None, typer.Option(min=0, help="Replaces the scenario's seed.")]
 
 
 @app.command()
 def simulate(
     path: ScenarioPath,
-    policy: Annotated[
-        str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")
-    ] = "joint",
+    policy: PolicyName = "joint",
     seed: Seed = None,
     out: Annotated[Path | None, typer.Option(help="A folder for the run's history.")] = None,
     as_json: JsonFlag = False,
