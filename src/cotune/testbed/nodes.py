@@ -34,11 +34,6 @@ class Node:
         self._faults = Counter[str]()
         self._skew = 0.0
 
-    @property
-    def process_id(self) -> int | None:
-        running = self._process is not None and not self._process.exit_code.done()
-        return self._process.id if self._process and running else None
-
     async def run(self) -> int:
         """Start it, and again after each planned kill. Returns the code if it exits by itself."""
         while True:
