@@ -168,10 +168,10 @@ class World:
         generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
         stack = contextlib.ExitStack()
         for name, stand_in in {
-            "member.connect": self.network.connect,
+            "meeting.connect": self.network.connect,
             "steps.Relay": partial(Relay, self.network, []),
             "relay.is_intact": is_intact,
-            "job_lead.serve": self.network.serve,
+            "meeting.serve": self.network.serve,
             "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "rounds.Exchange": partial(Exchange, self.network, self.exchanges),
             "shards.Store": partial(Store, self.cluster),

@@ -67,6 +67,8 @@ def test_a_listener_without_the_key_or_of_another_version_is_refused(version, me
         async with await asyncio.start_server(pretend, "127.0.0.1") as server:
             with pytest.raises(Refused, match=message):
                 await connect(Address(*server.sockets[0].getsockname()), "bob", KEYS["bob"])
+            # From Python 3.12, leaving a server waits for its connections.
+            writers.pop().close()
 
     writers = []
     asyncio.run(run())

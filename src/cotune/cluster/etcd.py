@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import socket
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -11,6 +10,7 @@ from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import clean_environment, program, snapshot_tool
 from cotune.ledger.members import MAX_REQUEST_BYTES
+from cotune.transport.hosts import listening_address
 
 _SETTINGS = {
     "heartbeat-interval": 50,
@@ -89,7 +89,7 @@ class Etcd:
         }
 
     def _run(self, settings: dict[str, object]) -> contextlib.AbstractAsyncContextManager[Child]:
-        address = socket.gethostbyname(self._table.host)
+        address = listening_address(self._table.host)
         settings |= {
             "listen-peer-urls": f"https://{address}:{self._table.peers.port}",
             "listen-client-urls": f"https://{address}:{self._table.etcd.port}",

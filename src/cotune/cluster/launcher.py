@@ -17,6 +17,7 @@ from cotune.cluster.folder import FILE_NAME, find_cluster
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError, InputError
+from cotune.transport.hosts import is_local, listening_address
 
 _LAUNCHER_LOCK = "up.pid"
 _RESTART_S = 1.0
@@ -28,7 +29,7 @@ _POLL_S = 0.05
 
 def local_nodes(cluster: Cluster) -> list[Node]:
     """The nodes whose address is one of this machine's."""
-    nodes = [node for node in cluster.nodes if _is_local(cluster.host(node))]
+    nodes = [node for node in cluster.nodes if is_local(cluster.host(node))]
     if not nodes:
         raise InputError(f"no node in {cluster.folder} has an address of this machine")
     return nodes
@@ -103,16 +104,9 @@ def _stop(locks: Sequence[Path], grace: float) -> bool:
     return found
 
 
-def _is_local(host: str) -> bool:
-    with contextlib.suppress(OSError), socket.socket() as probe:
-        probe.bind((host, 0))
-        return True
-    return False
-
-
 def _check_port(node: Node, host: str, port: int) -> None:
     try:
-        socket.create_server((host, port)).close()
+        socket.create_server((listening_address(host), port)).close()
     except OSError as error:
         why = os.strerror(error.errno or 0)
         raise InputError(f"{node} cannot listen on {host}:{port}: {why}") from None

@@ -21,6 +21,7 @@ from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, derive_key
 from cotune.report.page import render
+from cotune.transport.hosts import listening_address
 
 VIEWER = "viewer"
 MAX_CONNECTIONS = 128
@@ -96,7 +97,8 @@ async def _listen(address: Address, server: web.Server) -> asyncio.Server:
         return newest[-1]
 
     try:
-        return await asyncio.get_running_loop().create_server(accept, *address)
+        host = listening_address(address.host)
+        return await asyncio.get_running_loop().create_server(accept, host, address.port)
     except OSError as error:
         raise CotuneError(f"cannot listen on {address}: {error.strerror}") from None
 

@@ -8,8 +8,10 @@ import msgspec
 from msgspec import Struct
 
 from cotune.core.errors import InputError
+from cotune.core.text import read_text
 
 TICKET_FORMAT = 1
+MAX_TICKET_BYTES = 8_000_000
 
 
 class Address(NamedTuple):
@@ -17,7 +19,7 @@ class Address(NamedTuple):
     port: int
 
     def __str__(self) -> str:
-        return f"{self.host}:{self.port}"
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
 class StoreAccess(Struct, frozen=True, kw_only=True):
@@ -61,9 +63,9 @@ def derive_key(secret: bytes, identity: str) -> bytes:
 
 def read_ticket(path: Path) -> Ticket:
     try:
-        ticket = msgspec.json.decode(path.read_bytes(), type=Ticket)
-    except OSError as error:
-        raise InputError(f"cannot read the ticket {path}: {error.strerror}") from None
+        ticket = msgspec.json.decode(read_text(path, MAX_TICKET_BYTES), type=Ticket)
+    except InputError as error:
+        raise InputError(f"cannot read the ticket: {error}") from None
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a ticket from `cotune ticket`: {error}") from None
     if ticket.format != TICKET_FORMAT:

@@ -11,7 +11,7 @@ from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationEr
 from pydantic_core import ErrorDetails
 
 from cotune.core.errors import InputError
-from cotune.scenario.text import read_text
+from cotune.core.text import read_text
 from cotune.scenario.units import parse_bytes, parse_rate, parse_seconds, parse_share
 
 MAX_TOML_BYTES = 4_000_000

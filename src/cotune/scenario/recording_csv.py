@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
+from cotune.core.text import read_text
 from cotune.scenario.recording import Recording, Run
-from cotune.scenario.text import read_text
 from cotune.scenario.units import parse_number
 
 MAX_RECORDING_BYTES = 32_000_000

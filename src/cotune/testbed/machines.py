@@ -24,6 +24,7 @@ from cotune.scenario.model import Scenario
 from cotune.testbed.namespaces import Namespace, bring_up, route
 from cotune.testbed.network import MOST_MACHINES, NO_POD_ZONE, Edge, block
 from cotune.transport import Channel, ChannelClosed, Refused, connect, serve
+from cotune.transport.hosts import is_local
 
 KEY_VARIABLE = "COTUNE_RUN_KEY"
 
@@ -49,7 +50,7 @@ class Machines:
         addresses = tuple(map(_resolve, names))
         if not 2 <= len(set(addresses)) == len(addresses) <= MOST_MACHINES:
             raise InputError(f"--machines must name from 2 to {MOST_MACHINES} different machines")
-        own = [number for number, address in enumerate(addresses) if _is_own(address)]
+        own = [number for number, address in enumerate(addresses) if is_local(address)]
         if len(own) != 1:
             raise InputError(f"--machines must name this machine once, not {len(own)} times")
         if not (secret := os.environ.get(KEY_VARIABLE)):
@@ -202,12 +203,3 @@ def _resolve(name: str) -> str:
         return socket.gethostbyname(name.strip())
     except OSError as error:
         raise InputError(f"--machines: cannot find {name!r}: {error}") from None
-
-
-def _is_own(address: str) -> bool:
-    with socket.socket() as probe:
-        try:
-            probe.bind((address, 0))
-        except OSError:
-            return False
-    return True

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from collections import deque
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -59,14 +60,14 @@ def start_module(
             process_group=0,
         )
     loop = asyncio.get_running_loop()
-    process, ended = Process(child.pid, loop.create_future()), os.pidfd_open(child.pid)
+    process = Process(child.pid, loop.create_future())
 
     def reap() -> None:
-        loop.remove_reader(ended)
-        os.close(ended)
-        process.exit_code.set_result(child.wait())
+        code = child.wait()
+        with suppress(RuntimeError):  # The run, and its loop, may have ended first.
+            loop.call_soon_threadsafe(process.exit_code.set_result, code)
 
-    loop.add_reader(ended, reap)
+    threading.Thread(target=reap, daemon=True).start()
     return process
 
 

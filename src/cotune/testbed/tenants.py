@@ -19,6 +19,7 @@ from cotune.testbed.counters import QueueCounters
 from cotune.testbed.namespaces import Namespace, connect, route
 from cotune.testbed.network import FAR_ZONES, TENANT_DEVICE, Direction, Network
 from cotune.testbed.shaping import FRAME_BYTES, counted, token_bucket
+from cotune.transport.tcp import limit_unsent
 
 Transport = Literal["udp", "tcp"]
 
@@ -168,6 +169,6 @@ def _tcp(
         for _ in range(flows):
             sender = _open(source, socket.SOCK_STREAM)
             sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, unsent_bytes)
+            limit_unsent(sender, unsent_bytes)
             sender.connect(listener.getsockname())
             yield sender, listener.accept()[0]

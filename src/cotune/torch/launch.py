@@ -4,16 +4,19 @@ import re
 import socket
 from collections.abc import Mapping
 from dataclasses import dataclass
+from ipaddress import ip_address
 from pathlib import Path
 
 import xxhash
 
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
+from cotune.transport.hosts import EVERYWHERE, address_towards
 from cotune.worker.placement import Placement
 
 # Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
 DERIVED_PORTS = (20_000, 28_999)
+LEAD_PORTS = 8
 DEFAULT_MASTER_PORT = 29_500
 
 
@@ -26,22 +29,27 @@ class Launch:
 
     @classmethod
     def read(cls, environment: Mapping[str, str]) -> "Launch":
-        host, port = "127.0.0.1", DEFAULT_MASTER_PORT
-        if "WORLD_SIZE" in environment:
-            rank, workers = _number(environment, "RANK"), _number(environment, "WORLD_SIZE")
-        elif "SLURM_STEP_NUM_TASKS" in environment:
-            # SLURM_NTASKS is also set in a batch script's own shell, which is a single process.
-            rank = _number(environment, "SLURM_PROCID")
+        host, port, rank, workers = "127.0.0.1", DEFAULT_MASTER_PORT, 0, 1
+        # SLURM_NTASKS is also set in a batch script's own shell, which is a single process.
+        if "SLURM_STEP_NUM_TASKS" in environment:
             workers = _number(environment, "SLURM_STEP_NUM_TASKS")
             host = first_slurm_host(environment.get("SLURM_STEP_NODELIST", host))
             port += _number(environment, "SLURM_JOB_ID") % 1000
-        else:
-            rank, workers = 0, 1
+        if "WORLD_SIZE" in environment and "RANK" in environment:
+            rank, workers = _number(environment, "RANK"), _number(environment, "WORLD_SIZE")
+        elif "WORLD_SIZE" in environment and _number(environment, "WORLD_SIZE") != workers:
+            raise InputError(
+                f"WORLD_SIZE is {environment['WORLD_SIZE']}, but RANK is not set and srun has not"
+                " started that many tasks"
+            )
+        elif workers > 1:
+            rank = _number(environment, "SLURM_PROCID")
         if not 0 <= rank < workers:
             raise InputError(f"rank {rank} does not fit a job of {workers} workers")
         if "MASTER_PORT" in environment:
             port = _number(environment, "MASTER_PORT")
-        return cls(rank, workers, Address(environment.get("MASTER_ADDR", host), port), environment)
+        host = environment.get("MASTER_ADDR", "").strip("[] ") or host
+        return cls(rank, workers, Address(host, port), environment)
 
     @property
     def disabled(self) -> bool:
@@ -56,12 +64,14 @@ class Launch:
         if path is None or self.disabled:
             return None
         ticket = read_ticket(path)
+        port, *spare_ports = self._lead_ports(ticket)
         return Placement(
             ticket=ticket,
             rank=self.rank,
             workers=self.workers,
             pod=self._pod(ticket),
-            lead=Address(self.master.host, self._lead_port(ticket)),
+            lead=Address(self._lead_host(), port),
+            spare_ports=tuple(spare_ports),
             host=self.environment.get("COTUNE_HOST") or self._own_address(),
             history=self.path("COTUNE_HISTORY"),
             checkpoint_every=checkpoint_every,
@@ -80,21 +90,32 @@ class Launch:
             )
         return next(iter(ticket.host_pods.values()), 0)
 
-    def _lead_port(self, ticket: Ticket) -> int:
+    def _lead_ports(self, ticket: Ticket) -> list[int]:
         """MASTER_PORT belongs to torchrun, and the next one up is often another job's."""
         if "COTUNE_PORT" in self.environment:
-            return _number(self.environment, "COTUNE_PORT")
+            return [_number(self.environment, "COTUNE_PORT")]
         low, high = ticket.ports or DERIVED_PORTS
-        return low + xxhash.xxh32_intdigest(ticket.job.encode()) % (high - low + 1)
+        first, count = xxhash.xxh32_intdigest(ticket.job.encode()), high - low + 1
+        return [low + (first + later) % count for later in range(min(LEAD_PORTS, count))]
+
+    def _lead_host(self) -> str:
+        """Like PyTorch's own store, rank 0 of several machines listens on all of its addresses."""
+        return self.master.host if self.rank or self._on_one_machine else EVERYWHERE
+
+    @property
+    def _on_one_machine(self) -> bool:
+        if "RANK" in self.environment:
+            return self.environment.get("LOCAL_WORLD_SIZE", "1") == str(self.workers)
+        return self.environment.get("SLURM_STEP_NUM_NODES") == "1" or self.workers == 1
 
     def _own_address(self) -> str:
-        """The address from which this machine reaches rank 0. No packet is sent."""
-        with socket.socket(type=socket.SOCK_DGRAM) as route:
-            try:
-                route.connect(self.master)
-            except OSError as error:
-                raise InputError(f"cannot reach MASTER_ADDR {self.master.host}: {error}") from None
-            return str(route.getsockname()[0])
+        try:
+            address = address_towards(self.master)
+        except OSError as error:
+            raise InputError(f"cannot reach MASTER_ADDR {self.master.host}: {error}") from None
+        # Only rank 0's machine sees it on loopback. Others know that machine by another address.
+        hidden = ip_address(address).is_loopback and not self._on_one_machine
+        return EVERYWHERE if hidden else address
 
 
 def first_slurm_host(nodes: str) -> str:

@@ -45,7 +45,6 @@ class Channel:
         writer: asyncio.StreamWriter,
     ) -> None:
         self.identity = session.identity
-        self.local_host: str = session.socket.getsockname()[0]
         self._reader, self._writer = reader, writer
         self._key, self._calling = session.key, calling
         self._sent = self._received = 0

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.transport.handshake import KeyFinder, Refused, Session, challenge, introduce
+from cotune.transport.hosts import EVERYWHERE, family_of, listening_address, resolve
 
 HANDSHAKE_TIMEOUT_S = 10.0
 # Past this many strangers the oldest is dropped: a real peer answers in one round trip.
@@ -23,6 +24,10 @@ _OUT_OF_FILES_PAUSE_S = 0.1
 
 _log = logging.getLogger(__name__)
 _opened: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+class PortInUse(CotuneError):
+    pass
 
 
 def _close_inherited() -> None:
@@ -40,11 +45,15 @@ async def dial(
     address: Address, identity: str, key: bytes, timeout: float, dscp: int = 0
 ) -> Session:
     """Raises `Refused` if the other end has another key or version, else any `OSError`."""
+    async with asyncio.timeout(timeout):
+        return await _dial(Address(await resolve(address.host), address.port), identity, key, dscp)
+
+
+async def _dial(address: Address, identity: str, key: bytes, dscp: int) -> Session:
     sock = _new_socket(address.host, dscp)
     try:
-        async with asyncio.timeout(timeout):
-            await asyncio.get_running_loop().sock_connect(sock, address)
-            return await introduce(sock, identity, key)
+        await asyncio.get_running_loop().sock_connect(sock, address)
+        return await introduce(sock, identity, key)
     except BaseException as error:
         sock.close()
         if isinstance(error, Refused):
@@ -133,12 +142,11 @@ class Listener:
 
 def _new_socket(host: str, dscp: int) -> socket.socket:
     """Accepted sockets inherit these options from their listener."""
-    if ":" in host:
-        sock = socket.socket(socket.AF_INET6)
+    sock = socket.socket(family_of(host))
+    sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
+    if sock.family == socket.AF_INET6:
         sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, dscp << 2)
-    else:
-        sock = socket.socket(socket.AF_INET)
-        sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
+        sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setblocking(False)
     _opened.add(sock)
@@ -151,11 +159,17 @@ def _listen(address: Address, ports: tuple[int, int] | None, dscp: int) -> socke
         # Shuffled, as all of a machine's workers start together.
         candidates = list(range(ports[0], ports[1] + 1))
         random.SystemRandom().shuffle(candidates)
+    try:
+        host = listening_address(address.host)
+    except OSError as error:
+        raise CotuneError(f"cannot listen on {address}: {error.strerror}") from error
+    if host == EVERYWHERE and socket.has_dualstack_ipv6():
+        host = "::"
     for port in candidates:
-        sock = _new_socket(address.host, dscp)
+        sock = _new_socket(host, dscp)
         try:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            sock.bind((address.host, port))
+            sock.bind((host, port))
             sock.listen(_BACKLOG)
         except OSError as error:
             sock.close()
@@ -164,4 +178,4 @@ def _listen(address: Address, ports: tuple[int, int] | None, dscp: int) -> socke
         else:
             return sock
     wanted = f"every port from {ports[0]} to {ports[1]}" if ports else f"port {address.port}"
-    raise CotuneError(f"cannot listen on {address.host}: {wanted} is in use")
+    raise PortInUse(f"cannot listen on {address.host}: {wanted} is in use")

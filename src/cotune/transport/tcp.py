@@ -14,7 +14,10 @@ from typing import NamedTuple
 # Ethernet, IPv4 and TCP with timestamps.
 PACKET_HEADER_BYTES = 66
 
+_IPV6_EXTRA_BYTES = 20
 _TCP_INFO, _TCP_QUICKACK, _TCP_CONGESTION, _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 11, 12, 13, 44, 45
+# Numbers, since a Python that was built against old headers lacks some of the names.
+_TCP_NOTSENT_LOWAT = 25
 _SO_TIMESTAMPING = 37
 _MSG_ERRQUEUE = 0x2000
 # SOF_TIMESTAMPING_: SOFTWARE, OPT_ID, TX_ACK and OPT_TSONLY.
@@ -56,6 +59,11 @@ def tune(sock: socket.socket) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def limit_unsent(sock: socket.socket, size: int) -> None:
+    """The socket takes more only while fewer bytes than this wait to be sent."""
+    sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
+
+
 def reset(sock: socket.socket) -> None:
     """Close, and have the kernel drop what it has not yet sent."""
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -64,6 +72,11 @@ def reset(sock: socket.socket) -> None:
 
 def acknowledge_now(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, _TCP_QUICKACK, 1)
+
+
+def header_bytes(sock: socket.socket) -> int:
+    """Of each packet. An IPv4 caller of an IPv6 socket shows as ::ffff:a.b.c.d."""
+    return PACKET_HEADER_BYTES + (0 if "." in sock.getsockname()[0] else _IPV6_EXTRA_BYTES)
 
 
 def info(sock: socket.socket) -> Info:

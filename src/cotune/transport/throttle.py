@@ -141,7 +141,8 @@ class Throttle:
             return
         before, counts = self._counts, tcp.info(self._socket)
         packets = (counts.packets - before.packets) % _OFFSET_RANGE
-        sent = counts.payload_bytes - before.payload_bytes + packets * tcp.PACKET_HEADER_BYTES
+        headers = packets * tcp.header_bytes(self._socket)
+        sent = counts.payload_bytes - before.payload_bytes + headers
         extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
         self._pacer.bucket.repay(extra, now, self._pacer.interval)
         self._pacer.usage.sent_bytes += extra

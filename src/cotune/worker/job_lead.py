@@ -32,10 +32,10 @@ from cotune.protocol.round_messages import (
 )
 from cotune.protocol.round_roster import Roster
 from cotune.protocol.round_uploads import Uploads
-from cotune.transport import serve
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.gathering import Gathering
+from cotune.worker.meeting import host_job
 from cotune.worker.relay import source_rank
 from cotune.worker.trainer import Applied, gradient_bytes
 
@@ -76,10 +76,7 @@ class JobLead:
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[Address]:
         ticket = self._placement.ticket
-        keys = {ticket.job: ticket.key}
-        server = await serve(
-            self._placement.lead, keys.get, self._gathering.attend, dscp=ticket.dscp
-        )
+        server = await host_job(self._placement.lead_addresses, ticket, self._gathering.attend)
         with contextlib.closing(server):
             self._tasks.start(self._keep_time())
             self._tasks.start(self._say_what_is_awaited())

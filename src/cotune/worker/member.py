@@ -19,9 +19,10 @@ from cotune.protocol.round_messages import (
     ToLead,
     Uploaded,
 )
-from cotune.transport import Channel, ChannelClosed, Refused, connect
+from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
 from cotune.worker.job_lead import REMINDER_S, JobLead
+from cotune.worker.meeting import as_seen_from_here, find_job
 from cotune.worker.steps import Generation
 
 _FIRST_PAUSE_S = 0.02
@@ -68,9 +69,10 @@ class Member:
         ticket, clock = self._placement.ticket, asyncio.get_running_loop().time
         deadline, pause = clock() + self._placement.patience, _FIRST_PAUSE_S
         remind_at = clock() + REMINDER_S
+        addresses = [lead] if self._lead else self._placement.lead_addresses
         while clock() < deadline:
             try:
-                return await connect(lead, ticket.job, ticket.key, dscp=ticket.dscp)
+                return await find_job(addresses, ticket)
             except Refused:
                 raise
             except OSError as error:
@@ -121,7 +123,7 @@ class Member:
         assert self._generation and self._present and self._present.call == start.call
         if not self._generation.training:  # It comes again after each reconnection.
             self._last_generation = start.configuration.generation
-            self._generation.start(start, self._report)
+            self._generation.start(as_seen_from_here(start, self._placement.lead), self._report)
 
     def _give_up(self, lead: Address) -> Finished | Stop:
         why = f"the job's lead at {lead} has not answered for {self._placement.patience:g} s"

@@ -14,13 +14,19 @@ class Placement(Struct, frozen=True, kw_only=True):
     pod: int
     # Where rank 0 gathers the job.
     lead: Address
-    # The address of this machine that its peers can reach.
+    # Where it does so if another program has that port.
+    spare_ports: tuple[int, ...] = ()
+    # The address of this machine that its peers can reach; `EVERYWHERE` if that is the lead's.
     host: str
     # The run's history folder; None records nothing.
     history: Path | None = None
     checkpoint_every: float = 600.0
     # How long to wait for a worker or a store that does not answer, before the job fails.
     patience: float = 1800.0
+
+    @property
+    def lead_addresses(self) -> list[Address]:
+        return [self.lead, *(Address(self.lead.host, port) for port in self.spare_ports)]
 
     @property
     def keeps_checkpoints(self) -> bool:

@@ -1,0 +1,75 @@
+import socket
+
+import msgspec
+import pytest
+
+from cotune.core.errors import InputError
+from cotune.core.tickets import Address, Ticket
+from cotune.protocol.round_messages import Start
+from cotune.torch.launch import Launch
+from cotune.transport.hosts import EVERYWHERE
+from cotune.worker.meeting import as_seen_from_here
+
+SRUN = {
+    "SLURM_JOB_ID": "12",
+    "SLURM_PROCID": "5",
+    "SLURM_STEP_NUM_TASKS": "8",
+    "SLURM_STEP_NODELIST": "cpu[07-08]",
+}
+
+
+@pytest.fixture
+def place(tmp_path):
+    def place(job="job", ports=None, **variables):
+        (path := tmp_path / job).write_bytes(
+            msgspec.json.encode(Ticket(job=job, key=b"key", ports=ports))
+        )
+        torchrun = {"RANK": "0", "WORLD_SIZE": "2", "COTUNE_TICKET": str(path)}
+        return Launch.read(torchrun | variables).placement(600)
+
+    return place
+
+
+@pytest.mark.parametrize(
+    ("exported", "expected"),
+    [
+        ({}, (5, 8, "cpu07:29512")),
+        ({"WORLD_SIZE": "8"}, (5, 8, "cpu07:29512")),
+        ({"WORLD_SIZE": "8", "MASTER_ADDR": "head", "MASTER_PORT": "9"}, (5, 8, "head:9")),
+        ({"WORLD_SIZE": "16", "RANK": "11", "MASTER_ADDR": "[::1]"}, (11, 16, "[::1]:29512")),
+    ],
+)
+def test_slurm_gives_whatever_the_script_does_not_export(exported, expected):
+    launch = Launch.read(SRUN | exported)
+    assert (launch.rank, launch.workers, str(launch.master)) == expected
+
+
+@pytest.mark.parametrize("slurm", [{}, SRUN])
+def test_a_world_that_nothing_has_started_is_refused(slurm):
+    with pytest.raises(InputError, match="WORLD_SIZE is 4, but RANK is not set"):
+        Launch.read(slurm | {"WORLD_SIZE": "4"})
+
+
+@pytest.mark.parametrize("master", ["127.0.1.1", "::1"])
+def test_workers_leave_loopback_only_for_a_job_of_several_machines(place, master):
+    if ":" in master and not socket.has_dualstack_ipv6():
+        pytest.skip("no IPv6 here")
+    several = place(MASTER_ADDR=master, LOCAL_WORLD_SIZE="1")
+    assert several.lead.host == several.host == EVERYWHERE
+    one = place(MASTER_ADDR=master, LOCAL_WORLD_SIZE="2")
+    assert one.lead.host == master and one.host in ("127.0.0.1", "::1")
+
+
+def test_workers_on_the_leads_machine_are_reached_where_the_lead_is():
+    addresses = {0: Address(EVERYWHERE, 1), 1: Address("other", 2)}
+    start = Start(1, None, None, (), addresses, Address(EVERYWHERE, 3))
+    seen = as_seen_from_here(start, Address("head", 9))
+    assert seen.addresses == {0: ("head", 1), 1: ("other", 2)}
+    assert seen.checkpoint_source == ("head", 3)
+
+
+def test_names_that_share_a_port_have_spare_ones_within_the_clusters_range(place):
+    first, second = (place(job).lead_addresses for job in ("sweep-27", "sweep-118"))
+    assert first[0] == second[0] and len(set(first)) == 8
+    assert sorted(each.port for each in place(ports=(7, 9)).lead_addresses) == [7, 8, 9]
+    assert len(place(COTUNE_PORT="7").lead_addresses) == 1

@@ -1,0 +1,88 @@
+"""Loopback stands for a network: 127.0.0.2 is the address by which other machines know this one."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from cotune.core.errors import CotuneError
+from cotune.core.tickets import Address, Ticket
+from cotune.transport import Refused, connect, serve, tcp
+from cotune.transport.hosts import EVERYWHERE
+from cotune.worker.meeting import find_job, host_job
+
+KEY = b"k" * 32
+needs_ipv6 = pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="no IPv6 here")
+
+
+@pytest.fixture(autouse=True)
+def names(monkeypatch):
+    known = {"debian": "127.0.1.1", "localhost": "127.0.0.1", "six": "::1"}
+    look_up = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda host, *rest, **more: look_up(known[host], *rest, **more)
+    )
+
+
+async def greet(channel):
+    channel.send(channel.identity.encode())
+
+
+@pytest.mark.parametrize(
+    ("listens", "calls", "answered"),
+    [
+        ("debian", "debian", True),
+        ("debian", "127.0.0.2", True),
+        (EVERYWHERE, "127.0.0.2", True),
+        ("localhost", "127.0.0.2", False),
+        ("127.0.1.1", "127.0.0.2", False),
+        pytest.param(EVERYWHERE, "six", True, marks=needs_ipv6),
+        pytest.param("::1", "::1", True, marks=needs_ipv6),
+    ],
+)
+def test_a_name_that_hides_behind_loopback_is_served_on_every_address(listens, calls, answered):
+    async def run():
+        server = await serve(Address(listens, 0), lambda _: KEY, greet)
+        with contextlib.closing(server), contextlib.suppress(ConnectionRefusedError):
+            channel = await connect(Address(calls, server.address.port), "bob", KEY)
+            return await channel.receive() == b"bob"
+        return False
+
+    assert asyncio.run(run()) == answered
+
+
+def test_jobs_that_want_the_same_port_each_find_their_own_lead():
+    with contextlib.ExitStack() as stack:
+        free = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        addresses = [Address(*each.getsockname()) for each in free]
+    first, second, third = (Ticket(job=name, key=name.encode()) for name in "abc")
+
+    async def run():
+        leads = [await host_job(addresses, ticket, greet) for ticket in (first, second)]
+        for ticket in (first, second):
+            assert await (await find_job(addresses, ticket)).receive() == ticket.job.encode()
+        with pytest.raises(CotuneError, match="job b already runs"):
+            await host_job(addresses, second, greet)
+        with pytest.raises(CotuneError, match="in use; set COTUNE_PORT"):
+            await host_job(addresses, third, greet)
+        with pytest.raises(Refused):
+            await find_job(addresses[:1], third)
+        # The lead keeps its spare port after the first job has ended.
+        leads[0].close()
+        assert await (await find_job(addresses, second)).receive() == b"b"
+        leads[1].close()
+
+    asyncio.run(run())
+
+
+@needs_ipv6
+@pytest.mark.parametrize(("host", "size"), [("127.0.0.1", 66), ("::1", 86)])
+def test_a_packet_is_charged_for_its_own_kind_of_header(host, size):
+    with (
+        socket.create_server(("::", 0), family=socket.AF_INET6, dualstack_ipv6=True) as server,
+        socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as caller,
+    ):
+        caller.connect((host, server.getsockname()[1]))
+        with server.accept()[0] as accepted:
+            assert tcp.header_bytes(caller) == tcp.header_bytes(accepted) == size
