@@ -110,6 +110,15 @@ class Uploaded(Message, frozen=True):
     error: str = ""
 
 
+class OwnPart(Message, frozen=True):
+    """What this rank alone holds of the snapshot after `step`. The lead uploads them as one."""
+
+    generation: int
+    step: int
+    rank: int
+    content: bytes
+
+
 class Finished(Message, frozen=True):
     """The job has ended well. The lead tells all, and each says it back before it goes."""
 
@@ -124,7 +133,7 @@ class Ping(Message, frozen=True):
     """Another process claims this rank. The lead asks the holder, which says it back if it runs."""
 
 
-ToLead = Hello | Present | Uploaded | Finished | Stop | Ping
+ToLead = Hello | Present | Uploaded | OwnPart | Finished | Stop | Ping
 
 
 # From the lead straight to a rank.

@@ -15,7 +15,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.codecs.ladder import wire_bits
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.errors import CotuneError, InputError
+from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
@@ -106,13 +106,9 @@ class Job(Generic[Batch]):
         gradients = Gradients(model, optimizer)
         schedule = Schedule(optimizer, lr, scheduler, lr_scaling)
         loss_scale = LossScale(scaler)
-        parts = _checkpoint_parts(
-            state or {},
-            model=model,
-            optimizer=optimizer,
-            scheduler=scheduler,
-            scaler=loss_scale.scaler,
-        )
+        saved: dict[str, Stateful | None] = {"model": model, "optimizer": optimizer}
+        saved |= {"scheduler": scheduler, "scaler": loss_scale.scaler}
+        parts = {name: part for name, part in saved.items() if part is not None}
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
@@ -122,7 +118,7 @@ class Job(Generic[Batch]):
             buffers=Buffers(model, self.rank, self.workers),
             loss_scale=loss_scale,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
-            state=TrainingState(parts, list(model.parameters())),
+            state=TrainingState(parts, state or {}, list(model.parameters()), self.rank),
             goal=Goal(target_loss if stop_at_target else None, max_samples, epochs),
         )
         self._spec = JobSpec(
@@ -165,7 +161,7 @@ class Job(Generic[Batch]):
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on any one rank."""
-        snapshots.write_folder(Path(folder), self._learner.state.tree())
+        self._learner.state.export(Path(folder))
 
     def _engine(self, stack: ExitStack) -> Engine:
         learner = self._learner
@@ -189,9 +185,3 @@ class Job(Generic[Batch]):
             name = self._spec.name
             with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
                 history.write(TargetReached(time.time(), name, self._learner.state.progress.step))
-
-
-def _checkpoint_parts(extra: Mapping[str, Stateful], **own: Stateful | None) -> dict[str, Stateful]:
-    if clash := extra.keys() & own.keys():
-        raise InputError(f"state cannot use the name {min(clash)!r}, which the job saves already")
-    return {name: part for name, part in own.items() if part is not None} | dict(extra)

@@ -1,77 +1,96 @@
 """Training state as safetensors shards, with no pickle anywhere.
 
-Shard 0 holds, as the bytes of the tensor `header`, a JSON tree in which tensors are numbers.
+Shard 0 holds, as the bytes of the tensor `header`, a JSON tree in which tensors stand as their
+names. Any further shard, beyond those that the header counts, holds parts that ranks keep for
+themselves: each is a whole checkpoint in one shard, as the bytes of the tensor `own/STEP/RANK`.
 """
 
 import json
 import os
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import safetensors.torch
 import torch
 from safetensors import SafetensorError
 from torch import Tensor
 
 from cotune.core.errors import InputError
+from cotune.torch.trees import as_tensor, flatten, rebuild
 
-FORMAT = 1
+FORMAT = 2
 HEADER = "header"
-_CONTAINERS: dict[str, Any] = {"tuple": tuple, "list": list, "set": set}
+OWN = "own/"
 
 
-def pack(state: Mapping[str, Any], shard: int, shards: int) -> bytes:
-    tensors: list[Tensor] = []
-    tree = _flatten(state, tensors, "state")
+def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
+    tensors: dict[str, Tensor] = {}
+    tree = {name: flatten(part, tensors, name) for name, part in state.items()}
     sizes = [0] * shards
     mine: dict[str, Tensor] = {}
-    for number, tensor in enumerate(tensors):
+    for name, tensor in tensors.items():
         lightest = sizes.index(min(sizes))
         sizes[lightest] += tensor.nbytes
         if lightest == shard:
             # A copy, as safetensors refuses tied weights.
-            mine[str(number)] = tensor.detach().clone(memory_format=torch.contiguous_format)
+            mine[name] = tensor.detach().clone(memory_format=torch.contiguous_format)
     if shard == 0:
-        header = json.dumps({"format": FORMAT, "shards": shards, "state": tree}).encode()
-        mine[HEADER] = torch.frombuffer(bytearray(header), dtype=torch.uint8)
+        header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
+        mine[HEADER] = as_tensor(json.dumps(header).encode())
     return safetensors.torch.save(mine)
 
 
-def unpack(shards: Sequence[bytes]) -> Any:
+def bundle(step: int, own_parts: Mapping[int, bytes]) -> bytes:
+    parts = {f"{OWN}{step}/{rank}": as_tensor(part) for rank, part in own_parts.items()}
+    return safetensors.torch.save(parts)
+
+
+def unpack(shards: Sequence[bytes]) -> tuple[Any, dict[tuple[int, int], bytes]]:
+    """The state that all ranks share, and their own parts by step and rank."""
     tensors: dict[str, Tensor] = {}
+    own_parts, shared_shards = {}, 0
     try:
-        for shard in shards:
-            tensors |= safetensors.torch.load(shard)
+        for shard in map(safetensors.torch.load, shards):
+            if shard and all(name.startswith(OWN) for name in shard):
+                for name, part in shard.items():
+                    _, step, rank = name.split("/")
+                    own_parts[int(step), int(rank)] = part.numpy().tobytes()
+            else:
+                tensors |= shard
+                shared_shards += 1
         header = json.loads(tensors[HEADER].numpy().tobytes())
-    except (SafetensorError, KeyError) as error:
+        if header["format"] > FORMAT:
+            raise InputError(f"the checkpoint has format {header['format']}; this reads {FORMAT}")
+        if header["shards"] != shared_shards:
+            raise InputError(f"the checkpoint has {header['shards']} shards, not {shared_shards}")
+        return rebuild(header["state"], tensors), own_parts
+    except (SafetensorError, KeyError, json.JSONDecodeError) as error:
         raise InputError(
             f"the checkpoint is damaged, or is not from cotune.torch: {error}"
         ) from None
-    if header["format"] > FORMAT:
-        raise InputError(f"the checkpoint has format {header['format']}; this reads {FORMAT}")
-    if header["shards"] != len(shards):
-        raise InputError(f"the checkpoint has {header['shards']} shards, not {len(shards)}")
-    return _rebuild(header["state"], tensors)
 
 
 def check_storable(state: Mapping[str, Any]) -> None:
-    _flatten(state, [], "state")
+    for name, part in state.items():
+        flatten(part, {}, name)
 
 
-def write_folder(folder: Path, state: Mapping[str, Any]) -> None:
+def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) -> None:
     """A kill at any moment leaves the folder's old checkpoint or the new one, whole."""
     folder.mkdir(parents=True, exist_ok=True)
     if (folder / "1.shard").exists():
         raise InputError(f"{folder} holds a checkpoint in several shards; choose another folder")
-    partial = folder / f"{os.getpid()}.partial"
-    with partial.open("wb") as file:
-        file.write(pack(state, 0, 1))
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(folder / "0.shard")
+    own_file = folder / f"rank-{rank}-step-{step}.shard"
+    partial = folder / f"{rank}-{os.getpid()}.partial"
+    for path, content in (own_file, own), (folder / "0.shard", shared):
+        with partial.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+    for outdated in set(folder.glob(f"rank-{rank}-step-*.shard")) - {own_file}:
+        outdated.unlink()
 
 
 def read_folder(folder: Path) -> list[bytes]:
@@ -79,36 +98,3 @@ def read_folder(folder: Path) -> list[bytes]:
     if not shards:
         raise InputError(f"{folder} holds no exported checkpoint (no .shard file)")
     return shards
-
-
-def _flatten(value: object, tensors: list[Tensor], where: str) -> Any:
-    match value:
-        case None | bool() | int() | float() | str():
-            return value
-        case np.generic():
-            return value.item()
-        case Tensor():
-            tensors.append(value)
-            return {"tensor": len(tensors) - 1}
-        case Mapping():
-            items = [
-                [_flatten(key, tensors, where), _flatten(item, tensors, f"{where}.{key}")]
-                for key, item in value.items()
-            ]
-            return {"counter" if isinstance(value, Counter) else "dict": items}
-        case tuple() | list() | set():
-            kind = next(name for name, kind in _CONTAINERS.items() if isinstance(value, kind))
-            return {kind: [_flatten(item, tensors, where) for item in value]}
-    raise InputError(f"{where} is a {type(value).__name__}, which a checkpoint cannot hold")
-
-
-def _rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
-    if not isinstance(tree, dict):
-        return tree
-    [(kind, content)] = tree.items()
-    if kind == "tensor":
-        return tensors[str(content)]
-    if kind in _CONTAINERS:
-        return _CONTAINERS[kind](_rebuild(item, tensors) for item in content)
-    items = {_rebuild(key, tensors): _rebuild(item, tensors) for key, item in content}
-    return Counter(items) if kind == "counter" else items

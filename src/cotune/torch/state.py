@@ -1,15 +1,23 @@
 """All that a checkpoint holds."""
 
+import logging
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any, Protocol
 
 import msgspec
 import torch
-import xxhash
 from torch import Tensor
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from cotune.core.errors import InputError
 from cotune.torch import snapshots
+
+RESERVED = {"model", "optimizer", "scheduler", "scaler"}
+# Every rank sends its own part to the lead, in one message and outside any grant.
+OWN_EXTRA_BYTES = 256 * 1024
+
+_log = logging.getLogger(__name__)
 
 
 class Stateful(Protocol):
@@ -43,28 +51,91 @@ class Progress(msgspec.Struct):
 
 
 class TrainingState:
-    def __init__(self, parts: Mapping[str, Stateful], weights: Sequence[Tensor]) -> None:
-        self.progress = Progress()
-        self._parts, self._weights = parts, weights
-        snapshots.check_storable(self.tree())
+    """`parts` are the same on all ranks. `extra`, the script's `state`, may differ by rank."""
 
-    def tree(self) -> dict[str, Any]:
-        parts = {name: part.state_dict() for name, part in self._parts.items()}
-        return {"progress": msgspec.to_builtins(self.progress), "parts": parts}
+    def __init__(
+        self,
+        parts: Mapping[str, Stateful],
+        extra: Mapping[str, Stateful],
+        weights: Sequence[Tensor],
+        rank: int,
+    ) -> None:
+        if clash := extra.keys() & RESERVED:
+            raise InputError(
+                f"state cannot use the name {min(clash)!r}, which the job saves already"
+            )
+        self.progress = Progress()
+        # What each rank saves for itself. Where a checkpoint lacks that, these are given None.
+        self.own: dict[str, Stateful] = {}
+        self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
+        snapshots.check_storable(self._tree())
+
+    def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
+        return snapshots.pack(self._tree(), shard, shards)
+
+    def own_part(self) -> bytes:
+        """All of `extra` by its hash, and as much as fits in full: most is the same everywhere."""
+        digests, copies, room = {}, {}, OWN_EXTRA_BYTES
+        for name, part in self._extra.items():
+            packed = snapshots.pack({"copy": part.state_dict()})
+            digests[name] = xxh3_64_intdigest(packed)
+            if len(packed) <= room:
+                copies[name], room = packed, room - len(packed)
+        own = {name: part.state_dict() for name, part in self.own.items()}
+        return snapshots.pack({"own": own, "digests": digests, "copies": copies})
+
+    def pack(self) -> tuple[bytes, bytes]:
+        """A checkpoint with this rank's own part alone."""
+        own = snapshots.bundle(self.progress.step, {self._rank: self.own_part()})
+        return self.shared_shard(), own
+
+    def export(self, folder: Path) -> None:
+        snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
 
     def load(self, shards: Sequence[bytes]) -> None:
-        tree = snapshots.unpack(shards)
-        if missing := self._parts.keys() - tree["parts"].keys():
+        tree, own_parts = snapshots.unpack(shards)
+        saved = tree["parts"]
+        progress = msgspec.convert(tree["progress"], Progress)
+        parts = {**self._parts, **self._extra}
+        if missing := parts.keys() - saved.keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
-        for name, part in self._parts.items():
+        by_rank = {rank: part for (step, rank), part in own_parts.items() if step == progress.step}
+        own = self._take_own_part(by_rank, saved)
+        for name, part in parts.items():
             try:
-                part.load_state_dict(tree["parts"][name])
+                part.load_state_dict(saved[name])
             except (RuntimeError, ValueError) as error:
                 raise InputError(f"the checkpoint does not fit the {name}: {error}") from None
-        self.progress = msgspec.convert(tree["progress"], Progress)
+        self.progress = progress
+        for name, part in self.own.items():
+            part.load_state_dict(own.get(name))
 
     def digest(self) -> int:
-        hasher = xxhash.xxh3_64()
+        hasher = xxh3_64()
         for weight in self._weights:
             hasher.update(weight.detach().reshape(-1).view(torch.uint8).numpy().data)
         return hasher.intdigest()
+
+    def _tree(self) -> dict[str, Any]:
+        parts = {
+            name: part.state_dict() for name, part in (*self._parts.items(), *self._extra.items())
+        }
+        return {"progress": msgspec.to_builtins(self.progress), "parts": parts}
+
+    def _take_own_part(self, by_rank: Mapping[int, bytes], saved: dict[str, Any]) -> Any:
+        """Puts this rank's copies of `extra` into `saved`, and returns the states of `own`."""
+        if self._rank not in by_rank:
+            if self._extra:
+                names = ", ".join(self._extra)
+                _log.warning("rank %d takes another's %s: its own was not saved", self._rank, names)
+            return {}
+        mine, _ = snapshots.unpack([by_rank[self._rank]])
+        for name in self._extra:
+            if name in mine["copies"]:
+                saved[name] = snapshots.unpack([mine["copies"][name]])[0]["copy"]
+            elif mine["digests"][name] != xxh3_64_intdigest(snapshots.pack({"copy": saved[name]})):
+                raise InputError(
+                    f"state {name!r} differs by rank, and a rank's own part holds at most "
+                    f"{OWN_EXTRA_BYTES:,} bytes; leave it out of state to resume without it"
+                )
+        return mine["own"]

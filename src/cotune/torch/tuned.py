@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from queue import SimpleQueue
@@ -68,9 +68,10 @@ class _Trainer:
         self.shapes = learner.gradients.shapes
         self.gradient, self.result = learner.gradients.local, learner.gradients.total
         self.stand_in: StandIn | None = None
-        self.shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
+        self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
+        self.shards = self._shared_shards + 1
         # For a restart before the first checkpoint.
-        self._start = [snapshots.pack(learner.state.tree(), 0, 1)]
+        self._start: Sequence[bytes] = learner.state.pack()
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -86,7 +87,13 @@ class _Trainer:
 
     async def snapshot(self, shard: int) -> bytes:
         state = self._learner.state
-        return await self._call(lambda: snapshots.pack(state.tree(), shard, self.shards))
+        return await self._call(lambda: state.shared_shard(shard, self._shared_shards))
+
+    async def own_part(self) -> bytes:
+        return await self._call(self._learner.state.own_part)
+
+    def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
+        return snapshots.bundle(step, parts)
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:

@@ -7,7 +7,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from cotune.protocol.round_messages import Finished, Hello, Ping, Present, Stop, ToLead, Uploaded
+from cotune.protocol.round_messages import (
+    Finished,
+    Hello,
+    OwnPart,
+    Ping,
+    Present,
+    Stop,
+    ToLead,
+    Uploaded,
+)
 from cotune.protocol.round_roster import Mail, Roster
 from cotune.transport import Channel, ChannelClosed
 
@@ -26,7 +35,7 @@ class Gathering:
         roster: Roster,
         workers: int,
         on_answer: Callable[[], None],
-        on_uploaded: Callable[[Uploaded], None],
+        on_uploaded: Callable[[Uploaded | OwnPart], None],
     ) -> None:
         self._roster = roster
         self._on_answer, self._on_uploaded = on_answer, on_uploaded
@@ -114,7 +123,7 @@ class Gathering:
             case Present():
                 self._roster.answer(rank, message)
                 self._on_answer()
-            case Uploaded():
+            case Uploaded() | OwnPart():
                 self._on_uploaded(message)
             case Ping():
                 self._settle_ping(rank)

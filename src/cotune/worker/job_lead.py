@@ -24,6 +24,7 @@ from cotune.protocol.round_messages import (
     Cut,
     Finished,
     Objection,
+    OwnPart,
     Present,
     Ready,
     Start,
@@ -70,6 +71,7 @@ class JobLead:
         self._vote: Ready | None = None
         self._cut: Cut | None = None
         self._relay_cut: Callable[[Cut], None] | None = None
+        self.on_own_part: Callable[[OwnPart], None] | None = None
         # Rank 0 has applied the last step; and so has every rank.
         self._trained = self._all_trained = False
 
@@ -181,9 +183,12 @@ class JobLead:
                 None if source is None else answers[source].ports.relay,
             )
 
-    def _on_uploaded(self, report: Uploaded) -> None:
-        self._uploads.add(report)
-        self._review_uploads()
+    def _on_uploaded(self, report: Uploaded | OwnPart) -> None:
+        if isinstance(report, Uploaded):
+            self._uploads.add(report)
+            self._review_uploads()
+        elif self.on_own_part:
+            self.on_own_part(report)
 
     def _review_uploads(self) -> None:
         if not self._roster.running:

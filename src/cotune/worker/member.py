@@ -11,6 +11,7 @@ from cotune.protocol.round_messages import (
     Finished,
     FromLead,
     Hello,
+    OwnPart,
     Ping,
     Present,
     RollCall,
@@ -43,7 +44,7 @@ class Member:
         # These belong to the roll call answered last.
         self._present: Present | None = None
         self._generation: Generation | None = None
-        self._uploaded: dict[int, Uploaded] = {}
+        self._uploaded: dict[int | None, Uploaded | OwnPart] = {}
 
     async def run(self, lead: Address) -> None:
         """Settles the tasks' outcome when the job ends."""
@@ -132,8 +133,8 @@ class Member:
             return Finished()
         return Stop(why)
 
-    def _report(self, uploaded: Uploaded) -> None:
-        self._uploaded[uploaded.index] = uploaded
+    def _report(self, uploaded: Uploaded | OwnPart) -> None:
+        self._uploaded[uploaded.index if isinstance(uploaded, Uploaded) else None] = uploaded
         self._send(uploaded)
 
     def _send(self, message: ToLead) -> None:

@@ -8,8 +8,9 @@ from cotune.checkpoints import Pacer, Store, StoreError
 from cotune.collective.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
-from cotune.protocol.round_messages import Uploaded
+from cotune.protocol.round_messages import OwnPart, Uploaded
 from cotune.worker.context import Context
+from cotune.worker.trainer import HasOwnPart
 
 
 def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
@@ -23,12 +24,19 @@ def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
 
 class Shards:
     def __init__(
-        self, context: Context, plan: Plan, pacer: Pacer | None, report: Callable[[Uploaded], None]
+        self,
+        context: Context,
+        plan: Plan,
+        pacer: Pacer | None,
+        report: Callable[[Uploaded | OwnPart], None],
     ) -> None:
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self._report = context.tasks, pacer, report
-        self._uploading: asyncio.Task[None] | None = None
+        self._uploading: list[asyncio.Task[None]] = []
+        # On rank 0: the ranks' own parts, by the generation and step of their snapshot.
+        self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         access, count = self._placement.ticket.store, self._trainer.shards
+        count -= isinstance(self._trainer, HasOwnPart)
         ranks, rank = uploaders(plan, access.pod if access else None), self._placement.rank
         self._mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
 
@@ -49,14 +57,30 @@ class Shards:
         self.cancel()  # The lead follows one snapshot at a time.
         shards = {index: await self._trainer.snapshot(index) for index in self._mine}
         if shards:
-            self._uploading = self._tasks.start(self._upload(generation, step, shards))
+            self._uploading.append(self._tasks.start(self._upload(generation, step, shards)))
+        if isinstance(self._trainer, HasOwnPart):
+            content = await self._trainer.own_part()
+            self._report(OwnPart(generation, step, self._placement.rank, content))
+
+    def gather(self, part: OwnPart) -> None:
+        """On rank 0, which can always upload: it is in the store's pod, or holds a grant."""
+        assert isinstance(self._trainer, HasOwnPart)
+        newest = max([(part.generation, part.step), *self._gathered])
+        if (part.generation, part.step) < newest:
+            return
+        parts = self._gathered.get(newest, {})
+        self._gathered = {newest: parts}
+        is_news, parts[part.rank] = part.rank not in parts, part.content
+        if is_news and len(parts) == self._placement.workers:
+            last = {self._trainer.shards - 1: self._trainer.bundle(part.step, parts)}
+            self._uploading.append(self._tasks.start(self._upload(*newest, last)))
 
     def cancel(self) -> None:
-        if self._uploading:
-            self._uploading.cancel()
+        while self._uploading:
+            self._uploading.pop().cancel()
 
     async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
-        for index in self._mine:
+        for index in list(shards):
             try:
                 shard = await self._store.put(generation, step, shards.pop(index))
             except StoreError as error:

@@ -11,7 +11,7 @@ from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.history.events import GenerationEntered, RoundApplied
 from cotune.protocol.round import TALLY_TYPE
-from cotune.protocol.round_messages import Committed, Ports, Start, Uploaded
+from cotune.protocol.round_messages import Committed, OwnPart, Ports, Start, Uploaded
 from cotune.worker.context import Context
 from cotune.worker.job_lead import JobLead
 from cotune.worker.relay import Relay
@@ -38,12 +38,13 @@ class Generation:
         relay = self._relay.listen() if self._placement.keeps_checkpoints else None
         return Ports(self._rounds.exchange.address, relay)
 
-    def start(self, start: Start, report: Callable[[Uploaded], None]) -> None:
+    def start(self, start: Start, report: Callable[[Uploaded | OwnPart], None]) -> None:
         plan = Plan(start.pods, gradient_bytes(self._trainer))
         self._rounds.join(start, plan, self._lead.decide if self._lead else None)
+        self._shards = Shards(self._context, plan, self._rounds.exchange.pacer, report)
         if self._lead:
             self._lead.relay_cuts(self._rounds.cut)
-        self._shards = Shards(self._context, plan, self._rounds.exchange.pacer, report)
+            self._lead.on_own_part = self._shards.gather
         stored = start.checkpoint.shards if start.checkpoint else ()
         self._relay.start(stored, start.checkpoint_source, self._shards.download)
         self.training = self._context.tasks.start(self._train(start.checkpoint, self._shards))
@@ -51,6 +52,8 @@ class Generation:
     def close(self) -> None:
         self._rounds.close()
         self._relay.close()
+        if self._lead:
+            self._lead.on_own_part = None
         if self._shards:
             self._shards.cancel()
 

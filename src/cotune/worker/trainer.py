@@ -1,6 +1,6 @@
 """What the step loop asks of whatever trains."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -81,6 +81,17 @@ class SharesWeights(Protocol):
 
     async def adopt_weights(self) -> int:
         """Take the weights from `result`; return the digest."""
+
+
+@runtime_checkable
+class HasOwnPart(Protocol):
+    """A trainer with state that differs by rank. Its last shard is a bundle of the ranks' parts."""
+
+    async def own_part(self) -> bytes:
+        """This rank's, after the last applied step. It must fit in one message."""
+
+    def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
+        """The last shard, from parts by rank. `restore` must do without any that are left out."""
 
 
 def gradient_bytes(trainer: Trainer) -> int:
