@@ -65,7 +65,7 @@ class TrainingState:
                 f"state cannot use the name {min(clash)!r}, which the job saves already"
             )
         self.progress = Progress()
-        # What each rank saves for itself. Where a checkpoint lacks that, these are given None.
+        # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
         snapshots.check_storable(self._tree())
@@ -124,12 +124,12 @@ class TrainingState:
 
     def _take_own_part(self, by_rank: Mapping[int, bytes], saved: dict[str, Any]) -> Any:
         """Puts this rank's copies of `extra` into `saved`, and returns the states of `own`."""
-        if self._rank not in by_rank:
-            if self._extra:
-                names = ", ".join(self._extra)
-                _log.warning("rank %d takes another's %s: its own was not saved", self._rank, names)
+        if self._rank not in by_rank and self._extra:
+            names = ", ".join(self._extra)
+            _log.warning("rank %d takes another's %s: its own was not saved", self._rank, names)
+        if not by_rank:
             return {}
-        mine, _ = snapshots.unpack([by_rank[self._rank]])
+        mine, _ = snapshots.unpack([by_rank.get(self._rank) or by_rank[min(by_rank)]])
         for name in self._extra:
             if name in mine["copies"]:
                 saved[name] = snapshots.unpack([mine["copies"][name]])[0]["copy"]
