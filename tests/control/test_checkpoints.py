@@ -9,6 +9,7 @@ from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.protocol.lead import Acknowledged, Begin
+from cotune.protocol.snapshots import Snapshots
 from cotune.tuning.policy import Decision
 from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of
 
@@ -94,6 +95,27 @@ def test_one_request_for_a_checkpoint_causes_one_snapshot(world):
     world.settle()
     job.checkpoint()
     assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
+
+
+def test_a_controller_that_always_asks_gets_one_early_snapshot_in_each_period():
+    snapshots, taken = Snapshots(0, 0, 3), []
+    for now in range(1, 6000):
+        snapshots.wanted = True
+        if snapshots.due(now, now, every=600):
+            taken.append(now)
+            snapshots.uploaded(None)
+    assert 10 <= len(taken) <= 20
+
+
+@pytest.mark.parametrize(("loss", "saved"), [(2.0, True), (float("nan"), False), (None, False)])
+def test_a_last_step_that_was_skipped_is_saved_only_if_its_loss_was_finite(world, loss, saved):
+    job = world.start()
+    job.step(loss=loss, skipped=True)
+    assert job.lead.weights_in_doubt != saved
+    manifest = job.upload()
+    job.finish()
+    world.settle()
+    assert (Acknowledged(manifest) in job.heard) == saved
 
 
 def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):

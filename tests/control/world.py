@@ -117,7 +117,7 @@ class Runner:
         token = next(self.world.tokens)
         self.do(self.lead.request_generation(self.world.now, self.spec, cause, token))
 
-    def step(self, times=1, seconds=1.0, loss=2.0):
+    def step(self, times=1, seconds=1.0, loss=2.0, skipped=False):
         for _ in range(times):
             world, step, ran = self.world, self.step_number, self.configuration
             world.now += seconds
@@ -137,6 +137,7 @@ class Runner:
                 0,
                 (),
                 signals,
+                skipped,
             )
             self.do(self.lead.committed(world.now, measurement))
 

@@ -153,6 +153,8 @@ def judge(world, full_store=False):
     # Two copies of a job are two senders, until the older hears that it is fenced.
     breaches = [str(each) for each in violations if each.promise != "send-rate" or not world.launch]
     first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
+    # The store was full when the last checkpoint was due, so the job must fail.
+    unsaved = full_store and any("disk is full" in str(each.error) for each in world.workers)
     for worker in world.workers:
         who, model = f"rank {worker.rank}", worker.model
         if model.wrong:
@@ -161,21 +163,22 @@ def judge(world, full_store=False):
             breaches.append(f"checkpoints: {who} restored weights that had already gone bad")
         if worker.returned and model.state.updates < world.steps:
             breaches.append(f"result: {who} returned after {model.state.updates} updates")
-        if worker.error and not _is_fair(world, worker, first_return):
+        if worker.error and not _is_fair(world, worker, first_return, unsaved):
             breaches.append(f"liveness: {who} failed: {worker.error!r}")
-    return breaches + _judge_ledger(world, full_store)
+    return breaches + _judge_ledger(world, unsaved)
 
 
-def _is_fair(world, worker, first_return):
+def _is_fair(world, worker, first_return, unsaved):
     if missing := re.search(r"no copy of \d+/(\d+)/", str(worker.error)):
         # Fair only if it slept through a restore, while a later generation saved newer steps.
         return int(missing[1]) < world.cluster.entries[worker.entries_at_end - 1].checkpoint.step
     stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
-    fair = FAIR_ERRORS + (LEFT_BEHIND if stranded else ())
+    fair = FAIR_ERRORS + (LEFT_BEHIND if stranded or unsaved else ())
+    fair += ("is not saved",) if unsaved else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
 
 
-def _judge_ledger(world, full_store):
+def _judge_ledger(world, unsaved):
     entries = world.cluster.entries
     risky = {entry.configuration.version for entry in entries if entry.configuration.risky}
     versions = {
@@ -189,9 +192,9 @@ def _judge_ledger(world, full_store):
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
     ends = [entry for entry in entries if entry.kind == "finish"]
-    if not ends and not world.launch:
+    if not ends and not world.launch and not unsaved:
         breaches.append("liveness: the ledger never recorded the job's end")
-    for end in () if full_store else ends:
+    for end in ends:
         if end.checkpoint is None or end.checkpoint.step < world.steps:
             breaches.append("checkpoints: the job ended without a checkpoint of its last step")
     return breaches

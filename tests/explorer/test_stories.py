@@ -138,6 +138,37 @@ def test_a_full_store_is_logged_and_loses_nothing(caplog):
     assert entered(world)[1] == max(e.step for e in world.of(CheckpointAcknowledged) if e.at < 7)
 
 
+def errors(world):
+    assert world.run(deadline=5000)
+    assert not any(entry.kind == "finish" for entry in world.cluster.entries)
+    return [str(worker.error) for worker in world.workers]
+
+
+@pytest.mark.parametrize(
+    ("full_at", "left"), [(0, "it has no checkpoint"), (4, "its newest checkpoint is of step")]
+)
+def test_a_job_that_could_not_save_its_end_fails_and_says_what_is_left(full_at, left):
+    world = calm(checkpoint_every=1.0)
+    world.at(full_at, setattr, world.cluster, "store_is_full", True)
+    assert all(f"step 30 is not saved, and {left}" in error for error in errors(world))
+
+
+def test_a_job_whose_end_no_controller_acknowledged_fails():
+    world = calm()
+    world.at(3, world.network.cut, lambda *ends: CONTROLLER in ends)
+    assert all("its end may not be saved" in error for error in errors(world))
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+@pytest.mark.parametrize("gap", [5, 9])
+def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(rank, gap):
+    world = calm(steps=1000, checkpoint_every=10.0)
+    for fault in range(1, 7):
+        world.at(fault * gap, world.kill, rank, 0.2)
+    world.run(deadline=6 * gap + 3)
+    assert entered(world)[-1] * world.step_s >= 6 * gap / 10
+
+
 def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing():
     world = calm(steps=60, checkpoint_every=0.5)
 

@@ -22,7 +22,7 @@ from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.backlog import Backlog
 from cotune.protocol.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
-from cotune.protocol.snapshots import Snapshots
+from cotune.protocol.snapshots import Snapshots, first_wait
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
@@ -103,6 +103,16 @@ class Lead:
         return newest.setting == self._committed_setting
 
     @property
+    def weights_in_doubt(self) -> bool:
+        """If training ends now, its last snapshot will not be published."""
+        return self._snapshots.in_doubt
+
+    @property
+    def checkpoint_step(self) -> int:
+        """Of the newest acknowledged checkpoint; 0 if there is none."""
+        return _checkpoint_step(self._entry) if self._entry else 0
+
+    @property
     def _witnessed(self) -> int:
         return self._entry.number if self._entry else 0
 
@@ -145,7 +155,8 @@ class Lead:
             self._committed_version = measurement.version
             self._committed_setting = measurement.setting
         loss = measurement.signals.loss
-        if measurement.skipped or (loss is not None and not isfinite(loss)):
+        snapshots.in_doubt = measurement.skipped if loss is None else not isfinite(loss)
+        if measurement.skipped or snapshots.in_doubt:
             urgent |= snapshots.unhealthy_step < measurement.step - 1
             snapshots.unhealthy_step = measurement.step
         urgent |= self._phase == "running" and snapshots.publish(finished=False)
@@ -262,12 +273,14 @@ class Lead:
 
     def _begin(self, now: float, entry: Entry) -> Begin:
         configuration = entry.configuration
+        # After a divergence, an early snapshot would only lie closer to the next one.
+        wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
         self._request = None
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
-        self._snapshots = Snapshots(now, self._announced - 1, HEALTHY_STEPS)
+        self._snapshots = Snapshots(now, self._announced - 1, HEALTHY_STEPS, wait)
         self.announce(self._announced)
         return Begin(configuration, entry.checkpoint)
 

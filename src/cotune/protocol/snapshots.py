@@ -1,34 +1,53 @@
 """When a lead takes a snapshot of one generation, and when it trusts it enough to publish it."""
 
-from cotune.core.entries import Manifest
+from math import inf
+
+from cotune.core.entries import Entry, Manifest
+
+
+def first_wait(begun: Entry) -> float:
+    """The share of `checkpoint_every` that a generation trains before its first snapshot.
+
+    It halves with each restart since the last checkpoint, so a job progresses however often faults
+    come. The ledger has that count, so it outlives every process and needs no clock.
+    """
+    saved_in = max(1, begun.checkpoint.generation if begun.checkpoint else 0)
+    return 0.5 ** max(0, begun.configuration.generation - saved_in)
 
 
 class Snapshots:
     """A snapshot is first uploading, then uploaded, then published until it is acknowledged."""
 
-    def __init__(self, now: float, restored_step: int, healthy_steps: int) -> None:
+    def __init__(
+        self, now: float, restored_step: int, healthy_steps: int, first_wait: float = 1.0
+    ) -> None:
         self._healthy_steps = healthy_steps
-        self._taken_at = now
+        self._taken_at, self._wait = now, first_wait
+        self._early_at = -inf
         self._uploading = False
         self._uploaded: Manifest | None = None
         self._uploaded_step = restored_step
         self.published: Manifest | None = None
-        # The controller has asked for one ahead of time.
+        # The controller has asked for one ahead of time. It gets at most one in each period.
         self.wanted = False
         # The newest steps that have committed, were risky, and showed a sign of divergence.
         self.committed_step = restored_step
         self.risky_step = -1
         self.unhealthy_step = -1
+        # The newest step had no finite loss, so its weights may be bad too.
+        self.in_doubt = False
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
-        if not (self.wanted or now - self._taken_at >= every):
+        early = now - self._taken_at < self._wait * every
+        if early and not (self.wanted and now - self._early_at >= every):
             return False
         if self._uploading or self._uploaded or self.published:
             return False
         if self.risky_step >= step or self.unhealthy_step >= step - 1:
             return False
         self._uploading, self._taken_at, self.wanted = True, now, False
+        self._wait, self._early_at = 1.0, now if early else self._early_at
         return True
 
     def uploaded(self, manifest: Manifest | None) -> None:
@@ -43,7 +62,7 @@ class Snapshots:
         if manifest is None:
             return False
         if finished:
-            vouched = self.unhealthy_step < self.committed_step
+            vouched = not self.in_doubt
         else:
             in_doubt_until = max(manifest.step, self.risky_step, self.unhealthy_step)
             vouched = self.committed_step - in_doubt_until >= self._healthy_steps

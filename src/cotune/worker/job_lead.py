@@ -74,6 +74,7 @@ class JobLead:
         self.on_own_part: Callable[[OwnPart], None] | None = None
         # Rank 0 has applied the last step; and so has every rank.
         self._trained = self._all_trained = False
+        self._last_step = 0
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[Address]:
@@ -134,6 +135,9 @@ class JobLead:
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
         elif applied.finished and self._placement.keeps_checkpoints:
+            self._last_step = measurement.step
+            if self._lead.weights_in_doubt:
+                self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
             self._uploads.expect(measurement.step)
 
     def _on_divergence(self, why: str) -> None:
@@ -196,12 +200,19 @@ class JobLead:
         match self._uploads.conclude():
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
+            case Uploaded(step=step, error=error) if step == self._last_step:
+                return self.end_job(Stop(self._unsaved(step, error)))
             case Uploaded(step=step, error=error):
-                _log.error("step %d has no checkpoint; earlier ones are safe: %s", step, error)
+                _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
         if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
             self._perform(self._lead.finish(self._clock()))
+
+    def _unsaved(self, step: int, why: str) -> str:
+        newest = self._lead.checkpoint_step
+        left = f"its newest checkpoint is of step {newest}" if newest else "it has no checkpoint"
+        return f"step {step} is not saved, and {left}: {why}"
 
     def _on_leader(self) -> None:
         self._perform(self._lead.connected(self._clock()))
@@ -215,8 +226,11 @@ class JobLead:
             await asyncio.sleep(self._placement.ticket.control_interval)
             self._perform(self._lead.tick(self._clock()))
             if self._clock() - self._closed_at > patience:
-                _log.error("no controller acknowledged the last checkpoint in %g s", patience)
-                self.end_job(Finished())
+                why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
+                if self._lead.checkpoint_step >= self._last_step:
+                    self.end_job(Finished())
+                else:
+                    self.end_job(Stop(f"its end may not be saved: {why}"))
             elif not self._roster.closed and (away := self._gathering.away_longer_than(patience)):
                 self.end_job(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
 

@@ -129,6 +129,8 @@ class Member:
     def _give_up(self, lead: Address) -> Finished | Stop:
         why = f"the job's lead at {lead} has not answered for {self._placement.patience:g} s"
         if self._generation and self._generation.finished:
+            if self._placement.keeps_checkpoints:
+                return Stop(f"its end may not be saved: {why}")
             _log.warning("training has finished, but %s", why)
             return Finished()
         return Stop(why)
