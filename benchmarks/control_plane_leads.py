@@ -14,7 +14,7 @@ from pathlib import Path
 from cotune.cluster import find_cluster, issue_ticket
 from cotune.controller.counters import Counters
 from cotune.controller.monitor import MonitorPlan, run_monitor
-from cotune.core.entries import Manifest, Shard
+from cotune.core.entries import Ending, Manifest, Shard
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.protocol.lead import Alarm, Begin, Lead, Stop
@@ -99,7 +99,7 @@ class StandInJob:
             begin = await self.await_news()
             reached = await self.train(begin.configuration)
             cause = "diverged"
-        self.do(self.lead.finish(time.monotonic()))
+        self.do(self.lead.finish(time.monotonic(), Ending("reached")))
         await self.await_news()
         self.calling.cancel()
 

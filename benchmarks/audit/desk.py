@@ -79,7 +79,7 @@ class Desk(Host):
         jobs = []
         while time.time() < self.plan.at(1) + PATIENCE_S:
             jobs = ((self._ask("status") or {}).get("fleet") or {}).get("jobs", [])
-            if jobs and all(job["state"] in ("finished", "forked") for job in jobs):
+            if jobs and all(job["state"] in ("reached", "finished", "forked") for job in jobs):
                 break
         for job in jobs:
             name, source = job["name"], job["name"].partition("-")[0]

@@ -8,7 +8,7 @@ from cotune.control import records
 from cotune.control.controller import Controller
 from cotune.control.work import Collect, Done, Send, StepDown
 from cotune.core.configuration import Grant, Reason, Setting, Stamp
-from cotune.core.entries import Manifest, Shard
+from cotune.core.entries import Ending, Manifest, Shard
 from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.core.transactions import Outcome, Transaction
@@ -154,9 +154,9 @@ class Runner:
         self.world.settle()
         return manifest
 
-    def finish(self):
+    def finish(self, outcome="finished", why=""):
         self.configuration = None
-        self.do(self.lead.finish(self.world.now))
+        self.do(self.lead.finish(self.world.now, Ending(outcome, why)))
 
     def heard_of(self, kind):
         return [item for item in self.heard if isinstance(item, kind)]

@@ -191,7 +191,7 @@ def _judge_ledger(world, unsaved):
         is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
-    ends = [entry for entry in entries if entry.kind == "finish"]
+    ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     if not ends and not world.launch and not unsaved:
         breaches.append("liveness: the ledger never recorded the job's end")
     for end in ends:

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from cotune.cli.output import JsonFlag, console, print_json
+from cotune.core.errors import InputError
 from cotune.history.check import PROMISES, Verdict, check
 from cotune.history.files import read_history
 
@@ -19,6 +20,8 @@ def check_command(
 ) -> None:
     """Check a run's history against the five promises. Exits 1 and names the first breach."""
     verdict = check(read_history(folder))
+    if not (verdict.violations or any(verdict.evidence.values())):
+        raise InputError(f"the history in {folder} holds nothing to check: no job ran in it")
     if json:
         print_json(verdict)
     else:

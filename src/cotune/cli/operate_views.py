@@ -7,7 +7,7 @@ from rich.text import Text
 
 from cotune.cli.output import console
 from cotune.cluster.jobs import Overview
-from cotune.control.status import Choice, Explanation, JobStatus, LinkStatus, Steps
+from cotune.control.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
 from cotune.report.formats import rate
 from cotune.tuning.policy import Assessment
 
@@ -33,7 +33,8 @@ def show_overview(overview: Overview) -> None:
         return _say("\nNo controller leads. Running jobs keep their last saved configuration.")
     _say(f"\nPolicy {fleet.policy}" + ("; tuning is FROZEN" if fleet.frozen else ""))
     _table(("pod", "capacity", "load", "ours", "cap", "monitor"), map(_link_row, fleet.links))
-    ended = [job for job in fleet.jobs if job.state in ("finished", "cancelled")]
+    ended = [job for job in fleet.jobs if job.state in ENDED]
+    ended.sort(key=lambda job: job.state not in ("failed", "missed"))
     hidden = {job.name for job in ended[_SHOWN_ENDED:]}
     jobs = [job for job in fleet.jobs if job.name not in hidden]
     if not jobs:
@@ -100,6 +101,8 @@ def _job_row(job: JobStatus) -> tuple[str, ...]:
 def _notes(job: JobStatus) -> str:
     pending = job.pending if job.current else None
     notes = (
+        job.state == "failed" and job.failure,
+        job.state == "missed" and f"short of its target loss of {_number(job.target_loss)}",
         job.mode != "full" and job.mode,
         job.pinned and f"pinned at {job.pinned}",
         job.current and job.current.risky and "in a trial",

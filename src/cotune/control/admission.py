@@ -5,12 +5,11 @@ from math import inf
 
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.protocol.messages import MEASUREMENTS_PER_REPORT, Report
+from cotune.protocol.messages import MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
 
 MAX_LIVE_JOBS = 4096
 MAX_OFFERED = 1024
 MAX_SHARDS = 1024
-MAX_TEXT = 256
 _MAX_COUNT = 2**53
 _MAX_RUNGS = 64
 

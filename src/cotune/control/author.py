@@ -8,7 +8,7 @@ from cotune.control.job import Job
 from cotune.control.records import KEPT_CHECKPOINTS, JobRecord
 from cotune.control.rules import Links, within_limits
 from cotune.core.configuration import Configuration, Grant, Reason
-from cotune.core.entries import Entry, EntryKind, Manifest
+from cotune.core.entries import Ending, Entry, EntryKind, Manifest
 from cotune.protocol.messages import GenerationRequest
 from cotune.tuning.policy import Decision
 
@@ -41,8 +41,9 @@ class Author:
             job.manifest = None
             return _appended(job, "checkpoint", newest, kept)
         if newest and job.live and (job.finishing or job.cancelled):
-            job.finishing, job.missed_entry, job.decision = False, 0, None
-            return _appended(job, "finish", newest)
+            ending = Ending("cancelled") if job.cancelled else job.finishing
+            job.finishing, job.missed_entry, job.decision = None, 0, None
+            return _appended(job, "finish", newest, ending=ending)
         if job.request:
             return self._generation(now, job, job.request, frozen)
         missed, job.missed_entry = job.missed_entry, 0
@@ -127,9 +128,10 @@ def _appended(
     kind: EntryKind,
     configuration: Configuration,
     checkpoints: tuple[Manifest, ...] | None = None,
+    ending: Ending | None = None,
 ) -> JobRecord:
     kept = checkpoints or job.latest.checkpoints
-    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None)
+    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending)
     return replace(job.latest, entry=entry, checkpoints=kept)
 
 

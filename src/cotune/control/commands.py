@@ -53,7 +53,8 @@ def _require_live(job: Job) -> None:
         raise InputError(f"the ledger has lost entries of job {job.name!r}; see `cotune adopt`")
     if job.latest.entry is None:
         raise InputError(f"no job named {job.name!r} has started")
-    if not job.live:
+    # A launcher may be about to start a failed job again.
+    if not job.live and job.outcome != "failed":
         raise InputError(f"job {job.name!r} has ended")
 
 

@@ -6,7 +6,7 @@ from cotune.control.progress import Progress
 from cotune.control.records import JobRecord
 from cotune.control.trace import Trace
 from cotune.core.configuration import Configuration, Reason
-from cotune.core.entries import Entry, Manifest
+from cotune.core.entries import Ending, Entry, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.protocol.messages import ORIGIN, GenerationRequest, Report, Update
@@ -60,7 +60,7 @@ class Job:
         self.decision: Decision | None = None
         self.manifest: Manifest | None = None
         self.missed_entry = 0
-        self.finishing = False
+        self.finishing: Ending | None = None
         self.adopting = False
         self.commands: list[int] = []
         # A record is due even if no entry is.
@@ -89,6 +89,19 @@ class Job:
     def live(self) -> bool:
         entry = self.latest.entry
         return entry is not None and entry.kind != "finish"
+
+    @property
+    def ending(self) -> Ending | None:
+        entry = self.latest.entry
+        return entry.ending if entry else None
+
+    @property
+    def outcome(self) -> JobOutcome | None:
+        if self.cancelled:
+            return "cancelled"
+        if self.live or not self.number:
+            return None
+        return self.ending.outcome if self.ending else "finished"
 
     @property
     def behind(self) -> bool:
@@ -197,7 +210,7 @@ class Job:
             self.progress.announced, self.progress.heard_at = report.announced, now
         if report.phase != "running":
             self.ended_generation = newest.generation
-            self.finishing |= report.phase == "finished"
+            self.finishing = self.finishing or report.ending
         if report.missed and report.witnessed == self.number and report.taken < newest.version:
             self.missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from math import isfinite
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
@@ -12,7 +12,7 @@ from cotune.control.job import Job
 from cotune.control.rules import jobs_on
 from cotune.control.trace import Span
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.entries import Entry, EntryKind, Manifest
+from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.errors import InputError
 from cotune.core.jobs import Mode
 from cotune.tuning.policy import Assessment
@@ -25,14 +25,16 @@ JobState = Literal[
     "out-of-reach",
     "ledger-behind",
     "forked",
-    "finished",
-    "cancelled",
+    JobOutcome,
 ]
+ENDED: tuple[JobOutcome, ...] = get_args(JobOutcome)
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
     name: str
     state: JobState
+    # Why it failed.
+    failure: str | None
     workers: int
     pods: tuple[int, ...]
     mode: Mode | None
@@ -125,6 +127,7 @@ def job_status(job: Job, now: float) -> JobStatus:
     return JobStatus(
         name=job.name,
         state=_state(job),
+        failure=(job.ending and job.ending.why) or None,
         workers=spec.workers if spec else 0,
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
@@ -190,8 +193,8 @@ def _state(job: Job) -> JobState:
         return "waiting-for-cap" if job.opening else "starting"
     if job.latest.entry is None:
         return "forked" if job.latest.checkpoints else "starting"
-    if not job.live:
-        return "finished"
+    if outcome := job.outcome:
+        return outcome
     if not job.in_touch:
         return "out-of-reach"
     return "running" if job.running else "restarting"

@@ -192,6 +192,7 @@ class Leader:
             reason=configuration.reason.code,
             why=configuration.reason.text,
             checkpoint=entry.checkpoint and entry.checkpoint.step,
+            outcome=entry.ending and entry.ending.outcome,
         )
 
     def _resign(self) -> None:

@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Proc
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cotune.control.status import FleetStatus, JobStatus, LinkStatus
+from cotune.control.status import ENDED, FleetStatus, JobStatus, LinkStatus
 from cotune.core.configuration import Configuration
 
 Subject = TypeVar("Subject")
@@ -75,7 +75,7 @@ class Metrics(Collector):
 
 def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
     # Prometheus itself sets the label `job`, to the name of the scrape.
-    jobs = [job for job in fleet.jobs if job.state not in ("finished", "cancelled")]
+    jobs = [job for job in fleet.jobs if job.state not in ENDED]
     states = GaugeMetricFamily("cotune_job_state", "1 for a job's state", labels=["name", "state"])
     for job in jobs:
         states.add_metric([job.name, job.state], 1)

@@ -25,6 +25,21 @@ class Manifest(Struct, frozen=True):
 
 EntryKind = Literal["generation", "change", "deferral", "checkpoint", "finish"]
 
+# reached: its target loss. finished: it had no target, and did its budget. missed: it had a target,
+# and ended short of it. failed: an error ended it, or it could not save its result.
+JobOutcome = Literal["reached", "finished", "missed", "failed", "cancelled"]
+
+
+class Ending(Struct, frozen=True):
+    outcome: JobOutcome
+    # For a failure.
+    why: str = ""
+
+
+def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:
+    """Of a job that has trained to its end."""
+    return "reached" if reached else "finished" if target_loss is None else "missed"
+
 
 class Entry(Struct, frozen=True):
     """One numbered entry. Each repeats the job's newest configuration and newest checkpoint.
@@ -33,7 +48,7 @@ class Entry(Struct, frozen=True):
     change: a new version.
     deferral: the same version, at a later step.
     checkpoint: acknowledges `checkpoint`.
-    finish: the job has ended, or was cancelled. Unless cancelled, it may be started again.
+    finish: the job has ended, as `ending` says. Unless cancelled, it may be started again.
 
     In the ledger's log, the checkpoint of a change or a deferral has its shards left out.
     """
@@ -42,3 +57,5 @@ class Entry(Struct, frozen=True):
     kind: EntryKind
     configuration: Configuration
     checkpoint: Manifest | None = None
+    # None also in a `finish` that was written before outcomes were kept.
+    ending: Ending | None = None

@@ -17,11 +17,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
-from cotune.core.entries import Entry, Manifest
+from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.backlog import Backlog
-from cotune.protocol.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
+from cotune.protocol.messages import (
+    LEDGER_BEHIND,
+    MAX_TEXT,
+    REPORT_GAP,
+    GenerationRequest,
+    Report,
+    Update,
+)
 from cotune.protocol.snapshots import Snapshots, first_wait
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
@@ -69,6 +76,7 @@ class Lead:
         self._backlog = Backlog()
         self._reported_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
+        self._ending: Ending | None = None
         self._stopped = False
         self._alarmed: Reason | None = None
         self._spec: JobSpec | None = None
@@ -111,6 +119,12 @@ class Lead:
     def checkpoint_step(self) -> int:
         """Of the newest acknowledged checkpoint; 0 if there is none."""
         return _checkpoint_step(self._entry) if self._entry else 0
+
+    @property
+    def holds_generation(self) -> bool:
+        """Whether the ledger, as far as is known, has the job live in this lead's generation."""
+        known = self._entry.configuration.generation if self._entry else None
+        return known == self._generation and not self._stopped
 
     @property
     def _witnessed(self) -> int:
@@ -172,14 +186,17 @@ class Lead:
         """The store holds all of a snapshot. None: the upload failed."""
         if self._phase == "between" or (manifest and manifest.generation != self._generation):
             return []
+        if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
+            return []
         self._snapshots.uploaded(manifest)
         return self._report(now) if self._snapshots.publish(self._phase == "finished") else []
 
-    def finish(self, now: float) -> list[Work]:
-        """Training is over. `Stop` follows once the ledger has recorded that."""
-        if self._phase == "running":
+    def finish(self, now: float, ending: Ending) -> list[Work]:
+        """The job is over. `Stop` follows once the ledger has recorded that."""
+        if self._phase == "running" and ending.outcome != "failed":
             self._snapshots.publish(finished=True)
-        self._phase = "finished"
+        self._phase, self._request = "finished", None
+        self._ending = replace(ending, why=ending.why[:MAX_TEXT])
         return self._report(now)
 
     def connected(self, now: float) -> list[Work]:
@@ -312,6 +329,7 @@ class Lead:
                     generation=self._generation,
                     announced=self._announced,
                     phase=self._phase,
+                    ending=self._ending,
                     taken=self._taken.version if self._taken else 0,
                     committed=self._committed_version,
                     missed=self._missed,
@@ -339,7 +357,7 @@ class SoloLead(Lead):
     def snapshot_due(self, now: float, step: int, every: float) -> bool:
         return False
 
-    def finish(self, now: float) -> list[Work]:
+    def finish(self, now: float, ending: Ending) -> list[Work]:
         return self._stop(Reason("finished", "the job has finished"))
 
     def _report(self, now: float) -> list[Work]:

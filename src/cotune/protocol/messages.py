@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.core.configuration import Reason
-from cotune.core.entries import Entry, Manifest
+from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 
@@ -22,6 +22,8 @@ ORIGIN: Position = (0, 0)
 REPORT_GAP = 0.25
 MEASUREMENTS_PER_REPORT = 500
 LEDGER_BEHIND = "ledger-behind"
+# The characters in any text that a job sends.
+MAX_TEXT = 256
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
@@ -49,6 +51,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     generation: int = 0
     announced: int = 0
     phase: Literal["running", "between", "finished"] = "running"
+    # With the phase "finished".
+    ending: Ending | None = None
     # The newest version that it has taken, and the newest under which it has committed a round.
     taken: int = 0
     committed: int = 0

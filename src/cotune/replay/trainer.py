@@ -83,10 +83,11 @@ class ReplayTrainer:
             raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in step {step}")
         self._digest = xxhash.xxh3_64_intdigest(self.result.data, seed=self._digest)
         self._replay.advance(setting)
+        reached = self._replay.reached
         if self._rank != 0:
-            return Applied(Signals(None), self._digest, self._replay.reached)
+            return Applied(Signals(None), self._digest, reached, reached)
         self._record_truth(step, setting)
-        return Applied(self._replay.signals(), self._digest, self._replay.reached)
+        return Applied(self._replay.signals(), self._digest, reached, reached)
 
     async def snapshot(self, shard: int) -> bytes:
         size = self._job.checkpoint_bytes // self.shards

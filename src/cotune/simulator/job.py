@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from enum import Enum, auto
 
 from cotune.core.configuration import Configuration, Grant, Stamp
-from cotune.core.entries import Manifest
+from cotune.core.entries import Ending, Manifest
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
 from cotune.history import events as ev
@@ -125,7 +125,7 @@ class JobActor:
         self._steps.abort()
         self._storage.abandon()
         self.phase = Phase.OVER
-        self._perform(self._lead.finish(self._clock.now))
+        self._perform(self._lead.finish(self._clock.now, Ending("failed", why)))
         self._over()
 
     def _resume(self, lead_returned: bool) -> None:
@@ -271,7 +271,7 @@ class JobActor:
 
         def saved(manifest: Manifest | None) -> None:
             self._uploaded(manifest)
-            self._perform(self._lead.finish(self._clock.now))
+            self._perform(self._lead.finish(self._clock.now, Ending("reached")))
 
         self._upload(saved)
         self._over()

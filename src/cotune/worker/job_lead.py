@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from cotune.collective.plan import Plan
 from cotune.core.configuration import Setting
-from cotune.core.entries import Manifest
+from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Transfer
 from cotune.core.tickets import Address
@@ -42,6 +42,8 @@ from cotune.worker.trainer import Applied, gradient_bytes
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
+# How long a job that has failed waits for the ledger to record that.
+LAST_WORD_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -63,6 +65,8 @@ class JobLead:
         # The answers with which a generation was last requested.
         self._requested_with: list[Present] | None = None
         self._closed_at = math.inf
+        self._reached = False
+        self._recorded = asyncio.Event()
         self._enter(generation=0, restored_step=0)
 
     def _enter(self, generation: int, restored_step: int) -> None:
@@ -90,6 +94,14 @@ class JobLead:
             finally:
                 if self._roster.ending:
                     await self._gathering.see_off()
+                if isinstance(self._roster.ending, Stop):
+                    await self._record_failure(self._roster.ending.why)
+
+    async def _record_failure(self, why: str) -> None:
+        if self._lead.holds_generation:
+            self._perform(self._lead.finish(self._clock(), Ending("failed", why)))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
 
     def end_job(self, ending: Finished | Stop) -> None:
         self._gathering.post(self._roster.end_job(ending))
@@ -125,7 +137,7 @@ class JobLead:
     def applied(self, setting: Setting, step_s: float, applied: Applied) -> None:
         """Rank 0 has applied the step that was decided last."""
         assert self._vote
-        self._trained = applied.finished
+        self._trained, self._reached = applied.finished, applied.reached
         if not self._roster.running:
             return
         measurement = _measure(self._spec.name, self._vote, setting, step_s, applied)
@@ -207,7 +219,8 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), None))
         if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
-            self._perform(self._lead.finish(self._clock()))
+            ending = Ending(outcome_of(self._spec.target_loss, self._reached))
+            self._perform(self._lead.finish(self._clock(), ending))
 
     def _unsaved(self, step: int, why: str) -> str:
         newest = self._lead.checkpoint_step
@@ -260,6 +273,7 @@ class JobLead:
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
                 case ledger_side.Stop(reason):
+                    self._recorded.set()
                     well = reason.code == "finished" and self._roster.closed
                     self.end_job(Finished() if well else Stop(reason.text))
                 case ledger_side.Alarm(reason):

@@ -35,6 +35,8 @@ class Applied(Struct, frozen=True):
     # An unsigned 64-bit hash of the weights after the step. The job stops if workers' differ.
     digest: int
     finished: bool = False
+    # The job is at its target loss.
+    reached: bool = False
 
 
 class Trainer(Protocol):
