@@ -1,14 +1,20 @@
+import os
 import socket
 
 import msgspec
 import pytest
+import torch
+import torch.distributed as dist
+from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket
 from cotune.protocol.round_messages import Start
+from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.meeting import as_seen_from_here
+from tests.pytorch.launching import Launcher
 
 SRUN = {
     "SLURM_JOB_ID": "12",
@@ -73,3 +79,32 @@ def test_names_that_share_a_port_have_spare_ones_within_the_clusters_range(place
     assert first[0] == second[0] and len(set(first)) == 8
     assert sorted(each.port for each in place(ports=(7, 9)).lead_addresses) == [7, 8, 9]
     assert len(place(COTUNE_PORT="7").lead_addresses) == 1
+
+
+def sum_in_the_loop(own_group):
+    if own_group:
+        dist.init_process_group("gloo")
+    else:  # As srun starts it.
+        os.environ.update(SLURM_JOB_ID="1", SLURM_STEP_NUM_TASKS="2")
+        os.environ["SLURM_PROCID"] = os.environ.pop("RANK")
+    model, sums = torch.nn.Linear(1, 1), []
+    loader = DataLoader(torch.ones(4, 1))
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), loader, epochs=1)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).sum(), count=1)
+        if step.commit().applied:
+            try:
+                dist.all_reduce(total := torch.ones(1))
+                sums.append(total.item())
+            except ValueError as error:
+                sums.append("init_process_group" in str(error) and "refused")
+    return sums
+
+
+@pytest.mark.parametrize("engine", ["ddp", "cotune"])
+@pytest.mark.parametrize(("own_group", "each"), [(True, 2.0), (False, "refused")])
+def test_a_scripts_own_collective_needs_its_own_group_with_or_without_the_off_switch(
+    tmp_path, engine, own_group, each
+):
+    assert Launcher(tmp_path, engine).run(sum_in_the_loop, own_group) == [[each] * 2] * 2

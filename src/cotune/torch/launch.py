@@ -55,6 +55,12 @@ class Launch:
     def disabled(self) -> bool:
         return self.environment.get("COTUNE_DISABLE", "").lower() not in ("", "0", "false", "no")
 
+    @property
+    def rendezvous(self) -> str:
+        """For `init_process_group`. torchrun's own store is found only through the variables."""
+        given = {"RANK", "MASTER_ADDR", "MASTER_PORT"} <= self.environment.keys()
+        return "env://" if given else f"tcp://{self.master}"
+
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
 

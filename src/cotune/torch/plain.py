@@ -50,8 +50,7 @@ class OnDDP(Alone):
         super().__init__(learner, setting)
         self._owns_group = not dist.is_initialized()
         if self._owns_group:
-            from_launcher = "WORLD_SIZE" in launch.environment
-            address = "env://" if from_launcher else f"tcp://{launch.master}"
+            address = launch.rendezvous
             dist.init_process_group("gloo", address, rank=launch.rank, world_size=launch.workers)
         # Wrapping gives every worker rank 0's weights.
         parameters = _Parameters(learner.gradients.parameters)
@@ -59,6 +58,10 @@ class OnDDP(Alone):
         for frozen in model.parameters():
             if not frozen.requires_grad:
                 dist.broadcast(frozen.detach(), 0)
+        self._group = dist.group.WORLD
+        if self._owns_group:
+            # On a cluster the script has no group unless it made one, so it has none here.
+            dist.group.WORLD = None
         self._reduced = False
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
         self._sparse = [table.weight for table in tables if table.sparse]
@@ -89,6 +92,7 @@ class OnDDP(Alone):
         del self._ddp
         gc.collect()
         if self._owns_group:
+            dist.group.WORLD = self._group
             dist.destroy_process_group()
 
     def _put_back(self) -> None:
@@ -101,7 +105,7 @@ class OnDDP(Alone):
         non_finite = torch.zeros(workers)
         non_finite[self._learner.rank] = not contribution.finite
         sums = torch.cat([non_finite, torch.from_numpy(contribution.tally)])
-        dist.all_reduce(sums)
+        dist.all_reduce(sums, group=self._group)
         return Commit(sums[workers:].numpy(), tuple(sums[:workers].nonzero().flatten().tolist()))
 
 
