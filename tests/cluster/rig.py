@@ -102,7 +102,7 @@ class Rig:
 
     async def start(self, numbers=None):
         """Start these nodes, or else all, and wait until those that run serve."""
-        await ensure_programs()
+        await ensure_programs(self.cluster.file.etcd)
         for process in self.processes:
             if not process.running and (numbers is None or process.node.number in numbers):
                 process.start()

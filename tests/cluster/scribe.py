@@ -56,7 +56,7 @@ def lost_writes(writes, values):
 async def main(cluster, node, silent):
     make_folder(cluster.home(node))
     configure_logs(node=str(node))
-    await ensure_programs()
+    await ensure_programs(cluster.file.etcd)
     supervisor = LedgerSupervisor(cluster, node.number)
     with contextlib.closing(await answer_calls(cluster, node, supervisor.answer)):
         writing = [] if silent else [write_while_leading(cluster, node.number)]

@@ -21,6 +21,7 @@ from obstore.store import S3Store
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
+from cotune.transport.tcp import limit_unsent
 
 # Garage stores an object in blocks of this size.
 BLOCK_BYTES = 8_000_000
@@ -162,7 +163,7 @@ class Bucket:
         if self._dscp and family == socket.AF_INET:
             sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, self._dscp << 2)
         if self._pacer:
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+            limit_unsent(sock, _UNSENT_BYTES)
         return sock
 
 

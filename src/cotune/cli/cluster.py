@@ -40,13 +40,13 @@ def up(
     from cotune.cluster import launcher
     from cotune.cluster.admin import NotReady
     from cotune.cluster.folder import find_or_create_cluster, found_ledger
-    from cotune.cluster.programs import ensure_programs
+    from cotune.cluster.node import ensure_programs_for
     from cotune.cluster.tasks import race, until_told_to_stop
 
     cluster = find_or_create_cluster(folder)
     nodes = launcher.local_nodes(cluster)
     launcher.check_can_start(cluster, nodes)
-    asyncio.run(ensure_programs())
+    asyncio.run(ensure_programs_for(cluster, nodes))
     if first:
         found_ledger(cluster, nodes)
     _say(f"Starting {', '.join(map(str, nodes))} from {cluster.folder}")

@@ -24,6 +24,6 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="cotune")
-    except CotuneError as error:
+    except (CotuneError, PermissionError) as error:
         print(f"cotune: {error}", file=sys.stderr)
         sys.exit(2)

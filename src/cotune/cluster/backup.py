@@ -54,8 +54,8 @@ async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: 
     """Put a backup on a stopped replica's disk, as a copy that outranks every other."""
     node = first_controller(local)
     _verify(path)
-    await ensure_programs()
-    await revision_of(path)
+    await ensure_programs(cluster.file.etcd, garage=False)
+    await revision_of(path, cluster.file.etcd)
     make_folder(cluster.home(node))
     with hold_lock(cluster.lock(node), str(node)):
         copies = Copies(cluster.disk(node))
@@ -74,7 +74,7 @@ async def _require_no_ledger(
         if isinstance(report, NodeReport) and report.ledger:
             has_ledger = bool(report.ledger.position) or report.ledger.phase is not Phase.STOPPED
         elif node in local:
-            has_ledger = await Copies(cluster.disk(node)).position() is not None
+            has_ledger = await Copies(cluster.disk(node)).position(cluster.file.etcd) is not None
         else:
             raise InputError(
                 f"{node} does not answer, and may still have a ledger; start it first, or give"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import re
 import sys
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -19,6 +20,8 @@ _GRACE_S = 2.0
 _LOG_BYTES = 8 << 20
 _LINE_BYTES = 1 << 20
 _LAST_LINES, _LAST_CHARACTERS = 3, 500
+# Go names the cause first, and then prints its stacks or its usage.
+_CAUSE = re.compile(r"panic: |fatal error: |flag provided but not defined")
 
 
 class ProgramFailed(CotuneError):
@@ -28,7 +31,13 @@ class ProgramFailed(CotuneError):
         # Otherwise it gave up by itself.
         self.killed = status < 0
         how = f"was killed by signal {-status}" if self.killed else f"ended with status {status}"
-        super().__init__(f"{name} {how}: {last_words[-_LAST_CHARACTERS:]}")
+        super().__init__(f"{name} {how}: {_shortened(last_words)}")
+
+
+def _shortened(words: str) -> str:
+    if len(words) <= _LAST_CHARACTERS:
+        return words
+    return f"{words[: _LAST_CHARACTERS // 2]} ... {words[-_LAST_CHARACTERS // 2 :]}"
 
 
 class Child:
@@ -36,12 +45,13 @@ class Child:
         self.pid = process.pid
         self._name, self._process, self._log = name, process, log
         self._last_lines: deque[str] = deque(maxlen=_LAST_LINES)
+        self._cause = ""
         self._logging = asyncio.create_task(self._copy_output())
 
     async def ended(self) -> ProgramFailed:
         await asyncio.wait([self._logging])
         status = await self._process.wait()
-        return ProgramFailed(self._name, status, " ".join(self._last_lines))
+        return ProgramFailed(self._name, status, self._cause or " ".join(self._last_lines))
 
     async def raise_when_ended(self) -> None:
         raise await self.ended()
@@ -62,6 +72,8 @@ class Child:
             async for line in self._process.stdout:
                 if text := line.decode(errors="replace").rstrip():
                     self._last_lines.append(text)
+                    if not self._cause and _CAUSE.match(text):
+                        self._cause = text
                     log.emit(logging.makeLogRecord({"msg": text}))
 
 

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from cotune.cluster.children import ProgramFailed, output_of
 from cotune.cluster.files import drafting, make_folder, write_private
-from cotune.cluster.programs import snapshot_tool
+from cotune.cluster.programs import etcd_programs
 from cotune.core.errors import CotuneError
 from cotune.protocol.rejoin import Position
 
@@ -54,13 +54,14 @@ class Copies:
         current = self._current()
         return _database(current[0]) if current and not current[1].blank else None
 
-    async def position(self) -> Position | None:
+    async def position(self, series: str) -> Position | None:
         """Checks the whole copy. A damaged one counts as none."""
         if (current := self._current()) is None:
             return None
         folder, seal = current
         try:
-            return Position(seal.epoch, 0 if seal.blank else await revision_of(_database(folder)))
+            revision = 0 if seal.blank else await revision_of(_database(folder), series)
+            return Position(seal.epoch, revision)
         except ProgramFailed as error:
             if error.killed:
                 raise
@@ -113,8 +114,9 @@ class Copies:
         return None
 
 
-async def revision_of(database: Path) -> int:
-    status = await output_of(snapshot_tool(), "snapshot", "status", str(database), "-w", "json")
+async def revision_of(database: Path, series: str) -> int:
+    tool = etcd_programs(series).snapshot_tool
+    status = await output_of(tool, "snapshot", "status", str(database), "-w", "json")
     return int(json.loads(status)["revision"])
 
 

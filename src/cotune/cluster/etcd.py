@@ -8,7 +8,7 @@ from pathlib import Path
 from cotune.cluster.children import Child, output_of, running
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, Node
-from cotune.cluster.programs import clean_environment, program, snapshot_tool
+from cotune.cluster.programs import clean_environment, etcd_programs
 from cotune.ledger.members import MAX_REQUEST_BYTES
 from cotune.transport.hosts import listening_address
 
@@ -55,6 +55,7 @@ def peer_url(cluster: Cluster, replica: int) -> str:
 
 class Etcd:
     def __init__(self, cluster: Cluster, replica: int) -> None:
+        self._series = cluster.file.etcd
         self._table = cluster.file.controllers[replica]
         self._home = cluster.home(Node("controller", replica))
         self._name, self._url = member_name(replica), peer_url(cluster, replica)
@@ -63,7 +64,8 @@ class Etcd:
     async def restore(self, database: Path, folder: Path, epoch: int) -> None:
         """Make `folder` the only member of a new cluster that holds what `database` does."""
         flags = _flags(self._alone(folder, epoch) | {"skip-hash-check": "true"})
-        await output_of(snapshot_tool(), "snapshot", "restore", str(database), *flags)
+        tool = etcd_programs(self._series).snapshot_tool
+        await output_of(tool, "snapshot", "restore", str(database), *flags)
 
     def seed(self, folder: Path, epoch: int) -> contextlib.AbstractAsyncContextManager[Child]:
         return self._run(self._alone(folder, epoch))
@@ -98,7 +100,7 @@ class Etcd:
         for flag, content in zip(_TLS_FILES, self._certificates, strict=True):
             settings[flag] = settings[f"peer-{flag}"] = path = self._home / f"{flag}.pem"
             write_private(path, content)
-        command = [program("etcd"), *_flags(_SETTINGS | settings)]
+        command = [etcd_programs(self._series).server, *_flags(_SETTINGS | settings)]
         environment = clean_environment() | _GO_SETTINGS
         return running("etcd", command, self._home / "etcd.log", environment, _GRACE_S)
 

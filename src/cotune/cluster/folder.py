@@ -1,6 +1,5 @@
 """Making a cluster's folder, and finding it again."""
 
-import json
 import os
 import random
 import secrets
@@ -8,9 +7,12 @@ import socket
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import tomlkit
+
 from cotune.cluster.copies import Copies
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import best_etcd_series
 from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable, is_loopback
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
@@ -95,18 +97,17 @@ def create_cluster(
     count = len(hosts) * ControllerTable.PORTS
     first = _free_ports(count) if is_loopback(hosts[0]) else _FIRST_PORTS[0]
     ports = iter(range(first, first + count, ControllerTable.PORTS))
-    sections = [
-        _section(
-            "# `cotune up` reads this file when it starts.",
-            {"history": history and history.absolute()},
-        ),
-        _section("[fleet]", _fleet_keys(fleet, buffer, protect_tenants)),
-        _section("[checkpoints]", {"pod": fleet.store_pod}),
-        *(_section("[[controllers]]", {"host": host, "port": next(ports)}) for host in controllers),
-        *(_section("[[stores]]", {"host": host, "port": next(ports)}) for host in stores),
-        *(_section("[[pods]]", _pod_keys(link)) for link in fleet.links),
-    ]
-    (folder / FILE_NAME).write_text("\n".join(sections))
+    file = {
+        "etcd": best_etcd_series(),
+        "history": history and str(history.absolute()),
+        "fleet": _given(_fleet_keys(fleet, buffer, protect_tenants)),
+        "checkpoints": _given({"pod": fleet.store_pod}),
+        "controllers": [{"host": host, "port": next(ports)} for host in controllers],
+        "stores": [{"host": host, "port": next(ports)} for host in stores],
+        "pods": [_given(_pod_keys(link)) for link in fleet.links],
+    }
+    heading = "# `cotune up` reads this file when it starts.\n"
+    (folder / FILE_NAME).write_text(heading + tomlkit.dumps(_given(file)), "utf-8")
     cluster = find_cluster(folder)
     found_ledger(cluster, cluster.nodes)
     return cluster
@@ -160,7 +161,7 @@ def _pod_keys(link: LinkSpec) -> dict[str, object]:
         "min_share": link.min_share,
         "fleet_cap": link.fleet_cap and _rate(link.fleet_cap),
         # A harness that asks for a monitor runs its own.
-        "monitor.interface": "lo" if link.monitored else None,
+        "monitor": {"interface": "lo"} if link.monitored else None,
     }
 
 
@@ -168,13 +169,9 @@ def _rate(bytes_per_second: float) -> str:
     return f"{bytes_per_second * 8 / 1e9:.15g} Gb/s"
 
 
-def _section(header: str, keys: Mapping[str, object]) -> str:
-    lines = [
-        f"{key} = {json.dumps(value, default=str, ensure_ascii=False)}"
-        for key, value in keys.items()
-        if value is not None
-    ]
-    return "\n".join([header, *lines, ""])
+def _given(keys: Mapping[str, object]) -> dict[str, object]:
+    """TOML has no null."""
+    return {key: value for key, value in keys.items() if value is not None}
 
 
 def _free_ports(count: int) -> int:

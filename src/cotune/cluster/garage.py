@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -15,7 +14,9 @@ from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
 from cotune.cluster.programs import clean_environment, program
+from cotune.cluster.schema import is_loopback
 from cotune.core.errors import CotuneError
+from cotune.transport.hosts import EVERYWHERE, address_towards, listening_address
 
 _ADMIN_SOCKET = "admin.sock"
 _ADMIN_TIMEOUT_S = 10.0
@@ -32,7 +33,7 @@ block_size = {block_bytes}
 compression_level = "none"
 rpc_timeout_msec = 10000
 rpc_ping_timeout_msec = 2000
-rpc_bind_addr = "{peers}"
+rpc_bind_addr = "{listening}"
 rpc_public_addr = "{peers}"
 rpc_secret = "{rpc_secret}"
 
@@ -79,7 +80,12 @@ def node_id(cluster: Cluster, number: int) -> str:
 def peers_address(cluster: Cluster, number: int) -> str:
     """Garage takes only numeric addresses."""
     host, port = cluster.file.stores[number].peers
-    return f"{socket.gethostbyname(host)}:{port}"
+    address = listening_address(host)
+    if address == EVERYWHERE:
+        # The name means loopback here, and Garage passes this address on to the other nodes.
+        routes = [address_towards(table.peers) for table in cluster.file.stores]
+        address = min(routes, key=is_loopback)
+    return f"{address}:{port}"
 
 
 def layout_file(cluster: Cluster, number: int) -> Path:
@@ -109,6 +115,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
     text = _CONFIGURATION.format(
         metadata=json.dumps(str(disk / "metadata"), ensure_ascii=False),
         data=json.dumps(str(disk / "data"), ensure_ascii=False),
+        listening=f"{listening_address(table.host)}:{table.peers.port}",
         peers=peers_address(cluster, number),
         rpc_secret=cluster.key("garage-rpc").hex(),
         admin_socket=_ADMIN_SOCKET,
@@ -116,7 +123,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
         block_bytes=BLOCK_BYTES,
         region=GARAGE_REGION,
     )
-    s3_address = f"{socket.gethostbyname(table.host)}:{table.port}"
+    s3_address = f"{listening_address(table.host)}:{table.port}"
     return text + (f'api_bind_addr = "{s3_address}"\n' if serve_s3 else "")
 
 

@@ -58,7 +58,7 @@ class LedgerSupervisor:
         pause = _FIRST_RETRY_S
         while True:
             try:
-                self._position = await self._copies.position()
+                self._position = await self._copies.position(self._cluster.file.etcd)
                 self._enter(Phase.STOPPED)
                 await self._run_member(await self._await_turn())
             except (CotuneError, OSError) as error:

@@ -10,11 +10,18 @@ from cotune.cluster.certificates import Certificates, issue_certificates
 from cotune.cluster.schema import ClusterFile, NodeTable
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.text import read_text
 from cotune.core.tickets import Address, StoreAccess, Ticket, derive_key
 from cotune.ledger import LedgerAccess
 from cotune.protocol.messages import JOB
 
 GARAGE_REGION = "cotune"
+
+_MAX_KEY_FILE_BYTES = 1_000_000
+# As in a shell script, an environment file or ~/.aws/credentials.
+_NAMED = re.compile(r"(?:export\s+)?([\w -]*?(?:key|secret|id)[\w -]*?)\s*(?:=|:\s)\s*(\S+)", re.I)
+# A secret may hold any of these, but an ID never does.
+_KEY_ID = re.compile(r"""[^\s=,;"'\[\]{}]+""")
 
 Kind = Literal["controller", "store", "monitor"]
 
@@ -167,10 +174,24 @@ class Cluster:
 
 
 def read_s3_key(path: Path) -> S3Key:
+    """No error repeats what the file holds."""
     try:
-        words = path.read_text("utf-8-sig", "replace").split()
-    except OSError as error:
-        raise InputError(f"cannot read the S3 key {path}: {error.strerror}") from None
-    if len(words) != len(S3Key._fields):
-        raise InputError(f"{path} must hold two lines: an access key ID, and its secret")
+        lines = [line.strip() for line in read_text(path, _MAX_KEY_FILE_BYTES).splitlines()]
+    except InputError as error:
+        raise InputError(f"cannot read the S3 key: {error}") from None
+    lines = [line for line in lines if line and not re.fullmatch(r"#.*|\[.*]", line)]
+    named = [found for line in lines if (found := _NAMED.fullmatch(line))]
+    is_secret = ["secret" in found[1].lower() for found in named]
+    if len(lines) == len(named) and sorted(is_secret) == [False, True]:
+        words = [found[2] for found in (reversed(named) if is_secret[0] else named)]
+    elif any(found[1].upper().startswith("AWS_") for found in named):
+        words = []
+    else:
+        words = " ".join(lines).split()
+    words = [re.sub(r"""^(["'])(.*)\1$""", r"\2", word) for word in words]
+    if len(words) != 2 or not _KEY_ID.fullmatch(words[0]) or not words[1]:
+        raise InputError(
+            f"{path} must hold two lines and no more: an access key ID and its secret, each alone"
+            " or as AWS_ACCESS_KEY_ID=... and AWS_SECRET_ACCESS_KEY=..."
+        )
     return S3Key(*words)

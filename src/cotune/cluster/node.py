@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,10 +28,15 @@ def run_node(cluster: Cluster, node: Node) -> None:
         asyncio.run(race(_run(cluster, node), until_told_to_stop()))
 
 
+async def ensure_programs_for(cluster: Cluster, nodes: Sequence[Node]) -> None:
+    kinds = {node.kind for node in nodes}
+    await ensure_programs(cluster.file.etcd if "controller" in kinds else None, "store" in kinds)
+
+
 async def _run(cluster: Cluster, node: Node) -> None:
     if node.kind == "monitor":
         return await _monitor(cluster, node.number)
-    await ensure_programs()
+    await ensure_programs_for(cluster, [node])
     kind = LedgerSupervisor if node.kind == "controller" else StoreSupervisor
     supervisor = kind(cluster, node.number)
     with contextlib.closing(await answer_calls(cluster, node, supervisor.answer)):
@@ -81,7 +86,7 @@ def main(folder: str, name: str) -> None:
     try:
         cluster = find_cluster(Path(folder))
         run_node(cluster, cluster.node(name))
-    except CotuneError as error:
+    except (CotuneError, PermissionError) as error:
         sys.exit(f"cotune: {error}")
 
 

@@ -1,25 +1,50 @@
-"""Finds etcd and Garage on PATH, or else fetches them once from conda-forge."""
+"""Finds etcd and Garage on PATH, or else fetches them once from conda-forge.
+
+A member cannot join a ledger that a later series of etcd has started, so the cluster file names one
+series for every host, and an etcd of any other is passed over.
+"""
 
 import asyncio
 import fcntl
 import os
+import re
 import shutil
+import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
 
+# The earliest release of each series that etcd recommends for production. 3.7 lacks flags we pass.
+LOWEST_ETCD = {"3.4": 22, "3.5": 6, "3.6": 0}
+FETCHED_ETCD = "3.4"
+
+# conda-forge has no later etcd. The fault that 3.4.22 mends came in with 3.4.20, and needs etcd's
+# own users and roles, which are off here.
 _PACKAGES = ("etcd=3.4.16", "garage=2.2.0")
-_PROGRAMS = ("etcd", "garage")
+
+
+class EtcdPrograms(NamedTuple):
+    server: str
+    snapshot_tool: str
 
 
 def program(name: str) -> str:
     return shutil.which(name) or str(_prefix() / "bin" / name)
 
 
-def snapshot_tool() -> str:
-    """etcd 3.6 moved the snapshot commands out of etcdctl."""
-    return shutil.which("etcdutl") or program("etcdctl")
+def etcd_programs(series: str) -> EtcdPrograms:
+    if found := _etcd_on_path(series):
+        return found
+    if series != FETCHED_ETCD:
+        raise CotuneError(f'the cluster file has etcd = "{series}", but {_lacking(series)}')
+    return EtcdPrograms(*(str(_prefix() / "bin" / name) for name in ("etcd", "etcdctl")))
+
+
+def best_etcd_series() -> str:
+    """For a new cluster that has only this machine."""
+    return next(filter(_etcd_on_path, LOWEST_ETCD), FETCHED_ETCD)
 
 
 def clean_environment() -> dict[str, str]:
@@ -27,19 +52,20 @@ def clean_environment() -> dict[str, str]:
     return {name: os.environ[name] for name in ("PATH", "HOME", "TMPDIR") if name in os.environ}
 
 
-async def ensure_programs() -> None:
+async def ensure_programs(series: str | None = FETCHED_ETCD, garage: bool = True) -> None:
     """Safe to call from several processes at once."""
-    if all(shutil.which(name) for name in (*_PROGRAMS, snapshot_tool())) or _marker().exists():
+    needed = [*(etcd_programs(series) if series else ()), *([program("garage")] if garage else ())]
+    if _marker().exists() or not any(Path(path).is_relative_to(_prefix()) for path in needed):
         return
     _prefix().mkdir(parents=True, exist_ok=True)
     with _marker().with_suffix(".lock").open("w") as lock:
         await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
         if not _marker().exists():
-            await _fetch()
+            await _fetch(series)
             _marker().touch()
 
 
-async def _fetch() -> None:
+async def _fetch(series: str | None) -> None:
     import rattler
 
     print(f"Fetching etcd and Garage from conda-forge, once, into {_prefix()}", file=sys.stderr)
@@ -53,10 +79,36 @@ async def _fetch() -> None:
         )
         await rattler.install(records, _prefix(), downloads / "packages", show_progress=False)
     except Exception as error:  # rattler's errors share no base class.
-        raise CotuneError(
-            f"etcd, etcdctl and garage are not all on PATH, and fetching them failed: {error}"
-        ) from None
+        lacking = _lacking(series) if series and not _etcd_on_path(series) else "PATH has no garage"
+        raise CotuneError(f"{lacking}, and fetching from conda-forge failed: {error}") from None
     shutil.rmtree(downloads)
+
+
+def _etcd_on_path(series: str) -> EtcdPrograms | None:
+    server, tool = shutil.which("etcd"), shutil.which(_snapshot_tool(series))
+    if not (server and tool):
+        return None
+    for release in _release(server, "--version"), _release(tool, "version"):
+        its_series, _, patch = release.rpartition(".")
+        if its_series != series or int(patch) < LOWEST_ETCD[series]:
+            return None
+    return EtcdPrograms(server, tool)
+
+
+def _snapshot_tool(series: str) -> str:
+    return "etcdctl" if series == "3.4" else "etcdutl"
+
+
+def _release(*command: str) -> str:
+    said = subprocess.run(command, capture_output=True, text=True, env=clean_environment()).stdout
+    return found[0] if (found := re.search(r"\d+\.\d+\.\d+", said)) else "unknown"
+
+
+def _lacking(series: str) -> str:
+    wanted = f"{series}.{LOWEST_ETCD[series]} or a later {series}"
+    server = shutil.which("etcd")
+    found = f" ({server} is {_release(server, '--version')})" if server else ""
+    return f"PATH has no etcd and {_snapshot_tool(series)} of release {wanted}{found}"
 
 
 def _prefix() -> Path:

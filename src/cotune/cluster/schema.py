@@ -6,8 +6,9 @@ from collections import Counter
 from typing import Annotated, ClassVar, Self
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, Field, StringConstraints, model_validator
+from pydantic import AfterValidator, BeforeValidator, Field, StringConstraints, model_validator
 
+from cotune.cluster.programs import FETCHED_ETCD, LOWEST_ETCD
 from cotune.core.tickets import Address
 from cotune.scenario.files import AnyCase, Integer, PositiveSeconds, Rate, Table
 from cotune.scenario.schema import MAX_PODS, Fraction, Index, Period
@@ -34,6 +35,13 @@ def _check_url(text: str) -> str:
     return parts.geturl().rstrip("/")
 
 
+def _check_series(value: object) -> str:
+    if (series := str(value).strip()) not in LOWEST_ETCD:
+        raise ValueError(f"must be one of the series {', '.join(LOWEST_ETCD)}, not {value!r}")
+    return series
+
+
+Series = Annotated[str, BeforeValidator(_check_series)]
 Host = Annotated[str, AfterValidator(_check_host)]
 Url = Annotated[str, AfterValidator(_check_url)]
 Port = Annotated[Integer, Field(ge=1, le=65_530)]
@@ -144,6 +152,7 @@ class FleetTable(Table):
 class ClusterFile(Table):
     data: Text = "nodes"
     history: Text | None = None
+    etcd: Series = FETCHED_ETCD
     fleet: FleetTable = FleetTable()
     checkpoints: CheckpointsTable = CheckpointsTable()
     controllers: tuple[ControllerTable, ...]

@@ -62,7 +62,7 @@ class _Reply(msgspec.Struct):
 
 
 class PrometheusCounters:
-    """PromQL queries that each give one series, in bytes a second, such as `rate(octets[30s])`.
+    """PromQL queries that each give one series, in bytes a second, such as `irate(octets[5m])`.
 
     Rates are asked for, and added up here, because a switch's counters are scraped less often than
     a monitor reads: their differences would be runs of zeros between spikes.

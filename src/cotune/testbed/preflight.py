@@ -5,7 +5,7 @@ import importlib.util
 import subprocess
 import sys
 
-from cotune.cluster.programs import ensure_programs
+from cotune.cluster.programs import best_etcd_series, ensure_programs
 from cotune.cluster.schema import CONTROLLER_COUNTS
 from cotune.core.errors import CotuneError, InputError
 from cotune.scenario.model import ModelJob, Scenario
@@ -23,7 +23,7 @@ def prepare(scenario: Scenario) -> None:
     sandbox.require_tools()
     _check_workloads(scenario)
     try:
-        asyncio.run(ensure_programs())
+        asyncio.run(ensure_programs(best_etcd_series()))
     except CotuneError as error:
         raise sandbox.CannotRunLive(str(error)) from None
     sandbox.enter()

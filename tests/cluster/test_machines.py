@@ -1,0 +1,146 @@
+"""What differs from one machine to the next: its programs, its names, and how it saves files."""
+
+import asyncio
+import re
+import socket
+import tomllib
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from cotune.cluster import create_cluster, garage
+from cotune.cluster.children import running
+from cotune.cluster.model import read_s3_key
+from cotune.cluster.programs import ensure_programs, etcd_programs
+from cotune.core.errors import CotuneError, InputError
+from cotune.core.tickets import Ticket, read_ticket
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+
+
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    """Leaves on PATH only programs that print these releases."""
+    (folder := tmp_path / "bin").mkdir()
+    monkeypatch.setenv("PATH", str(folder))
+
+    def install(server, tools=None):
+        for name in ("etcd", "etcdctl", "etcdutl"):
+            release = server if name == "etcd" else tools or server
+            (folder / name).write_text(f"#!/bin/sh\necho '{name} Version: {release}'\n")
+            (folder / name).chmod(0o755)
+        return folder
+
+    return install
+
+
+@pytest.mark.parametrize(
+    ("server", "tools", "taken"),
+    [
+        ("3.4.23", None, True),
+        ("3.4.21", None, False),
+        ("3.4.23", "3.3.25", False),
+        ("3.5.16", None, False),
+        ("3.7.1", None, False),
+        ("broken", None, False),
+    ],
+)
+def test_only_a_sound_etcd_of_the_clusters_series_comes_from_path(install, server, tools, taken):
+    folder = install(server, tools)
+    assert [Path(each).parent == folder for each in etcd_programs("3.4")] == [taken] * 2
+
+
+@pytest.mark.parametrize("release", ["3.4.23", "3.5.5"])
+def test_a_series_that_cannot_be_fetched_is_asked_for_by_name(install, release):
+    install(release)
+    with pytest.raises(CotuneError, match=f"3.5.6 or a later 3.5 .*etcd is {release}"):
+        asyncio.run(ensure_programs("3.5"))
+
+
+@pytest.mark.parametrize(("release", "series"), [("3.5.16", "3.5"), ("3.7.1", "3.4")])
+def test_a_generated_cluster_takes_its_machines_series(install, tmp_path, release, series):
+    install(release)
+    assert create_cluster(tmp_path / "cluster").file.etcd == series
+
+
+def test_a_crash_is_told_by_its_cause_and_not_by_its_stack(tmp_path):
+    async def crash():
+        script = "echo starting; echo 'panic: no such member'; seq 100; exit 2"
+        async with running("etcd", ["/bin/sh", "-c", script], tmp_path / "log", {}) as child:
+            return await child.ended()
+
+    assert str(asyncio.run(crash())) == "etcd ended with status 2: panic: no such member"
+
+
+def test_a_store_whose_name_means_loopback_gives_its_peers_another_address(tmp_path, monkeypatch):
+    names = {"a": "127.0.1.1", "b": "192.0.2.2", "c": "192.0.2.3"}
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda host, *_, **__: [(socket.AF_INET, (names[host], 0))]
+    )
+    routes = {"a": "127.0.0.1", "b": "192.0.2.1", "c": "192.0.2.1"}
+    monkeypatch.setattr(garage, "address_towards", lambda peer: routes[peer.host])
+    cluster = create_cluster(tmp_path, controllers=list(names), stores=list(names))
+    hidden, plain = (tomllib.loads(garage._configuration(cluster, n, True)) for n in (0, 1))
+    for settings, listens, known_as in (
+        (hidden, "0.0.0.0:", "192.0.2.1:"),
+        (plain, "192.0.2.2:", "192.0.2.2:"),
+    ):
+        assert settings["rpc_bind_addr"].startswith(listens)
+        assert settings["s3_api"]["api_bind_addr"].startswith(listens)
+        assert settings["rpc_public_addr"].startswith(known_as)
+
+
+def test_a_ticket_may_have_a_byte_order_mark_and_windows_line_ends(tmp_path):
+    ticket = Ticket(job="café", key=b"key")
+    (tmp_path / "ticket").write_bytes(b"\xef\xbb\xbf" + msgspec.json.encode(ticket) + b"\r\n")
+    assert read_ticket(tmp_path / "ticket") == ticket
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "AKID\nkey/+=\n",
+        "\ufeff\r\n AKID \r\n\r\nkey/+=\r\n",
+        "AWS_ACCESS_KEY_ID=AKID\nAWS_SECRET_ACCESS_KEY=key/+=\n",
+        "# lab\nexport AWS_SECRET_ACCESS_KEY='key/+='\nexport AWS_ACCESS_KEY_ID=\"AKID\"\n",
+        "[default]\naws_access_key_id = AKID\naws_secret_access_key = key/+=\n",
+        "Key ID: AKID\nSecret key: key/+=\n",
+    ],
+)
+def test_an_s3_key_is_read_as_people_save_it(tmp_path, text):
+    (tmp_path / "key").write_text(text, "utf-8")
+    assert read_s3_key(tmp_path / "key") == ("AKID", "key/+=")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "hush",
+        "USER=AKID\nPASSWORD=hush\n",
+        "AWS_ACCESS_KEY_ID=AKID\nAWS_SECRET_ACCESS_KEY=\n",
+        "AKID\nAWS_SECRET_ACCESS_KEY=hush\n",
+        "AWS_ACCESS_KEY_ID=AKID\nAWS_SECRET_ACCESS_KEY=hush\nAWS_SESSION_TOKEN=hush\n",
+        "id,secret\nAKID,hush\n",
+    ],
+)
+def test_an_unclear_s3_key_is_refused_and_not_repeated(tmp_path, text):
+    (tmp_path / "key").write_text(text)
+    with pytest.raises(InputError, match="must hold two lines") as refusal:
+        read_s3_key(tmp_path / "key")
+    assert "hush" not in str(refusal.value)
+
+
+def test_the_examples_queries_span_two_of_prometheuss_default_scrapes():
+    monitor = tomllib.loads((DEPLOY / "cluster.toml").read_text())["pods"][1]["monitor"]
+    for query in monitor["up"], monitor["down"]:
+        assert int(re.search(r"\[(\d+)m]", query)[1]) > 2
+
+
+def test_the_manual_makes_every_folder_that_the_unit_would():
+    unit = (DEPLOY / "cotune@.service").read_text()
+    manual = (DEPLOY.parent / "docs" / "cluster.md").read_text()
+    made = re.search(r"install -d -o cotune .*", manual)[0].split()
+    places = {"COTUNE_CLUSTER": "", "StateDirectory": "/var/lib/", "CacheDirectory": "/var/cache/"}
+    for key, parent in places.items():
+        assert parent + re.search(rf"{key}=(\S+)", unit)[1] in made
