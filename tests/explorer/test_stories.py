@@ -140,7 +140,7 @@ def test_a_full_store_is_logged_and_loses_nothing(caplog):
 
 def errors(world):
     assert world.run(deadline=5000)
-    assert not any(entry.kind == "finish" for entry in world.cluster.entries)
+    assert all(entry.ending.outcome == "failed" for entry in world.cluster.entries if entry.ending)
     return [str(worker.error) for worker in world.workers]
 
 
