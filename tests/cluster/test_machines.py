@@ -105,6 +105,7 @@ def test_a_ticket_may_have_a_byte_order_mark_and_windows_line_ends(tmp_path):
         "AWS_ACCESS_KEY_ID=AKID\nAWS_SECRET_ACCESS_KEY=key/+=\n",
         "# lab\nexport AWS_SECRET_ACCESS_KEY='key/+='\nexport AWS_ACCESS_KEY_ID=\"AKID\"\n",
         "[default]\naws_access_key_id = AKID\naws_secret_access_key = key/+=\n",
+        "S3_KEY=AKID  # lab\nS3_SECRET=key/+=\n",
         "Key ID: AKID\nSecret key: key/+=\n",
     ],
 )

@@ -176,10 +176,11 @@ class Cluster:
 def read_s3_key(path: Path) -> S3Key:
     """No error repeats what the file holds."""
     try:
-        lines = [line.strip() for line in read_text(path, _MAX_KEY_FILE_BYTES).splitlines()]
+        text = read_text(path, _MAX_KEY_FILE_BYTES)
     except InputError as error:
         raise InputError(f"cannot read the S3 key: {error}") from None
-    lines = [line for line in lines if line and not re.fullmatch(r"#.*|\[.*]", line)]
+    lines = [re.sub(r"(^|\s)[#;].*", "", line).strip() for line in text.splitlines()]
+    lines = [line for line in lines if line and not re.fullmatch(r"\[.*]", line)]
     named = [found for line in lines if (found := _NAMED.fullmatch(line))]
     is_secret = ["secret" in found[1].lower() for found in named]
     if len(lines) == len(named) and sorted(is_secret) == [False, True]:
