@@ -18,7 +18,7 @@ import typer
 from cotune.cli.output import JsonFlag
 from cotune.core.tickets import Ticket
 from cotune.torch import Job
-from cotune.workloads.catalogue import WORKLOADS
+from cotune.workloads.catalogue import TUNED_ON
 
 WARM_UP_STEPS = 3
 
@@ -65,7 +65,7 @@ def main(steps: int = 60, as_json: JsonFlag = False):
         ticket = Path(folder) / "ticket.json"
         ticket.write_bytes(msgspec.json.encode(Ticket(job="overhead", key=os.urandom(32))))
         os.environ |= {"COTUNE_TICKET": str(ticket), "COTUNE_PORT": "0"}
-        results = {name: measure(workload, steps) for name, workload in WORKLOADS.items()}
+        results = {name: measure(workload, steps) for name, workload in TUNED_ON.items()}
     print(json.dumps(results, indent=None if as_json else 2))
 
 

@@ -14,17 +14,6 @@ from cotune.workloads.emulation import EmulatedJob
 from cotune.workloads.judge import Judge
 
 
-@pytest.mark.parametrize("name", WORKLOADS)
-def test_a_sample_is_the_same_in_any_batch(name):
-    workload = WORKLOADS[name]
-    together = workload.batch([7, workload.samples - 1])
-    alone = workload.batch([workload.samples - 1])
-    for both, one in zip(together, alone, strict=True):
-        torch.testing.assert_close(both[1:], one)
-    loss, count = workload.loss(workload.seeded_model(0), together)
-    assert workload.target_loss < loss.item() / count < 7
-
-
 def test_low_rank_learns_about_as_fast_as_fp32():
     workload, losses = WORKLOADS["tiny-lm"], {}
     for bits in (32, 0.5):

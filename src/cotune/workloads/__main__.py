@@ -24,21 +24,21 @@ from cotune.workloads.judge import Judge
 from cotune.workloads.workload import Batch, Workload
 
 
-class WarmUp:
-    """Counts steps, not samples, as a larger batch needs no fewer to settle the optimizer."""
+class Rate:
+    """Warms up by steps, as a larger batch needs no fewer to settle, and anneals by batches."""
 
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
-        self.steps = 0
+        self.steps = self.batches = 0
 
     def __call__(self, _samples_seen: int) -> float:
-        return self._workload.rate_at(self.steps + 1, accumulation=1)
+        return self._workload.rate_at(self.steps + 1, accumulation=1, batches=self.batches)
 
     def state_dict(self) -> dict[str, Any]:
-        return {"steps": self.steps}
+        return {"steps": self.steps, "batches": self.batches}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.steps = state["steps"]
+        self.steps, self.batches = state["steps"], state.get("batches", state["steps"])
 
 
 def loader(workload: Workload) -> DataLoader[Batch]:
@@ -50,18 +50,18 @@ def loader(workload: Workload) -> DataLoader[Batch]:
 
 def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> dict[str, Any] | None:
     """`options` go to the `Job`. Returns what happened, on rank 0."""
-    model, warm_up = workload.seeded_model(seed), WarmUp(workload)
+    model, rate = workload.seeded_model(seed), Rate(workload)
     job = Job(
         model,
         workload.optimizer(model.parameters()),
         loader(workload),
         target_loss=workload.target_loss,
         stop_at_target=False,
-        lr=warm_up,
+        lr=rate,
         lr_scaling=workload.rate_scaling,
         max_grad_norm=workload.max_grad_norm,
         seed=seed,
-        state={"warm_up": warm_up},
+        state={"warm_up": rate},
         **options,
     )
     judge, settings, outcome = Judge(workload), Counter[str](), None
@@ -71,11 +71,12 @@ def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> di
             loss, count = workload.loss(model, batch)
             step.backward(loss, count=count)
         result = step.commit()
-        warm_up.steps += result.applied
+        rate.steps += result.applied
+        rate.batches += result.applied * result.setting.accumulation
         if job.rank == 0 and result.applied and outcome is None:
             settings[str(result.setting)] += 1
             judge.end_step(model, result.setting.accumulation)
-            if judge.reached or judge.batches >= max_batches:
+            if judge.reached or judge.batches >= workload.most_batches(max_batches):
                 outcome = judge.outcome() | {"settings": settings}
                 job.stop(reached_target=judge.reached)
     return outcome

@@ -3,25 +3,25 @@
 from pkgutil import resolve_name
 
 from cotune.core.errors import InputError
-from cotune.workloads.glyphs import GLYPHS
-from cotune.workloads.language import language_model
+from cotune.workloads import attention, convolutional, hub, recurrent, tables
 from cotune.workloads.workload import Workload
 
-WORKLOADS = {
-    workload.name: workload
-    for workload in (
-        language_model(
-            "tiny-lm", width=64, layers=2, batch_size=8, learning_rate=4e-3, target_loss=2.3
-        ),
-        language_model(
-            "deep-lm", width=256, layers=4, batch_size=16, learning_rate=1e-3, target_loss=1.6
-        ),
-        language_model(
-            "wide-lm", width=512, layers=2, batch_size=16, learning_rate=7e-4, target_loss=1.7
-        ),
-        GLYPHS,
-    )
+# The corpus, by kind. docs/corpus.md describes each.
+KINDS = {
+    "transformer": (attention.MUON_LM,),
+    "recurrent": (recurrent.LSTM_LM,),
+    "convolutional": (convolutional.RESNET,),
+    "embedding": (tables.RATINGS,),
+    "pretrained": (hub.MINILM_LINES,),
+    "adapters": (hub.GPT2_LORA,),
 }
+CORPUS = {workload.name: workload for kind in KINDS.values() for workload in kind}
+# The codecs and the tuner were designed on these, so they never count as unseen.
+TUNED_ON = {
+    workload.name: workload
+    for workload in (attention.TINY_LM, attention.DEEP_LM, attention.WIDE_LM, convolutional.GLYPHS)
+}
+WORKLOADS = TUNED_ON | CORPUS
 
 
 def find(name: str) -> Workload:

@@ -1,7 +1,7 @@
 """Times a run to its target held-out loss, with as few evaluations as will do."""
 
 import time
-from math import exp, isfinite, log
+from math import exp, inf, isfinite, log
 from statistics import median
 from typing import Any
 
@@ -25,7 +25,7 @@ class Judge:
         # Loads the data before the clock starts.
         workload.held_out()
         self.batches = 0
-        self.due: float = FIRST_EVALUATION
+        self.due: float = min(FIRST_EVALUATION, (workload.budget or inf) / 4)
         self.reached = self.diverged = False
         # (batches, held-out loss) of each evaluation.
         self._curve: list[tuple[int, float]] = []

@@ -44,7 +44,7 @@ def record_run(workload_name: str, setting: Setting, seed: int, max_batches: int
     job = EmulatedJob(workload, setting, seed)
     steps, losses = [0], [workload.held_out_loss(job.model)]
     noise_scales, codec_errors, diverges_at = [math.nan], [math.nan], math.inf
-    while job.steps * setting.accumulation < max_batches:
+    while job.steps * setting.accumulation < workload.most_batches(max_batches):
         for _ in range(math.ceil(max(1, job.steps * (ROW_GROWTH - 1)))):
             job.step()
         loss = workload.held_out_loss(job.model)

@@ -1,0 +1,27 @@
+"""Shapes of a learning rate: its share of the peak, given the share of the budget that is spent."""
+
+from math import cos, pi
+
+
+def constant(_spent: float) -> float:
+    return 1.0
+
+
+def linear(spent: float) -> float:
+    return 1 - spent
+
+
+def cosine(spent: float) -> float:
+    return (1 + cos(pi * spent)) / 2
+
+
+def stable_then_decay(spent: float) -> float:
+    return min(1.0, (1 - spent) / 0.2)
+
+
+def one_cycle(spent: float) -> float:
+    """The rate of PyTorch's `OneCycleLR` with its defaults. Momentum is not cycled."""
+    rise, start = 0.3, 1 / 25
+    if spent < rise:
+        return 1 - (1 - start) * cosine(spent / rise)
+    return cosine((spent - rise) / (1 - rise))
