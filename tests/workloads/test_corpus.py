@@ -9,8 +9,8 @@ from cotune.core.configuration import Setting
 from cotune.workloads import schedules
 from cotune.workloads.catalogue import WORKLOADS
 from cotune.workloads.emulation import EmulatedJob
-from cotune.workloads.hub import Unavailable
 from cotune.workloads.optimizers import Lion, MuonWithAdamW
+from cotune.workloads.workload import Unavailable
 
 
 @pytest.mark.parametrize("name", WORKLOADS)
@@ -60,6 +60,7 @@ def test_lion_steps_by_the_sign_of_momentum_and_gradient_together():
     assert weight.tolist() == pytest.approx([-2e-4, 0])
 
 
+@pytest.mark.skipif(not hasattr(torch.optim, "Muon"), reason="needs PyTorch 2.9")
 def test_muon_with_adamw_goes_on_from_a_loaded_state():
     def step(model, optimizer, seed):
         optimizer.zero_grad()

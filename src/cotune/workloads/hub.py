@@ -11,10 +11,9 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from cotune.core.errors import CotuneError
 from cotune.workloads import glyphs, schedules, text
 from cotune.workloads.optimizers import adamw, sgd
-from cotune.workloads.workload import Batch, Workload, cross_entropy, tabled
+from cotune.workloads.workload import Batch, Unavailable, Workload, cross_entropy, tabled
 
 MINILM = "sentence-transformers/all-MiniLM-L6-v2"
 T5 = "google-t5/t5-small"
@@ -23,10 +22,6 @@ GPT2 = "distilbert/distilgpt2"
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 DINO = "facebook/dinov2-small"
 IGNORED = -100
-
-
-class Unavailable(CotuneError):
-    """The `lab` extra is not installed, or the hub cannot be reached."""
 
 
 def _library(name: str) -> Any:

@@ -6,7 +6,9 @@ from typing import Any
 
 import torch
 from torch import nn
-from torch.optim import SGD, Adam, AdamW, Muon, Optimizer
+from torch.optim import SGD, Adam, AdamW, Optimizer
+
+from cotune.workloads.workload import Unavailable
 
 adam = partial(Adam, fused=True)
 adamw = partial(AdamW, fused=True)
@@ -34,10 +36,12 @@ class MuonWithAdamW(Optimizer):
     """Muon for the `hidden` ones among the matrices, and AdamW for the rest, at one rate."""
 
     def __init__(self, parameters: Iterable[nn.Parameter], hidden: slice) -> None:
+        if not hasattr(torch.optim, "Muon"):
+            raise Unavailable("Muon needs PyTorch 2.9 or later, as in cotune's extra `lab`")
         weights = list(parameters)
         matrices = [weight for weight in weights if weight.ndim == 2][hidden]
         rest = [weight for weight in weights if not any(weight is matrix for matrix in matrices)]
-        self._parts = Muon(matrices, adjust_lr_fn="match_rms_adamw"), AdamW(rest)
+        self._parts = torch.optim.Muon(matrices, adjust_lr_fn="match_rms_adamw"), AdamW(rest)
         super().__init__([part.param_groups[0] for part in self._parts], {})
 
     def step(self, closure: Any = None) -> Any:

@@ -15,6 +15,10 @@ from cotune.workloads.schedules import constant
 Batch = Any
 
 
+class Unavailable(CotuneError):
+    """The `lab` extra is not installed, or the model hub cannot be reached."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Workload:
     name: str
