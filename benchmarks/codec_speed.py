@@ -16,7 +16,7 @@ import numpy as np
 
 from cotune.codecs import kernels, ladder
 from cotune.codecs.chunks import split
-from cotune.codecs.codec import Into
+from cotune.codecs.payloads import Format
 from cotune.codecs.probe import probe
 
 REPEATS = 7
@@ -39,17 +39,17 @@ def seconds(work):
 def measure(bits, shapes, gradient):
     chunks, out = split(shapes), np.zeros_like(gradient)
     spans = [slice(chunk.start, chunk.stop) for chunk in chunks]
-    codecs = [ladder.codec(bits, chunk.shapes) for chunk in chunks]
+    codecs = [Format(bits, chunk.shapes) for chunk in chunks]
     coders = [ladder.coder(bits, chunk.shapes, 0) for chunk in chunks]
     payloads = {}
 
     def encode(step):
         for codec, span in zip(codecs, spans, strict=True):
-            payloads[codec] = codec.encode(gradient[span], step)
+            payloads[codec] = codec.write(0, gradient[span], gradient[span], step)[1]
 
     def decode(_):
         for codec, span in zip(codecs, spans, strict=True):
-            codec.decode(payloads[codec], out[span], Into.REPLACE)
+            codec.add_up([payloads[codec]], out[span])
 
     def whole_round(step):
         for coder, span in zip(coders, spans, strict=True):

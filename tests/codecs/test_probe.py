@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from cotune.codecs.codec import Into
-from cotune.codecs.ladder import RUNGS, codec
+from cotune.codecs.ladder import RUNGS
+from cotune.codecs.parts import parts
 from cotune.codecs.probe import probe
 
 SHAPES = ((512, 768),)
@@ -15,7 +16,7 @@ def gradient(decay):
 
 
 def true_error(values, bits):
-    rung, error = codec(bits, SHAPES), values.copy()
+    rung, error = parts(bits, SHAPES)[0].codec, values.copy()
     rung.decode(rung.encode(values, 0), error, Into.SUBTRACT)
     return error @ error / (values @ values)
 

@@ -22,15 +22,17 @@ class Into(IntEnum):
 
 
 class Codec(ABC):
-    """Turns one chunk's values into `size` bytes and back.
+    """Turns a run of values into `size` bytes and back.
 
     Decoding gives the same bits on every processor. A value that is not finite decodes as not
-    finite, and may take others in its chunk with it.
+    finite, and may take others of its run with it.
     """
 
     size: int
     # Whether a sender adds what one step's payload left out to the next step's values.
     feedback = False
+    # Whether a zero decodes as zero, whatever its neighbours.
+    keeps_zeros = False
 
     @abstractmethod
     def encode(self, values: Floats, seed: int) -> Bytes: ...
@@ -42,12 +44,11 @@ class Codec(ABC):
         for index, payload in enumerate(payloads):
             self.decode(payload, out, Into.ADD if index else Into.REPLACE)
 
-    def deliver(self, payloads: Sequence[Bytes], out: Floats) -> None:
-        """Write what the optimizer is to see of a round's final payloads."""
-        self.add_up(payloads, out)
+    def follow(self, payloads: Sequence[Bytes]) -> None:  # noqa: B027
+        """Learn from a round's final payloads, of which there may be none."""
 
     def advance(self) -> None:  # noqa: B027
-        """The last delivery was applied. Only here may state change, and alike in every pod."""
+        """The last round was applied. Only here may state change, and alike in every pod."""
 
 
 @np.errstate(invalid="ignore", over="ignore")

@@ -94,9 +94,11 @@ class Factored(Codec):
         _, factors = self._unpack(payloads)
         exact_product(*self._sides(factors), out, Into.REPLACE)
 
-    def deliver(self, payloads: Sequence[Bytes], out: Floats) -> None:
+    def follow(self, payloads: Sequence[Bytes]) -> None:
+        if not payloads:
+            self._next_memory = self._memory
+            return
         levels, factors = self._unpack(payloads)
-        exact_product(*self._sides(factors), out, Into.REPLACE)
         start = levels[: self._layout.rank, : self._layout.rows].copy()
         self._next_memory = _Memory(*self._followed_scales(factors), start)
 

@@ -10,6 +10,8 @@ from cotune.core.gradients import Floats
 
 
 class Float32(Codec):
+    keeps_zeros = True
+
     def __init__(self, count: int) -> None:
         self.size = 4 * count
 
@@ -31,6 +33,8 @@ class Float32(Codec):
 
 
 class BFloat16(Codec):
+    keeps_zeros = True
+
     def __init__(self, count: int) -> None:
         self.size = 2 * count
 

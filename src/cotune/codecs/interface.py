@@ -20,7 +20,7 @@ class Coder(Protocol):
     payloads in the same order write the same bits, on any processor.
     """
 
-    # Bytes in any payload.
+    # Bytes in a payload of values with no zeros. Others are of any size.
     size: int
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:
@@ -30,6 +30,9 @@ class Coder(Protocol):
         """Decode, add and encode again."""
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
-        """Write the sum over pods."""
+        """Write the sum over pods. It is exactly zero wherever every pod's values were."""
 
     def commit(self) -> None: ...
+
+    def scale_residuals(self, share: float) -> None:
+        """Between rounds, keep only this share of what is still to be sent."""

@@ -11,8 +11,7 @@ import numpy as np
 
 from cotune.codecs.chunks import split
 from cotune.codecs.codec import Into
-from cotune.codecs.ladder import codec
-from cotune.codecs.lowrank import VECTOR_BITS, layout_for
+from cotune.codecs.parts import flat_codec, layout_for
 from cotune.core.gradients import Floats, Shapes
 
 SAMPLE_VALUES = 4096
@@ -34,9 +33,9 @@ def probe(
     spectrum = _Spectrum(corner, piece.shape)
 
     def error(bits: float) -> float:
-        layout = layout_for(bits, piece.shape) if bits < 1 else None
+        layout = layout_for(bits, piece.shape)
         if layout is None:
-            return _coding_error(sample, bits if bits >= 1 else VECTOR_BITS, step)
+            return _coding_error(sample, bits, step)
         return 1 - KEPT_BY_ROUNDING[layout.factor_bits] ** 2 * (1 - spectrum.beyond(layout.rank))
 
     return tuple((bits, error(bits)) for bits in rungs)
@@ -81,7 +80,7 @@ class _Spectrum:
 
 
 def _coding_error(sample: Floats, bits: float, step: int) -> float:
-    rung = codec(bits, (sample.shape,))
+    rung = flat_codec(bits, len(sample))
     error = sample.copy()
     rung.decode(rung.encode(sample, step), error, Into.SUBTRACT)
     return _energy(error) / _energy(sample)

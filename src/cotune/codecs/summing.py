@@ -6,70 +6,76 @@ from collections.abc import Sequence
 import numpy as np
 from xxhash import xxh32_intdigest
 
-from cotune.codecs.codec import Bytes, Codec, Into
+from cotune.codecs.codec import Bytes
 from cotune.codecs.interface import Payload
-from cotune.core.gradients import Floats
+from cotune.codecs.payloads import Bodies, Format
+from cotune.core.gradients import Floats, Shapes
 
 
 class Sender:
-    """One stream of payloads. What a step's payload leaves out is added to the next step's."""
+    """One stream of payloads. What a step's payload leaves out is added to the next step's.
 
-    def __init__(self, codec: Codec, identity: tuple[int, ...]) -> None:
-        self._codec = codec
-        self._identity = identity
+    Where a step's value is zero nothing is sent, and the residual waits for a step where it is not.
+    """
+
+    def __init__(self, format: Format, seed: int, pod_index: int, stage: int) -> None:
+        self._format = format
+        self._identity, self._number = (seed, pod_index, stage), 2 * pod_index + stage
         self.residual: Floats | None = None
         # The round in progress works in a second buffer, so that an abort loses nothing.
         self._owed: Floats | None = None
-        self._payload: Bytes | None = None
+        self._sent: Bodies | None = None
 
     def encode(self, values: Floats, step: int) -> Bytes:
-        words = (*self._identity, step)
-        seed = xxh32_intdigest(struct.pack(f"<{len(words)}q", *words))
-        if not self._codec.feedback:
-            return self._codec.encode(values, seed)
+        seed = xxh32_intdigest(struct.pack("<4q", *self._identity, step))
+        if not self._format.feedback:
+            return self._format.write(self._number, values, values, seed)[0]
         with np.errstate(invalid="ignore", over="ignore"):
             self._owed = np.add(values, 0 if self.residual is None else self.residual, self._owed)
-        self._payload = self._codec.encode(self._owed, seed)
-        return self._payload
+        payload, self._sent = self._format.write(self._number, values, self._owed, seed)
+        return payload
 
     def settle(self) -> None:
         """Take what was sent from what was owed."""
-        if self._payload is not None and self._owed is not None:
-            self._codec.decode(self._payload, self._owed, Into.SUBTRACT)
+        if self._sent is not None and self._owed is not None:
+            self._format.subtract(self._sent, self._owed)
 
     def abandon(self) -> None:
-        self._payload = None
+        self._sent = None
 
     def commit(self) -> None:
-        if self._payload is not None:
-            self.residual, self._owed, self._payload = self._owed, self.residual, None
+        if self._sent is not None:
+            self.residual, self._owed, self._sent = self._owed, self.residual, None
 
 
 class SummingCoder:
     """The `Coder` of every rung: each pod sends one payload, and the decoded payloads are added."""
 
-    def __init__(self, bits: float, codec: Codec, pod_index: int, seed: int) -> None:
-        self.bits, self.size = bits, codec.size
-        self.own = Sender(codec, (seed, pod_index, 0))
-        self.merged = Sender(codec, (seed, pod_index, 1))
-        self._codec = codec
-        self._count = self._step = 0
+    def __init__(self, bits: float, shapes: Shapes, pod_index: int, seed: int) -> None:
+        self._format = Format(bits, shapes)
+        self.bits, self.size = bits, self._format.size
+        self.own = Sender(self._format, seed, pod_index, 0)
+        self.merged = Sender(self._format, seed, pod_index, 1)
+        self._step = 0
 
     def take_residuals(self, other: "SummingCoder") -> None:
         self.own.residual, self.merged.residual = other.own.residual, other.merged.residual
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:
-        self._count, self._step = len(pod_sum), step
+        self._step = step
+        self._format.abandon()
         self.merged.abandon()
         return self.own.encode(pod_sum, step).data
 
     def merge(self, payloads: Sequence[Payload]) -> Payload:
-        total = np.empty(self._count, np.float32)
-        self._codec.add_up(self._checked(payloads), total)
+        total = np.empty(self._format.count, np.float32)
+        self._format.add_up(list(map(self._format.read, payloads)), total)
         return self.merged.encode(total, self._step).data
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
-        self._codec.deliver(self._checked(payloads), out)
+        read = list(map(self._format.read, payloads))
+        self._format.add_up(read, out)
+        self._format.follow(read)
         # Here and not in `commit`, as most chunks finish while the backward pass still runs.
         self.own.settle()
         self.merged.settle()
@@ -77,11 +83,9 @@ class SummingCoder:
     def commit(self) -> None:
         self.own.commit()
         self.merged.commit()
-        self._codec.advance()
+        self._format.advance()
 
-    def _checked(self, payloads: Sequence[Payload]) -> list[Bytes]:
-        arrays = [np.frombuffer(payload, np.uint8) for payload in payloads]
-        for array in arrays:
-            if len(array) != self.size:
-                raise ValueError(f"a payload has {len(array)} bytes, not {self.size}")
-        return arrays
+    def scale_residuals(self, share: float) -> None:
+        for sender in self.own, self.merged:
+            if sender.residual is not None:
+                sender.residual *= share

@@ -94,6 +94,12 @@ class Exchange:
                 coder.commit()
         self.abort()
 
+    def scale_residuals(self, share: float) -> None:
+        """Between attempts, keep only this share of what the codecs have still to send."""
+        if share < 1:
+            for coder in self._coders.values():
+                coder.scale_residuals(share)
+
     def abort(self) -> None:
         """End the attempt, if there is one, and leave all state as it was before."""
         if (attempt := self._arrivals.end()) is not None:

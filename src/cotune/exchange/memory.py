@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 # The allocator itself reuses anything smaller.
 _LEAST_POOLED_BYTES = 1 << 17
+# Payloads vary in size, so memory comes in 2 ** _SIZE_BITS sizes to an octave, and no more.
+_SIZE_BITS = 2
 
 
 class Pool:
@@ -18,9 +20,11 @@ class Pool:
         """It returns to the pool by itself, once nothing refers to it."""
         if size < _LEAST_POOLED_BYTES:
             return np.empty(size, np.uint8).data
-        free = self._free[size]
-        memory = free.pop() if free else np.empty(size, np.uint8)
-        loan = memory.view()
+        unit = 1 << size.bit_length() - 1 - _SIZE_BITS
+        room = size + -size % unit
+        free = self._free[room]
+        memory = free.pop() if free else np.empty(room, np.uint8)
+        loan = memory[:size]
         weakref.finalize(loan, free.append, memory)
         return loan.data
 

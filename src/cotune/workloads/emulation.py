@@ -1,16 +1,17 @@
 """Real training through the real codecs, with every pod emulated in one process."""
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 
 import numpy as np
-from torch import nn
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.probe import probe
+from cotune.collective.norms import norm_sketch
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
+from cotune.torch.clipping import Clipping
 from cotune.torch.gradients import Gradients
 from cotune.torch.lookahead import Lookahead
 from cotune.torch.statistics import Statistics
@@ -44,6 +45,10 @@ class EmulatedSpine:
                 coder.finish(payloads, out[span])
                 coder.commit()
 
+    def scale_residuals(self, share: float) -> None:
+        for coder in chain.from_iterable(self._coders):
+            coder.scale_residuals(share)
+
 
 class EmulatedJob:
     """One job at one fixed setting."""
@@ -53,6 +58,7 @@ class EmulatedJob:
         self.model = workload.seeded_model(seed)
         self.optimizer = workload.optimizer(self.model.parameters())
         self._lookahead = Lookahead(self.optimizer)
+        self._clipping = Clipping(workload.max_grad_norm)
         self._gradients = Gradients(self.model, self.optimizer)
         self._statistics = Statistics(self._gradients, self.optimizer, rungs=())
         self._pod_sums: Floats = np.zeros((PODS, len(self._gradients.local)), np.float32)
@@ -95,10 +101,11 @@ class EmulatedJob:
         return total
 
     def _update(self, count: int, used: Floats) -> None:
-        self._gradients.total /= count
+        bits = self._setting.bits
+        sketch = np.sum([norm_sketch(each, bits, self.steps) for each in self._pod_sums], axis=0)
+        self._clipping.apply(self._gradients.total, count, sketch, bits, self.steps)
+        self.spine.scale_residuals(self._clipping.take_residual_share())
         self._gradients.hand_to_optimizer(used)
-        if self._workload.max_grad_norm is not None:
-            nn.utils.clip_grad_norm_(self._gradients.parameters, self._workload.max_grad_norm)
         for group in self.optimizer.param_groups:
             group["lr"] = self._workload.rate_at(self.steps, self._setting.accumulation)
-        self._lookahead.step(self._setting.bits)
+        self._lookahead.step(bits)

@@ -1,0 +1,85 @@
+"""Codecs for values with exact zeros, which must decode as exact zeros: Adam magnifies any noise.
+
+journal/zeros.md has the measurements.
+"""
+
+from collections.abc import Sequence
+from math import prod
+
+import numpy as np
+
+from cotune.codecs.codec import Bytes, Codec, Into, write
+from cotune.codecs.factored import Factored
+from cotune.codecs.parts import Part, flat_codec, layout_for, spans
+from cotune.codecs.patterns import Pattern
+from cotune.codecs.rotated import Rotated
+from cotune.core.gradients import Floats
+
+# With more of its values live, leaving out a part's zeros costs more time than it saves bytes.
+MOST_PACKED_SHARE = 0.75
+# With more, what a matrix's factors have learnt from earlier steps is worth more than a higher rank.
+MOST_CROPPED_SHARE = 0.25
+# What the live values of a rung with feedback may get, out of the bytes that its zeros save.
+FINER_BITS = (8, 4, 2)
+
+
+def sparing_zeros(part: Part, bits: float, patterns: Sequence[Pattern]) -> Codec:
+    """The codec for a part's values in one step. It never sends more than the part's own."""
+    count = sum(pattern.count for pattern in patterns)
+    share = count / sum(map(prod, part.shapes))
+    if share > MOST_PACKED_SHARE:
+        return Masked(part.codec, patterns)
+    if not part.codec.feedback:
+        return Packed(flat_codec(bits, count), patterns)
+    for finer in FINER_BITS:
+        if (codec := Rotated(count, finer)).size <= part.codec.size:
+            return Packed(codec, patterns)
+    shape = patterns[0].live_shape
+    if isinstance(part.codec, Factored) and share <= MOST_CROPPED_SHARE and prod(shape) == count:
+        layout = layout_for(bits / share, shape)
+        if layout and layout.size <= part.codec.size:
+            return Packed(Factored(layout), patterns)
+    return Masked(part.codec, patterns)
+
+
+class Masked(Codec):
+    """Sends the zeros too, and wipes whatever they decode as."""
+
+    def __init__(self, codec: Codec, patterns: Sequence[Pattern]) -> None:
+        self._codec, self._patterns, self.size = codec, patterns, codec.size
+
+    def encode(self, values: Floats, seed: int) -> Bytes:
+        return self._codec.encode(self._masked(values.copy()), seed)
+
+    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
+        values = out if into is Into.REPLACE else np.empty_like(out)
+        self._codec.decode(payload, values, Into.REPLACE)
+        self._masked(values)
+        if values is not out:
+            write(values, out, into)
+
+    def _masked(self, values: Floats) -> Floats:
+        places = spans(prod(pattern.shape) for pattern in self._patterns)
+        for pattern, place in zip(self._patterns, places, strict=True):
+            pattern.mask(values[place])
+        return values
+
+
+class Packed(Codec):
+    """Sends the live values alone."""
+
+    def __init__(self, codec: Codec, patterns: Sequence[Pattern]) -> None:
+        self._codec, self.size = codec, codec.size
+        places = spans(prod(pattern.shape) for pattern in patterns)
+        pairs = zip(patterns, places, strict=True)
+        self._positions = np.concatenate([each.positions() + place.start for each, place in pairs])
+
+    def encode(self, values: Floats, seed: int) -> Bytes:
+        return self._codec.encode(values[self._positions], seed)
+
+    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
+        if into is Into.REPLACE:
+            out.fill(0)
+        live = out[self._positions]
+        self._codec.decode(payload, live, into)
+        out[self._positions] = live

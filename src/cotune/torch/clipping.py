@@ -1,0 +1,39 @@
+"""Turns the sum of the workers' gradients into their mean, clipped by its true norm."""
+
+import math
+
+import numpy as np
+
+from cotune.collective.norms import norm_sketch, true_norm
+from cotune.core.gradients import Floats
+from cotune.torch.gradients import norm
+
+EPSILON = 1e-6
+# Clipping that tightens faster than by this factor a step is taken for a passing spike.
+FASTEST_TIGHTENING = 0.8
+
+
+class Clipping:
+    def __init__(self, max_norm: float | None) -> None:
+        self._max_norm = max_norm or math.inf
+        self._usual_factor = self._residual_share = 1.0
+
+    def apply(self, total: Floats, count: float, sketch: Floats, bits: float, step: int) -> float:
+        """Scale `total` in place, unless the norm that this returns is infinite."""
+        total_norm = norm(total)
+        if not (math.isfinite(total_norm) and np.isfinite(sketch).all()):
+            return math.inf
+        mean_norm = true_norm(sketch, norm_sketch(total, bits, step), total_norm) / count
+        factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
+        total *= factor / count
+        self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
+        self._residual_share = factor / self._usual_factor
+        return mean_norm
+
+    def take_residual_share(self) -> float:
+        """How much of their residuals the codecs are to keep after the step just applied.
+
+        What a payload left out of a spike would otherwise arrive in later steps, unclipped.
+        """
+        share, self._residual_share = self._residual_share, 1.0
+        return share

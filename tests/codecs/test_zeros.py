@@ -1,0 +1,96 @@
+import numpy as np
+import pytest
+
+from cotune.codecs.ladder import RUNGS, coder
+from tests.codecs.pods import SHAPES, SIZE, Pods, gradients, relative_error
+
+MATRIX = slice(96, 96 + 96 * 160)
+
+
+def live(kind, random):
+    """Which of one pod's values are not zero in one step."""
+    mask, fixed = np.ones(SIZE, bool), np.random.default_rng(0)
+    matrix = mask[MATRIX].reshape(96, 160)
+    match kind:
+        case "padding row":
+            matrix[0] = False
+        case "few rows" | "some rows":
+            matrix[random.random(96) < (0.97 if kind == "few rows" else 0.8)] = False
+        case "dead columns":
+            matrix[:, fixed.random(160) < 0.5] = False
+        case "pruned":
+            mask &= fixed.random(SIZE) < 0.5
+        case "pruned table":
+            mask &= fixed.random(SIZE) < 0.5
+            matrix[random.random(96) < 0.7] = False
+        case "changing":
+            mask &= random.random(SIZE) < random.choice([0.001, 0.1, 0.5, 0.999])
+        case "unused tensors":
+            mask[: MATRIX.stop] = False
+        case "nothing":
+            mask[:] = False
+    return mask
+
+
+KINDS = ["dense", "padding row", "few rows", "some rows", "dead columns", "pruned"]
+KINDS += ["pruned table", "changing", "unused tensors", "nothing"]
+
+
+@pytest.mark.parametrize("pods", [2, 3, 5])
+@pytest.mark.parametrize("bits", RUNGS)
+def test_zeros_stay_zero_and_the_rest_arrives_through_any_patterns_and_aborts(bits, pods):
+    random, fleet = np.random.default_rng(1), Pods(bits, pods)
+    kinds = [*np.repeat(KINDS, 2), *random.permutation(KINDS)]
+    owed, inputs = np.zeros(SIZE), gradients(len(kinds), pods)
+    for step, (kind, sums) in enumerate(zip(kinds, inputs, strict=True)):
+        if step % 3 == 0:
+            # Only one pod gets as far as the end of a round that is then aborted.
+            lone = fleet.coders[0]
+            lone.finish([lone.encode(sums[0] * live("changing", random), step)], sums[1].copy())
+        sums *= [live(kind, random) for _ in range(pods)]
+        result = fleet.round(sums, step)
+        assert not result[~sums.any(axis=0)].any(), kind
+        owed += sums.sum(axis=0) - result
+        if bits >= 4 and sums.any():
+            assert relative_error(result, sums.sum(axis=0)) < (1e-12 if bits == 32 else 0.03)
+    if bits < 4:
+        assert relative_error(fleet.residual(), owed) < 1e-5
+
+
+@pytest.mark.parametrize("bits", RUNGS)
+@pytest.mark.parametrize("kind", ["padding row", "few rows", "pruned"])
+def test_a_value_that_is_not_finite_survives_among_zeros(bits, kind):
+    sums = gradients(1)[0] * live(kind, np.random.default_rng(0))
+    sums[1, 5000] = np.nan
+    assert np.isnan(Pods(bits).round(sums, 1)[5000])
+
+
+@pytest.mark.parametrize("bits", RUNGS)
+def test_a_large_table_costs_its_touched_rows_and_they_arrive_precisely(bits):
+    random, fleet = np.random.default_rng(0), Pods(bits, shapes=((20_000, 64),))
+    sums = np.zeros((2, 20_000, 64), np.float32)
+    for table in sums:
+        table[random.choice(20_000, 100, replace=False)] = random.standard_normal((100, 64))
+    sums = sums.reshape(2, -1)
+    assert len(fleet.coders[0].encode(sums[0], 1)) < 100 * (64 * max(bits, 8) / 8 + 4)
+    assert relative_error(fleet.round(sums, 1), sums.sum(axis=0)) < 0.02
+
+
+@pytest.mark.parametrize("bits", RUNGS)
+def test_a_fixed_mask_is_sent_once(bits):
+    one, mask = coder(bits, SHAPES, 0), live("pruned", None)
+    sizes = []
+    for step, (values, out) in enumerate(gradients(2)):
+        payload = one.encode(values * mask, step)
+        one.finish([payload], out)
+        one.commit()
+        sizes.append(len(payload))
+    assert sizes[1] < sizes[0] - 0.95 * SIZE / 8
+    assert sizes[1] < (0.55 * one.size if bits >= 4 else one.size + 64)
+
+
+def test_a_sparse_payload_is_never_taken_for_a_dense_one_of_its_size():
+    for size in range(16, 120):
+        sums = np.ones((2, size), np.float32)
+        sums[:, np.random.default_rng(size).permutation(size)[: size // 4 + 1]] = 0
+        assert np.array_equal(Pods(16, shapes=((size,),)).round(sums, 1), 2 * sums[0])
