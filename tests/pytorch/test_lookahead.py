@@ -33,3 +33,77 @@ def test_error_feedback_leads_along_the_last_update_and_a_higher_rung_takes_the_
 
 def test_without_momentum_there_is_no_lead():
     assert torch.equal(path("no momentum", [0.25] * 3)[-1], path("no momentum", [32] * 3)[-1])
+
+
+def clamp(weights):
+    weights.clamp_(-0.25, 0.25)
+
+
+def normalise(weights):
+    weights /= weights.norm()
+
+
+@pytest.mark.parametrize("project", [clamp, normalise])
+@pytest.mark.parametrize("by", ["hook", "subclass"])
+def test_a_bound_that_the_optimizers_step_enforces_holds(project, by):
+    weights = torch.zeros(50, requires_grad=True)
+
+    class Projected(torch.optim.Adam):
+        def step(self):
+            super().step()
+            project(weights.data)
+
+    optimizer = (Projected if by == "subclass" else torch.optim.Adam)([weights], lr=0.1)
+    if by == "hook":
+        optimizer.register_step_post_hook(lambda *_: project(weights.data))
+    lookahead = Lookahead(optimizer)
+    for step, bits in enumerate([0.25] * 20 + [32] * 2):
+        weights.grad = torch.cos(torch.arange(50.0) + step / 5).relu() - step % 2
+        lookahead.step(bits)
+        project(projected := weights.detach().clone())
+        torch.testing.assert_close(weights.detach(), projected, rtol=0, atol=1e-7)
+        assert optimizer.param_groups[0]["lr"] == 0.1
+
+
+class Lazy(torch.optim.Adam):
+    def step(self):
+        [weights] = self.param_groups[0]["params"]
+        before = weights.detach().clone()
+        super().step()
+        if weights.grad is not None:
+            weights.data.copy_(weights.data.where(weights.grad != 0, before))
+
+
+@pytest.mark.parametrize("bits", [0.25, 32])
+@pytest.mark.parametrize("why", ["no gradient", "no rate", "lazy rows"])
+def test_a_weight_that_the_optimizer_leaves_alone_stays_where_it_is(why, bits):
+    weights = torch.zeros(4, requires_grad=True)
+    optimizer = Lazy([weights], lr=0.1)
+    lookahead, weights.grad = Lookahead(optimizer), torch.ones(4)
+    lookahead.step(0.25)
+    before = weights.detach().clone()
+    weights.grad = None if why == "no gradient" else torch.tensor([0.0, 0, 1, 1])
+    optimizer.param_groups[0]["lr"] = 0.1 * (why != "no rate")
+    lookahead.step(bits)
+    assert (weights == before).tolist() == [True, True] + 2 * [why != "lazy rows"]
+
+
+class OwnRate(torch.optim.SGD):
+    def step(self):
+        self.param_groups[0]["lr"] = 0.1
+        super().step()
+
+
+class Foreign(torch.optim.Optimizer):
+    def __init__(self, weights, **defaults):
+        super().__init__(weights, defaults)
+
+    def step(self):
+        [weights] = self.param_groups[0]["params"]
+        weights.data -= 0.1 * weights.grad
+
+
+@pytest.mark.parametrize("kind", [OwnRate, Foreign])
+def test_an_optimizer_that_may_not_heed_the_rate_gets_no_lead(kind, monkeypatch):
+    monkeypatch.setitem(OPTIMIZERS, kind, lambda weights: kind([weights], lr=0.1, momentum=0.9))
+    assert torch.equal(path(kind, [0.25] * 3)[-1], path(kind, [32] * 3)[-1])

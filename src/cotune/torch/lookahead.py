@@ -4,9 +4,11 @@ A direction that waits in a codec's residual reaches the optimizer late, and mom
 still, so the weights overshoot and oscillate. As in Nesterov's method, gradients are therefore
 taken where the last update is leading. The lead is taken back before the next update, so it adds
 nothing to the path that the optimizer takes. journal/lookahead.md has the measurements.
+
+The optimizer makes the lead itself, by a step at a higher rate. So it has the last word, and any
+bound that its step enforces holds.
 """
 
-from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -25,30 +27,74 @@ class Lookahead:
 
     def __init__(self, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
+        # Only of PyTorch's own optimizers is it known that an update is proportional to the rate.
+        self._can_lead = any(
+            kind is not Optimizer and kind.__module__.startswith("torch.optim.")
+            for kind in type(optimizer).__mro__
+        )
         self._leads: dict[Tensor, Tensor] = {}
 
     def step(self, bits: float) -> None:
         """The optimizer's step, for a gradient that was summed at `bits`."""
-        with torch.no_grad():
-            for parameter, lead in self._leads.items():
-                parameter.sub_(lead)
-                lead.copy_(parameter)
-            led = dict(self._led_parameters()) if bits <= MOST_BITS_WITH_FEEDBACK else {}
-            before = {p: self._leads[p] if p in self._leads else p.clone() for p in led}
-        self._optimizer.step()
-        with torch.no_grad():
-            for parameter, updates in led.items():
-                lead = torch.sub(parameter, before[parameter], out=before[parameter]).mul_(updates)
-                parameter.add_(lead)
-        self._leads = before
-
-    def _led_parameters(self) -> Iterator[tuple[Tensor, float]]:
-        """Each parameter that is about to move with momentum, and how many updates to lead by."""
+        leading = self._can_lead and bits <= MOST_BITS_WITH_FEEDBACK
+        moves, rates = [], []
         for group in self._optimizer.param_groups:
-            if momentum := min(_momentum(group), LARGEST_MOMENTUM):
-                updates = SHARE_OF_DELAY * momentum / (1 - momentum)
-                yield from ((p, updates) for p in group["params"] if p.grad is not None)
+            if not group.get("lr"):
+                continue
+            updates = _updates_ahead(group) if leading else 0.0
+            moves += [
+                _Move(parameter, self._leads.pop(parameter, None), updates)
+                for parameter in group["params"]
+                if parameter.grad is not None and (updates or parameter in self._leads)
+            ]
+            if updates:
+                rates.append((group, group["lr"], group["lr"] * (1 + updates)))
+        for group, _, raised in rates:
+            group["lr"] = raised
+        try:
+            self._optimizer.step()
+        finally:
+            for group, own, raised in rates:
+                if group["lr"] is raised:
+                    group["lr"] = own
+                else:
+                    self._can_lead = False  # Its step sets its own rate.
+        for move in moves:
+            lead = move.finish(self._can_lead)
+            if lead is not None:
+                self._leads[move.parameter] = lead
 
 
-def _momentum(group: dict[str, Any]) -> float:
-    return float((group["betas"][0] if "betas" in group else group.get("momentum")) or 0)
+class _Move:
+    """One parameter through one step. Making it takes the last lead back."""
+
+    @torch.no_grad()
+    def __init__(self, parameter: Tensor, lead: Tensor | None, updates: float) -> None:
+        self.parameter, self._updates = parameter, updates
+        self._idle: tuple[Tensor, Tensor, Tensor] | None = None
+        if lead is None:
+            self._start = parameter.clone()
+            return
+        assert parameter.grad is not None
+        if parameter.grad.count_nonzero() < parameter.numel():
+            self._idle = parameter.grad == 0, parameter.clone(), lead.clone()
+        self._start = lead.copy_(parameter.sub_(lead))
+
+    @torch.no_grad()
+    def finish(self, led: bool) -> Tensor | None:
+        """The new lead. A weight with no gradient that the optimizer left alone keeps its old."""
+        parameter, share = self.parameter, led * self._updates / (1 + self._updates)
+        update = torch.sub(parameter, self._start, out=self._start)
+        if self._idle is None:
+            return update.mul_(share) if share else None
+        idle, weights, lead = self._idle
+        idle &= update == 0
+        torch.where(idle, weights, parameter, out=parameter)
+        torch.where(idle, lead, update.mul_(share), out=lead)
+        return lead if share or lead.any() else None
+
+
+def _updates_ahead(group: dict[str, Any]) -> float:
+    momentum = float((group["betas"][0] if "betas" in group else group.get("momentum")) or 0)
+    momentum = min(momentum, LARGEST_MOMENTUM)
+    return SHARE_OF_DELAY * momentum / (1 - momentum)
