@@ -39,7 +39,7 @@ class Exchange:
         self.pacer: Pacer | None = None
         self._bits: float | None = None
         self._coders: dict[int, Coder] = {}
-        self._spine_bytes = 0
+        self._expected_bytes = 0
 
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         """Start connecting. `addresses` needs only this worker's peers of lower rank."""
@@ -79,7 +79,7 @@ class Exchange:
         if bits != self._bits:
             self._switch(bits)
         if self.pacer:
-            self.pacer.begin(int(self._spine_bytes * self.pacer.share))
+            self.pacer.begin(self._expected_bytes)
         if self._buffers.stand_in is None:
             attempt = Attempt(self._seat, stamp, self._coders)
         else:
@@ -92,6 +92,9 @@ class Exchange:
         if self._arrivals.attempt is not None:
             for coder in self._coders.values():
                 coder.commit()
+            if self.pacer and self._buffers.stand_in is None:
+                # A gradient's zeros are not sent, so the last round is the best guess at the next.
+                self._expected_bytes = self.pacer.usage.progress.delivered
         self.abort()
 
     def scale_residuals(self, share: float) -> None:
@@ -117,9 +120,10 @@ class Exchange:
         self._arrivals.memory.clear()
         if stand_in is not None:
             self._cost = round_cost(stand_in, bits, [len(pod.ranks) for pod in plan.pods.values()])
-            self._spine_bytes = self._cost.spine_bytes
+            crossing = self._cost.spine_bytes
         else:
-            self._spine_bytes = spine_bytes(self._buffers.gradient.nbytes, bits, len(plan.pods))
+            crossing = spine_bytes(self._buffers.gradient.nbytes, bits, len(plan.pods))
+        self._expected_bytes = int(crossing * self.pacer.share) if self.pacer else 0
         if len(plan.pods) > 1:
             pod_index = list(plan.pods).index(plan.pod_of[self._rank])
             coded_bits = bits if stand_in is None else FULL_BITS

@@ -8,6 +8,7 @@ from typing import Generic
 
 import numpy as np
 
+from cotune.collective.norms import norm_sketch
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
@@ -59,7 +60,7 @@ class Learner(Generic[Batch]):
         self.buffers.begin()
 
     def contribute(
-        self, count: float, loss: float, micro_batches: int, compute_s: float
+        self, count: float, loss: float, micro_batches: int, compute_s: float, bits: float
     ) -> Contribution:
         self.gradients.end()
         if self.loss_scale.scaler:
@@ -74,6 +75,7 @@ class Learner(Generic[Batch]):
             stop=self.stop_requested,
             fingerprint=spread(self.batches.fingerprint),
             sketch=self._statistics.sketch(count * finite, self.state.progress.step + 1),
+            norm_sketch=norm_sketch(self.gradients.local, bits, self.state.progress.step + 1),
             used=self.gradients.used,
             buffers=self.buffers.offer(),
         )
@@ -81,7 +83,7 @@ class Learner(Generic[Batch]):
 
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
         progress = self.state.progress
-        tally = Tally.unpack(commit.tally, len(self.gradients.used))
+        tally = Tally.unpack(commit.tally, len(self.gradients.used), setting.bits)
         self._check_data(tally)
         progress.step += 1
         result = StepResult(

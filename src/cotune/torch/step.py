@@ -63,7 +63,9 @@ class Step(Generic[Batch]):
         self.committed, self._awaits_backward = True, False
         self._engine.end_backward()
         compute_s = time.perf_counter() - self._started
-        contribution = self._learner.contribute(self._count, self._loss, self._taken, compute_s)
+        contribution = self._learner.contribute(
+            self._count, self._loss, self._taken, compute_s, self.setting.bits
+        )
         result = self._engine.commit(contribution, self.setting) or self._aborted()
         self._on_commit(result)
         return result

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from cotune.collective.norms import sketch_length
 from cotune.collective.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
@@ -24,18 +25,19 @@ class Tally:
     # From `spread`.
     fingerprint: Floats
     sketch: Floats
+    norm_sketch: Floats
     # For each parameter, how many workers used it.
     used: Floats
     buffers: Floats
 
     def pack(self) -> Floats:
         scalars = self.count, self.loss, self.micro_batches, self.more, self.stop
-        parts = scalars, self.fingerprint, self.sketch, self.used, self.buffers
+        parts = scalars, self.fingerprint, self.sketch, self.norm_sketch, self.used, self.buffers
         return np.concatenate(parts, dtype=np.float32)
 
     @classmethod
-    def unpack(cls, values: Floats, parameters: int) -> "Tally":
-        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, parameters])
+    def unpack(cls, values: Floats, parameters: int, bits: float) -> "Tally":
+        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits), parameters])
         scalars, *vectors = np.split(values, ends)
         return cls(*scalars.tolist(), *vectors)
 

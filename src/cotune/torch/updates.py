@@ -5,7 +5,8 @@ from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from cotune.core.configuration import Setting
-from cotune.torch.gradients import Gradients, norm
+from cotune.torch.clipping import Clipping
+from cotune.torch.gradients import Gradients
 from cotune.torch.lookahead import Lookahead
 from cotune.torch.schedule import Schedule
 from cotune.torch.state import Progress
@@ -15,7 +16,6 @@ from cotune.torch.tally import Tally
 LOSS_DECAY = 0.98
 # No target is reached on the luck of the first few batches.
 SETTLED_LOSS_WEIGHT = 0.25
-CLIP_EPSILON = 1e-6
 
 
 @dataclass(frozen=True)
@@ -34,7 +34,7 @@ class StepResult:
     samples_seen: int
     # The mean over all workers; NaN unless the step was applied.
     loss: float = math.nan
-    # Of the mean gradient, before clipping.
+    # Of the mean gradient, before clipping. At 2 bits and below it is an estimate, to about 2%.
     grad_norm: float = math.nan
     # The schedule's rate for the first parameter group, and the batch size's factor on it.
     lr: float = math.nan
@@ -54,6 +54,7 @@ class Updater:
     workers: int
     # The accumulation for which the owner chose the learning rate and the schedule.
     own_accumulation: int
+    clipping: Clipping = field(init=False)
     _lookahead: Lookahead = field(init=False)
 
     def __post_init__(self) -> None:
@@ -61,16 +62,17 @@ class Updater:
 
     def reset(self) -> None:
         """After a restore: forget what no checkpoint holds."""
+        self.clipping = Clipping(self.max_grad_norm)
         self._lookahead = Lookahead(self.schedule.optimizer)
         self.schedule.note_position()
 
     def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
-        grad_norm = norm(self.gradients.total) / tally.count
-        if not math.isfinite(grad_norm):
-            return replace(skipped, grad_norm=math.inf)
-        clip = min(1.0, (self.max_grad_norm or math.inf) / (grad_norm + CLIP_EPSILON))
-        self.gradients.total *= clip / tally.count
+        grad_norm = self.clipping.apply(
+            self.gradients.total, tally.count, tally.norm_sketch, skipped.setting.bits, skipped.step
+        )
+        if math.isinf(grad_norm):
+            return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
 
         own = self.own_accumulation
