@@ -37,7 +37,7 @@ Bodies: TypeAlias = Sequence[Body]
 
 
 class Format:
-    """It remembers each sender's last patterns, so it must see every payload of one that it reads."""
+    """It remembers a sender's last patterns, so it must read all its payloads or none."""
 
     def __init__(self, bits: float, shapes: Shapes) -> None:
         self._bits, self._parts = bits, parts(bits, shapes)
@@ -128,5 +128,5 @@ class Format:
 
 
 def _needs_patterns(part: Part, values: Floats) -> bool:
-    live = np.count_nonzero(values != 0)
+    live = int(np.count_nonzero(values != 0))
     return live < len(values) * (MOST_PACKED_SHARE if part.codec.keeps_zeros else 1)

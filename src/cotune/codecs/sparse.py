@@ -17,7 +17,7 @@ from cotune.core.gradients import Floats
 
 # With more of its values live, leaving out a part's zeros costs more time than it saves bytes.
 MOST_PACKED_SHARE = 0.75
-# With more, what a matrix's factors have learnt from earlier steps is worth more than a higher rank.
+# With more, a matrix keeps its own factors, for what they have learnt from earlier steps.
 MOST_CROPPED_SHARE = 0.25
 # What the live values of a rung with feedback may get, out of the bytes that its zeros save.
 FINER_BITS = (8, 4, 2)
