@@ -6,8 +6,9 @@ from cotune.codecs.codec import Into
 from cotune.codecs.rotated import Rotated
 
 WIDTHS = (1, 2, 4, 8)
-# What theory gives for Gaussian values, evenly spaced levels and the unbiased scale.
-RELATIVE_ERRORS = {1: 0.571, 2: 0.135, 4: 0.0117, 8: 0.00009}
+# What theory gives for Gaussian values, evenly spaced levels and the unbiased scale, or at 1 bit
+# the scale with the least error, which leaves 2/pi of each value.
+RELATIVE_ERRORS = {1: 0.363, 2: 0.135, 4: 0.0117, 8: 0.00009}
 
 
 def awkward_values(count, seed):
@@ -63,5 +64,6 @@ def test_the_error_is_as_theory_says_even_for_heavy_tails(bits, scale):
 @pytest.mark.parametrize("bits", (1, 2, 4))
 def test_errors_average_out_over_seeds(bits):
     values, seeds = np.random.default_rng(0).standard_normal(1024, np.float32), 400
-    error = np.mean([round_trip(values, bits, seed) for seed in range(seeds)], axis=0) - values
+    error = np.mean([round_trip(values, bits, seed) for seed in range(seeds)], axis=0)
+    error -= values * (2 / np.pi if bits == 1 else 1)
     assert error @ error / (values @ values) < 1.3 * RELATIVE_ERRORS[bits] / seeds

@@ -166,7 +166,9 @@ class Tuned:
             return None
         result, signals = self._learner.apply(request.commit, setting)
         state = self._learner.state
-        request.answer.set_result(Applied(signals, state.digest(), state.progress.finished))
+        share = self._learner.updater.clipping.take_residual_share()
+        applied = Applied(signals, state.digest(), state.progress.finished, residual_share=share)
+        request.answer.set_result(applied)
         return result
 
     def close(self) -> None:

@@ -37,6 +37,8 @@ class Applied(Struct, frozen=True):
     finished: bool = False
     # The job is at its target loss.
     reached: bool = False
+    # Clipping cut a spike, so the codecs are to keep only this share of their residuals.
+    residual_share: float = 1.0
 
 
 class Trainer(Protocol):
