@@ -48,6 +48,7 @@ class StandInJob:
         self.spec = JobSpec(
             name=ticket.job,
             offered=offered,
+            harmless=offered,
             default=max(offered, key=lambda each: (each.bits, -each.accumulation)),
             gradient_bytes=GRADIENT_BYTES,
             pod_sizes=dict.fromkeys(self.pods, WORKERS // len(self.pods)),

@@ -3,15 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.control import controller, records, retention
+from cotune.control import records, retention
 from cotune.control.work import Cancel, Collect, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.protocol.lead import Acknowledged, Begin
-from cotune.protocol.snapshots import Snapshots
-from cotune.tuning.policy import Decision
-from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of
+from tests.control.world import BAD, FAST, SAFE, World, fleet_of
 
 NEVER = 1e9
 
@@ -61,61 +59,17 @@ def test_nothing_is_snapshot_or_published_during_a_trial(world):
     assert not job.lead.snapshot_due(world.now, job.step_number, every=0)
 
 
-def test_a_trial_waits_for_a_fresh_checkpoint_and_asks_for_one(world):
+def test_a_trial_waits_for_a_fresh_checkpoint_and_asks_for_none(world):
     job = world.start()
     job.step(100)
     world.settle()
     assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
     world.change(job, BAD, risky=True)
     assert job.configuration.setting == SAFE
-    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
-    job.checkpoint()
     assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
+    job.checkpoint()
     world.change(job, BAD, risky=True)
     assert world.kinds() == ["generation", "checkpoint", "change"]
-
-
-def test_a_policy_can_ask_for_a_checkpoint_without_a_change(world):
-    job = world.start()
-    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, checkpoint=True)
-    world.tick()
-    world.settle()
-    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
-    assert world.kinds() == ["generation"]
-
-
-def test_one_request_for_a_checkpoint_causes_one_snapshot(world):
-    job = world.start()
-    job.step(100)
-    world.settle()
-    world.change(job, BAD, risky=True)
-    assert job.lead.snapshot_due(world.now, job.step_number, NEVER)
-    world.now += controller.SAVE_EVERY_S
-    world.tick()
-    world.settle()
-    job.checkpoint()
-    assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
-
-
-def test_a_controller_that_always_asks_gets_one_early_snapshot_in_each_period():
-    snapshots, taken = Snapshots(0, 0, 3), []
-    for now in range(1, 6000):
-        snapshots.wanted = True
-        if snapshots.due(now, now, every=600):
-            taken.append(now)
-            snapshots.uploaded(None)
-    assert 10 <= len(taken) <= 20
-
-
-@pytest.mark.parametrize(("loss", "saved"), [(2.0, True), (float("nan"), False), (None, False)])
-def test_a_last_step_that_was_skipped_is_saved_only_if_its_loss_was_finite(world, loss, saved):
-    job = world.start()
-    job.step(loss=loss, skipped=True)
-    assert job.lead.weights_in_doubt != saved
-    manifest = job.upload()
-    job.finish()
-    world.settle()
-    assert (Acknowledged(manifest) in job.heard) == saved
 
 
 def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):

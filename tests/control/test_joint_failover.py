@@ -27,7 +27,7 @@ def recording(failure):
 
 def repeated_bad_trials(folder, failure, outage_at):
     rest = background((0, 0.95)) + fault(outage_at, "kill", "controller:all", 120)
-    job = 'checkpoint = { every = "60 s" }'
+    job = 'min_bits = 1\ncheckpoint = { every = "60 s" }'
     events = simulate(sample(folder, job=job, rest=rest, recording=recording(failure)), "joint")
     outcome = results(events)
     assert any(isinstance(event, SettingFailed) and event.how == failure for event in events)

@@ -28,7 +28,7 @@ def spec_of(name, **changes):
     spec = JobSpec(
         name=name, offered=offered, default=SAFE, gradient_bytes=100, pod_sizes={0: 1, 1: 1}
     )
-    return msgspec.structs.replace(spec, **changes)
+    return msgspec.structs.replace(spec, **{"harmless": changes.get("offered", offered)} | changes)
 
 
 def fleet_of(cap=None, monitored=False, policy="test"):

@@ -44,6 +44,7 @@ def sound():
         ev.RunStarted(0, ev.FORMAT, "simulated", "test", FleetSpec(()), ("job",)),
         saved(0, 1, "generation", 1, 1, 1),
         *[ev.GenerationEntered(0, "job", rank, 1, 0, 100) for rank in (0, 1)],
+        ev.RecipeDeclared(0, "job", 1, SETTINGS[1], (SETTINGS[2],)),
         ev.GrantHeard(0, "job", 0, 0, 1, 1.0),
         *applied(1, 1, 1, 1),
         saved(1.5, 2, "change", 1, 2, 2),
@@ -88,6 +89,10 @@ def rank_1_at(at):
 
 
 SPOILED = {
+    "no-harm": [
+        ("neither evidence", edit(ev.RecipeDeclared, lambda e: True, harmless=())),
+        ("a job starts", edit(ev.RecipeDeclared, lambda e: True, default=SETTINGS[2])),
+    ],
     "one-version": [
         ("applied Stamp", edit(ev.RoundApplied, rank_1_at(4), stamp=Stamp(1, 4, 0, 1))),
         ("ran at 32 bits", edit(ev.RoundApplied, rank_1_at(4), setting=SETTINGS[1])),

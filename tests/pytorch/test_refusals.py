@@ -106,14 +106,6 @@ def test_the_owners_limits_bound_what_is_offered():
     assert set(limits.offered()) == {Setting(b, a) for b in (32, 16, 8) for a in (1, 2, 3, 4)}
 
 
-@pytest.mark.parametrize(
-    ("options", "largest"), [({}, 2), ({"target_loss": 1}, 32), ({"max_accumulation": 8}, 8)]
-)
-def test_a_fixed_amount_of_data_keeps_its_batch_unless_the_owner_allows_more(options, largest):
-    _, job = line_job([[1]], epochs=3, accumulation=2, **options)
-    assert max(setting.accumulation for setting in job._spec.offered) == largest
-
-
 def test_slurm_gives_rank_and_lead_and_the_ticket_gives_the_pod(tmp_path, monkeypatch):
     ticket = Ticket(job="job", key=b"key", host_pods={"rack2-cpu07": 0, "rack3-cpu01": 1})
     (tmp_path / "ticket").write_bytes(msgspec.json.encode(ticket))

@@ -91,7 +91,7 @@ def test_a_trap_is_left_for_good(tmp_path, trap, faults):
 
 def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
     model = Model(steps=20, diverges=lambda setting: 0.2 if setting.bits <= 2 else math.inf)
-    first = {"gradient": "20 GB", "family": "toy"}
+    first = {"gradient": "20 GB", "max_accumulation": 2, "family": "toy"}
     later = first | {"start": "900 s"}
     restart = {"at": "880 s", "do": "kill", "target": "controller:all", "duration": "3 s"}
     groups = (first, later, later | {"family": "other"})

@@ -62,9 +62,10 @@ class Model(NamedTuple):
 
 def play(folder, policy="joint", model=None, loads=((0, 0.9),), jobs=({},), faults=(), **network):
     """Simulate groups of jobs. Returns the results and each job's timeline."""
+    word = {} if network.pop("by_default", False) else {"min_bits": 0}
     write_recording(folder / "toy.csv", map((model or Model()).run, OFFERED))
     job = {"workers": 32, "gradient": "1.5 GB", "compute": "300 ms", "compute_jitter": 0.03}
-    job |= {"recording": "toy.csv", "target_loss": round(loss_at(1), 4)}
+    job |= {"recording": "toy.csv", "target_loss": round(loss_at(1), 4)} | word
     tables = [
         ("", {"name": "toy", "seed": 1}),
         ("[network]", {"pods": 2, "spine": "100 Gb/s"} | network),
@@ -85,6 +86,7 @@ def settings_of(job):
 
 def spec(name="job", **changes):
     usual = {"offered": OFFERED, "default": Setting(32.0, 1), "gradient_bytes": 1_500_000_000}
+    usual["harmless"] = changes.get("offered", OFFERED)
     return JobSpec(name=name, **usual | {"pod_sizes": {0: 8, 1: 8}, "target_loss": 2.2} | changes)
 
 

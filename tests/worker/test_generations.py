@@ -79,11 +79,14 @@ def steps_to_diverge(health, steps):
     ],
 )
 def test_only_a_run_of_bad_steps_ends_a_generation(steps, ends_at):
-    assert steps_to_diverge(Health(), [(*step, GOOD) for step in steps] * 50) == ends_at
+    assert (
+        steps_to_diverge(Health(GOOD.accumulation), [(*step, GOOD) for step in steps] * 50)
+        == ends_at
+    )
 
 
 def test_a_job_is_given_up_only_if_one_setting_keeps_diverging_from_one_checkpoint():
-    health = Health()
+    health = Health(GOOD.accumulation)
 
     def try_from(step, bits):
         health.begin(step)

@@ -17,7 +17,9 @@ JOB = "toy"
 
 def toy_spec(bits=(32, 16), values=8):
     offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
-    return JobSpec(name=JOB, offered=offered, default=offered[0], gradient_bytes=4 * values)
+    return JobSpec(
+        name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
+    )
 
 
 class State(msgspec.Struct):

@@ -1,4 +1,4 @@
-"""cotune check: judge a run's history against the five promises."""
+"""cotune check: judge a run's history against the six promises."""
 
 from pathlib import Path
 from typing import Annotated
@@ -18,7 +18,7 @@ def check_command(
     folder: Annotated[Path, typer.Argument(metavar="DIR", help="A run's history folder.")],
     json: JsonFlag = False,
 ) -> None:
-    """Check a run's history against the five promises. Exits 1 and names the first breach."""
+    """Check a run's history against the six promises. Exits 1 and names the first breach."""
     verdict = check(read_history(folder))
     if not (verdict.violations or any(verdict.evidence.values())):
         raise InputError(f"the history in {folder} holds nothing to check: no job ran in it")

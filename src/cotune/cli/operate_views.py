@@ -107,7 +107,6 @@ def _notes(job: JobStatus) -> str:
         job.pinned and f"pinned at {job.pinned}",
         job.current and job.current.risky and "in a trial",
         pending and f"{pending.setting} from step {pending.effective_step}",
-        job.wants_checkpoint and "the tuner has asked for a checkpoint",
         job.state == "out-of-reach" and f"silent for {job.silent_s:.0f} s",
     )
     return "; ".join(note for note in notes if isinstance(note, str))

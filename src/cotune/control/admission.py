@@ -20,6 +20,8 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
         return f"the key of job {job!r} cannot start job {spec.name[:MAX_TEXT]!r}"
     if not 0 < len(spec.offered) <= MAX_OFFERED or len(spec.wire_bits) > _MAX_RUNGS:
         return f"a job offers 1 to {MAX_OFFERED} settings, on at most {_MAX_RUNGS} rungs"
+    if len(spec.harmless) > len(spec.offered) or not 0 < (spec.length or 1) < _MAX_COUNT:
+        return "a job's harmless settings, or its schedule's length, are out of range"
     for setting in (spec.default, *spec.offered):
         if not (0 < setting.bits <= 32 and 0 < setting.accumulation < _MAX_COUNT):
             return f"{setting} is not a setting"

@@ -61,7 +61,7 @@ class Author:
     ) -> JobRecord | None:
         spec, newest = job.latest.spec, job.newest
         assert spec and newest
-        decision = within_limits(decision, job, spec, frozen)
+        decision = within_limits(now, decision, job, spec, frozen)
         grant = self._links.bounded(now, decision.grant, job, spec, self._jobs)
         if _is_same(newest, decision, grant):
             return None
@@ -79,20 +79,22 @@ class Author:
             job.opening = self._open_generation(now, job, request)
         generation = job.generation + 1
         step = job.checkpoint.step + 1 if job.checkpoint else 1
-        decision = within_limits(job.opening, job, spec, frozen)
+        decision = within_limits(now, job.opening, job, spec, frozen)
         if spec.mode == "observe":
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
         grant = self._links.bounded(now, decision.grant, job, spec, self._jobs)
         if newest and (job.pending or _is_same(newest, decision, grant)):
             configuration = replace(newest, generation=generation, effective_step=step)
+            if spec.needs_evidence(newest.setting) and not newest.warrant:
+                configuration = replace(configuration, warrant="pending")
         else:
             configuration = _version(job, generation, step, decision, grant)
         if not self._links.lets_start(configuration.grant, job, spec, self._jobs):
             return None
         job.request = job.opening = job.decision = None
         job.diverged = job.unhealthy = False
-        job.in_touch = job.vetted = job.wants_checkpoint = False
+        job.in_touch = False
         job.missed_entry = 0
         job.progress.announced, job.progress.heard_at = step, now
         return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
@@ -101,12 +103,13 @@ class Author:
 def keeping(configuration: Configuration, reason: Reason) -> Decision:
     """The decision that changes nothing."""
     c = configuration
-    return Decision(c.job, c.setting, c.grant, reason, c.risky)
+    return Decision(c.job, c.setting, c.grant, reason, c.risky, c.warrant)
 
 
 def switches(old: Configuration, new: Configuration | Decision) -> bool:
     """Whether more changes than the grant."""
-    return old.setting != new.setting or old.risky != new.risky
+    rewarranted = new.warrant is not None and new.warrant != old.warrant
+    return old.setting != new.setting or old.risky != new.risky or rewarranted
 
 
 def _is_same(configuration: Configuration, decision: Decision, grant: Grant) -> bool:
@@ -119,7 +122,15 @@ def _version(
     version = job.newest.version + 1 if job.newest else 1
     setting, reason = decision.setting, decision.reason
     return Configuration(
-        job.name, generation, version, step, setting, grant, reason, decision.risky
+        job.name,
+        generation,
+        version,
+        step,
+        setting,
+        grant,
+        reason,
+        decision.risky,
+        decision.warrant,
     )
 
 

@@ -117,15 +117,14 @@ class Controller:
 
     def tick(self, now: float) -> list[Work]:
         """Call once every control interval."""
-        work: list[Work] = [Send(job.name, job.update()) for job in self.tuner.plan(now)]
+        self.tuner.plan(now)
         for job in self.jobs.values():
             if now >= job.trace_due_at and job.trace.position > job.saved_position:
                 job.must_save = True
             if job.decision or job.must_save or job.request:
                 self._owing[job] = None
-        if not self._writer.busy:
-            work += self._retention.retries(now)
-        return work + self._write(now)
+        retries = [] if self._writer.busy else self._retention.retries(now)
+        return [*retries, *self._write(now)]
 
     def emptied(self, name: str) -> None:
         """A `Collect` that keeps nothing has been done."""
@@ -149,7 +148,7 @@ class Controller:
         self.jobs[job.name] = job
         job.commands.append(command_id)
         job.must_save = True
-        job.decision = self.tuner.correction(job)
+        job.decision = self.tuner.correction(now, job)
         self._owing[job] = None
         return self._write(now)
 
@@ -250,7 +249,7 @@ class Controller:
             before, job.saved = job.saved, job.latest
             job.saved_position = position
             if job.saved.checkpoints != before.checkpoints and job.saved.entry:
-                job.checkpoint_saved_at, job.wants_checkpoint = now, False
+                job.checkpoint_saved_at = now
                 work.append(Collect(job.name, job.saved.checkpoints))
             work.append(Send(job.name, job.update()))
             if job.request or job.finishing or job.decision or (job.cancelled and job.live):

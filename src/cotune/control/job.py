@@ -4,6 +4,7 @@ from math import inf, isfinite
 
 from cotune.control.progress import Progress
 from cotune.control.records import JobRecord
+from cotune.control.spoilage import Spoilage
 from cotune.control.trace import Trace
 from cotune.core.configuration import Configuration, Reason
 from cotune.core.entries import Ending, Entry, JobOutcome, Manifest
@@ -33,8 +34,7 @@ class Job:
         # The policy's memory, while the policy does not hold the job.
         self.memory: bytes | None = None
         self.admitted: JobSpec | None = None
-        # Its setting is known to be within the limits that its owner gave for this generation.
-        self.vetted = False
+        self.spoilage = Spoilage()
 
         # These go into the next record.
         self.confirmed = record.confirmed
@@ -67,8 +67,8 @@ class Job:
         self.must_save = False
         self.trace_due_at = now
 
-        self.wants_checkpoint = False
         self.checkpoint_saved_at = -inf
+        self._trial_began_at = now
 
     @property
     def newest(self) -> Configuration | None:
@@ -153,6 +153,13 @@ class Job:
         # Where steps or uploads are slow, no checkpoint is ever fresher than one just saved.
         return now - self.checkpoint_saved_at <= FRESH_CHECKPOINT_S
 
+    def on_trial_s(self, now: float) -> float:
+        """How long risky settings have been in force. Steps tell of the time before a failover."""
+        if not (self.confirmed and self.confirmed.risky):
+            return 0.0
+        steps = self.step - self.confirmed.effective_step
+        return max(now - self._trial_began_at, steps * self.progress.step_s)
+
     def view(self, frozen: bool) -> JobView:
         spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
         assert spec and newest
@@ -164,6 +171,7 @@ class Job:
             self.pinned,
             self.step,
             self.checkpoint_step,
+            self.spoilage.largest_accumulation(spec.default.accumulation),
         )
 
     def update(self, resend: bool = False, refusal: Reason | None = None) -> Update:
@@ -173,7 +181,6 @@ class Job:
             saved.token,
             self.saved_position,
             resend,
-            self.wants_checkpoint,
             self.heard_of,
             CANCELLED if saved.cancelled else refusal,
         )
@@ -184,6 +191,7 @@ class Job:
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
             self.trace.add(measurement)
+            self.spoilage.observe(measurement)
             self.untraced += 1
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)
@@ -202,7 +210,7 @@ class Job:
         newest = self.newest
         if newest is None:
             return False
-        self._confirm(newest, report.committed)
+        self._confirm(now, newest, report.committed)
         if report.generation != newest.generation or not self.live:
             return self.must_save
         self.in_touch = True
@@ -219,10 +227,12 @@ class Job:
             self.manifest = manifest
         return bool(self.must_save or self.finishing or self.missed_entry or self.manifest)
 
-    def _confirm(self, newest: Configuration, committed: int) -> None:
+    def _confirm(self, now: float, newest: Configuration, committed: int) -> None:
         confirmed = self.confirmed
         if committed != newest.version or (confirmed and confirmed.version == committed):
             return
+        if not (confirmed and confirmed.risky):
+            self._trial_began_at = now
         self.confirmed = newest
         self.progress.landed()
         if newest.risky:

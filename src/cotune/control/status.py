@@ -50,7 +50,6 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     pinned: Setting | None
     # The steps of the kept checkpoints, oldest first.
     checkpoints: tuple[int, ...]
-    wants_checkpoint: bool
     silent_s: float
 
 
@@ -141,7 +140,6 @@ def job_status(job: Job, now: float) -> JobStatus:
         pending=job.pending if job.live else None,
         pinned=job.pinned,
         checkpoints=tuple(manifest.step for manifest in job.saved.checkpoints),
-        wants_checkpoint=job.wants_checkpoint,
         silent_s=now - job.progress.heard_at,
     )
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cotune.control.author import keeping, switches
 from cotune.control.job import Job
 from cotune.control.records import FleetRecord, Memory
-from cotune.control.rules import Links, forced_setting, lowered, within_limits
+from cotune.control.rules import Links, lowered, within_limits
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -83,48 +83,37 @@ class Tuner:
             return keeping(newest, _FROZEN)
         return decision
 
-    def plan(self, now: float) -> list[Job]:
-        """Set each job's `decision`; return the jobs whose leads must be asked for a checkpoint."""
+    def plan(self, now: float) -> None:
+        """Set each job's `decision`."""
         for job in self._jobs.values():
             job.decision = None
             if not (job.in_touch or job.request) and now - job.progress.heard_at > DORMANT_AFTER_S:
                 self.release(now, job)
         views = self._views()
-        asked = []
         for decision in self.policy.plan(now, views):
             view = views.get(decision.job)
             if view is None or not view.changeable or view.spec.mode == "observe":
                 continue
             job = self._jobs[decision.job]
-            allowed = within_limits(decision, job, view.spec, self.frozen)
+            allowed = within_limits(now, decision, job, view.spec, self.frozen)
             held = allowed.risky and not view.current.risky and not job.has_fresh_checkpoint(now)
             if not held:
                 job.decision = allowed
                 self.has_lesson |= switches(view.current, allowed)
-            if (held or decision.checkpoint) and not job.wants_checkpoint:
-                job.wants_checkpoint = True
-                asked.append(job)
-        self._overrule(views)
-        return asked
+        self._overrule(now, views)
 
-    def correction(self, job: Job) -> Decision | None:
+    def correction(self, now: float, job: Job) -> Decision | None:
         """The change that a job needs if its setting is one that it may not keep."""
         spec, newest = job.latest.spec, job.newest
         if not (job.changeable and spec and newest):
             return None
-        job.vetted = newest.setting in spec.offered
-        if job.vetted and not forced_setting(job, spec, self.frozen):
-            return None
-        unchanged = keeping(newest, newest.reason)
-        decision = within_limits(unchanged, job, spec, self.frozen)
-        return None if decision is unchanged else decision
+        decision = within_limits(now, keeping(newest, newest.reason), job, spec, self.frozen)
+        return decision if switches(newest, decision) else None
 
-    def _overrule(self, views: Mapping[str, JobView]) -> None:
-        for name, view in views.items():
+    def _overrule(self, now: float, views: Mapping[str, JobView]) -> None:
+        for name in views:
             job = self._jobs[name]
-            suspect = job.pinned or self.frozen or not job.vetted or view.spec.mode != "full"
-            if suspect and not job.decision:
-                job.decision = self.correction(job)
+            job.decision = job.decision or self.correction(now, job)
         for job, ceiling in self._links.cuts(self._jobs.values()).items():
             assert job.newest
             decision = job.decision or keeping(job.newest, _CAPPED)

@@ -4,9 +4,18 @@ Throughout cotune, sizes are bytes, rates are bytes a second and times are secon
 generations, versions and entry numbers count from 1; ranks, pods, replicas and attempts from 0.
 """
 
+from typing import Literal
+
 from msgspec import Struct
 
 FULL_BITS = 32.0
+
+# Why a job may run a setting that can hurt it.
+#   evidence: the policy has measured the setting on this job or its family
+#   rival: the operator chose a policy that makes no promise about harm
+#   pin: an operator pinned it
+#   pending: it was saved under an earlier launch's limits, and no version is ever skipped
+Warrant = Literal["evidence", "rival", "pin", "pending"]
 
 
 class Setting(Struct, frozen=True, order=True, array_like=True, cache_hash=True):
@@ -48,6 +57,8 @@ class Configuration(Struct, frozen=True):
     reason: Reason
     # The setting may harm learning, so no snapshot taken under it is published.
     risky: bool = False
+    # None unless the setting needs evidence, or the job opens at it and not at its own.
+    warrant: Warrant | None = None
 
 
 class Stamp(Struct, frozen=True, order=True, array_like=True):

@@ -1,15 +1,20 @@
 """What a job and the network tell the controller about themselves."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Setting
 
 Mode = Literal["observe", "rate-only", "full"]
 
 # Why a generation began.
 StartCause = Literal["first", "lost-worker", "diverged"]
+
+# Below this, codecs err enough to cost a model its final loss, and the lookahead comes in.
+HARMLESS_BITS = 4.0
 
 
 class JobSpec(Struct, frozen=True, kw_only=True):
@@ -20,6 +25,12 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     offered: tuple[Setting, ...]
     # The owner's own setting: used with no controller, and kept in observe and rate-only modes.
     default: Setting
+    # The offered settings that need no evidence. The owner's own never does.
+    harmless: tuple[Setting, ...] = ()
+    # The job ends, or its learning rate runs down, by a count of data.
+    finite: bool = False
+    # If so and where it is known: after how many steps at the owner's own setting.
+    length: int | None = None
     gradient_bytes: int
     # Workers in each pod. The lead fills this in once it has gathered every rank.
     pod_sizes: dict[int, int] = {}
@@ -35,6 +46,37 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def workers(self) -> int:
         return sum(self.pod_sizes.values())
+
+    def needs_evidence(self, setting: Setting) -> bool:
+        return setting != self.default and setting not in self.harmless
+
+    def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
+        """The job on these pods. Inside one pod no codec runs, so every rung means 32 bits."""
+        if len(pod_sizes) > 1 or not self.own_codecs:
+            return replace(self, pod_sizes=pod_sizes)
+        return replace(
+            self,
+            pod_sizes=pod_sizes,
+            offered=_uncoded(self.offered),
+            harmless=_uncoded(self.harmless),
+            default=Setting(FULL_BITS, self.default.accumulation),
+        )
+
+
+def harmless_among(
+    offered: Iterable[Setting], default: Setting, min_bits: float | None, keeps_batch: bool
+) -> tuple[Setting, ...]:
+    """`min_bits`, where the owner gave it, is their word for every rung that it allows."""
+    least = min(HARMLESS_BITS, default.bits) if min_bits is None else min_bits
+    return tuple(
+        each
+        for each in offered
+        if each.bits >= least and (each.accumulation == default.accumulation or not keeps_batch)
+    )
+
+
+def _uncoded(settings: Iterable[Setting]) -> tuple[Setting, ...]:
+    return tuple(dict.fromkeys(Setting(FULL_BITS, each.accumulation) for each in settings))
 
 
 class LinkSpec(Struct, frozen=True):

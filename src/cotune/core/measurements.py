@@ -48,6 +48,11 @@ class Measurement(Struct, frozen=True, array_like=True):
     skipped: bool = False
     attempts: int = 1
 
+    @property
+    def is_spoiled(self) -> bool:
+        """Skipped, and not merely so that a loss scale can shrink."""
+        return self.skipped and self.signals.loss is None
+
 
 class LinkSample(Struct, frozen=True):
     """A spine link's counters over the last `seconds`, in its busier direction."""

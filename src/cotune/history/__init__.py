@@ -1,1 +1,1 @@
-"""The record of a run, its results, and the check of the five promises."""
+"""The record of a run, its results, and the check of the six promises."""

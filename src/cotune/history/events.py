@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from cotune.core.configuration import Setting, Stamp
+from cotune.core.configuration import Setting, Stamp, Warrant
 from cotune.core.entries import Entry
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import Measurement
@@ -106,6 +106,7 @@ class RoundApplied(Event, frozen=True):
     # The stamps, other than its own, on any data that this worker merged.
     foreign_stamps: tuple[Stamp, ...] = ()
     skipped: bool = False
+    warrant: Warrant | None = None
 
 
 class RoundAborted(Event, frozen=True):
@@ -128,6 +129,15 @@ class GrantHeard(Event, frozen=True):
 
 
 # Written by the job lead.
+
+
+class RecipeDeclared(Event, frozen=True):
+    """The owner's own setting, and the others that need no evidence."""
+
+    job: str
+    generation: int
+    default: Setting
+    harmless: tuple[Setting, ...]
 
 
 class StepMeasured(Event, frozen=True):
@@ -175,6 +185,7 @@ AnyEvent = (
     | RoundApplied
     | RoundAborted
     | GrantHeard
+    | RecipeDeclared
     | StepMeasured
     | CheckpointAcknowledged
     | TargetReached

@@ -224,8 +224,6 @@ class Lead:
         entry, known = update.entry, self._entry
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update.token)
-        if entry and entry == self._entry:
-            self._snapshots.wanted = update.wants_checkpoint
         if update.resend:
             work += self.connected(now)
         return work

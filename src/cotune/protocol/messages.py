@@ -81,8 +81,6 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     saved: Position = ORIGIN
     # The controller lacks earlier measurements.
     resend: bool = False
-    # The policy wants a checkpoint soon, or a risky change waits for one.
-    wants_checkpoint: bool = False
     # The highest `witnessed` that this controller has heard. Above `entry`, it has lost entries.
     heard_of: int = 0
     # The job may not run. With the code LEDGER_BEHIND, another leader may yet let it.

@@ -15,7 +15,8 @@ REPEAT_LIMIT = 4
 
 
 class Health:
-    def __init__(self) -> None:
+    def __init__(self, own_accumulation: int) -> None:
+        self._own_accumulation = own_accumulation
         self._restored_step = 0
         self._skipped = 0
         self._non_finite = 0
@@ -35,7 +36,11 @@ class Health:
             self._suspect = measurement.setting
         loss = measurement.signals.loss
         finite = not measurement.skipped if loss is None else math.isfinite(loss)
-        self._non_finite = 0 if finite else self._non_finite + 1
+        # One bad micro-batch spoils a step, so a batch above the owner's is often spoiled.
+        excused = (
+            measurement.is_spoiled and measurement.setting.accumulation > self._own_accumulation
+        )
+        self._non_finite = 0 if finite else self._non_finite + (not excused)
         self._skipped = self._skipped + 1 if measurement.skipped else 0
         if wait:
             return None

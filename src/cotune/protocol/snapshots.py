@@ -1,7 +1,5 @@
 """When a lead takes a snapshot of one generation, and when it trusts it enough to publish it."""
 
-from math import inf
-
 from cotune.core.entries import Entry, Manifest
 
 
@@ -23,13 +21,10 @@ class Snapshots:
     ) -> None:
         self._healthy_steps = healthy_steps
         self._taken_at, self._wait = now, first_wait
-        self._early_at = -inf
         self._uploading = False
         self._uploaded: Manifest | None = None
         self._uploaded_step = restored_step
         self.published: Manifest | None = None
-        # The controller has asked for one ahead of time. It gets at most one in each period.
-        self.wanted = False
         # The newest steps that have committed, were risky, and showed a sign of divergence.
         self.committed_step = restored_step
         self.risky_step = -1
@@ -39,15 +34,13 @@ class Snapshots:
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
-        early = now - self._taken_at < self._wait * every
-        if early and not (self.wanted and now - self._early_at >= every):
+        if now - self._taken_at < self._wait * every:
             return False
         if self._uploading or self._uploaded or self.published:
             return False
         if self.risky_step >= step or self.unhealthy_step >= step - 1:
             return False
-        self._uploading, self._taken_at, self.wanted = True, now, False
-        self._wait, self._early_at = 1.0, now if early else self._early_at
+        self._uploading, self._taken_at, self._wait = True, now, 1.0
         return True
 
     def uploaded(self, manifest: Manifest | None) -> None:

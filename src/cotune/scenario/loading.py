@@ -113,7 +113,9 @@ class _Loader:
             **fields,
         )
         if not job.offered:
-            limits = f"min_bits = {job.min_bits:g} and max_accumulation = {job.max_accumulation}"
+            limits = (
+                f"min_bits = {job.min_bits or 0:g} and max_accumulation = {job.max_accumulation}"
+            )
             raise self._error(key, f"{table.recording} has no setting within {limits}")
         lowest = min(job.recording.by_setting[setting].lowest_loss for setting in job.offered)
         if lowest > job.target_loss:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.gradients import StandIn
-from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec
+from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec, harmless_among
 from cotune.scenario.faults import ScheduledFault
 from cotune.scenario.loads import Background, LoadCurve
 from cotune.scenario.recording import Recording
@@ -36,7 +36,7 @@ class Job(Struct, frozen=True, kw_only=True):
     start: float
     target_loss: float
     max_accumulation: int
-    min_bits: float
+    min_bits: float | None
     family: str | None
     weight: float
     checkpoint_every: float
@@ -57,7 +57,9 @@ class Job(Struct, frozen=True, kw_only=True):
         return dict(Counter(map(self.pod_of, range(self.workers))))
 
     def allows(self, setting: Setting) -> bool:
-        return setting.bits >= self.min_bits and setting.accumulation <= self.max_accumulation
+        return (
+            setting.bits >= (self.min_bits or 0) and setting.accumulation <= self.max_accumulation
+        )
 
 
 class ModelJob(Job, frozen=True, kw_only=True, tag="model"):
@@ -81,10 +83,15 @@ class ReplayJob(Job, frozen=True, kw_only=True, tag="replay"):
         return tuple(run.setting for run in self.recording.runs if self.allows(run.setting))
 
     def spec(self) -> JobSpec:
+        offered = self.offered
+        default = max(offered, key=lambda each: (each.bits, -each.accumulation))
+        if len(self.pods_used) == 1:  # No codec runs inside a pod.
+            offered = tuple(each for each in offered if each.bits == default.bits)
         return JobSpec(
             name=self.name,
-            offered=self.offered,
-            default=max(self.offered, key=lambda each: (each.bits, -each.accumulation)),
+            offered=offered,
+            default=default,
+            harmless=harmless_among(offered, default, self.min_bits, keeps_batch=False),
             gradient_bytes=self.stand_in.gradient_bytes,
             pod_sizes=self.pod_sizes,
             target_loss=self.target_loss,

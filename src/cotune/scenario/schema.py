@@ -119,7 +119,7 @@ class JobTable(Table):
     start_every: Seconds = 0.0
     target_loss: Number
     max_accumulation: Annotated[Integer, Field(ge=1)] = 32
-    min_bits: Annotated[Number, Field(ge=0)] = 0.0
+    min_bits: Annotated[Number, Field(ge=0)] | None = None
     family: Name | None = None
     weight: Positive = 1.0
     checkpoint: CheckpointTable = CheckpointTable()

@@ -49,7 +49,7 @@ class JobActor:
         self._gateways = Gateways(world.spine, job.pod_sizes, world.scenario.network.store_pod)
         self._steps = Steps(world, job, self._gateways, self._commit)
         self._storage = Storage(world, job, self._gateways)
-        self._lead, self._health = Lead(self._interval), Health()
+        self._lead, self._health = self._new_lead()
         self._tokens = itertools.count(1)
         self._cause: StartCause = "first"
         self._workers = Nodes(job.workers)
@@ -110,7 +110,7 @@ class JobActor:
         if dies:
             self._end_generation("lost-worker")
             if rank == 0:
-                self._lead, self._health = Lead(self._interval), Health()
+                self._lead, self._health = self._new_lead()
 
     def heal(self, rank: int) -> None:
         self._faults -= 1
@@ -166,6 +166,9 @@ class JobActor:
                     self.stopped = True
                     self._control.disconnect(self.job.name)
 
+    def _new_lead(self) -> tuple[Lead, Health]:
+        return Lead(self._interval), Health(self.job.spec().default.accumulation)
+
     def _begin(self, begin: Begin) -> None:
         configuration = self._configuration = begin.configuration
         self._step, self._cut_version = configuration.effective_step, 0
@@ -182,6 +185,9 @@ class JobActor:
         self._health.begin(self._step - 1)
         entered = self._configuration.generation, self._step - 1, self._digest
         self._record(ev.GenerationEntered(self._clock.now, self.job.name, 0, *entered))
+        spec = self.job.spec()
+        recipe = self._configuration.generation, spec.default, spec.harmless
+        self._record(ev.RecipeDeclared(self._clock.now, self.job.name, *recipe))
         self.phase = Phase.TRAINING
         self._steps.begin(self._configuration.setting)
         if self._faults:
@@ -242,7 +248,8 @@ class JobActor:
             signals=self.replay.signals(),
             attempts=steps.attempts,
         )
-        self._record(ev.RoundApplied(now, name, 0, stamp, setting, self._digest))
+        warrant = self._configuration.warrant
+        self._record(ev.RoundApplied(now, name, 0, stamp, setting, self._digest, warrant=warrant))
         self._record(ev.StepMeasured(now, measurement))
         self._setbacks.observe(measurement)
         if now >= self._counted_at + self._interval:

@@ -140,7 +140,7 @@ def workload_command(job: ModelJob, seed: int) -> list[str]:
         "target_loss": job.target_loss,
         "seed": seed,
         "max_accumulation": job.max_accumulation,
-        "min_bits": job.min_bits or None,
+        "min_bits": job.min_bits,
         "family": job.family,
         "weight": job.weight,
         "checkpoint_every": job.checkpoint_every,

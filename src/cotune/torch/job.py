@@ -68,7 +68,7 @@ class Job(Generic[Batch]):
         # What the tuner may do.
         mode: Mode = "full",
         pin: tuple[float, int] | None = None,
-        min_bits: float = 0.0,
+        min_bits: float | None = None,
         max_accumulation: int | None = None,
         max_global_batch: int | None = None,
         weight: float = 1.0,
@@ -93,10 +93,7 @@ class Job(Generic[Batch]):
         self._placement = launch.placement(checkpoint_every)
         batch_size = getattr(loader, "batch_size", None)
         global_micro_batch = batch_size and batch_size * self.workers
-        has_fixed_data = target_loss is None and (epochs or max_samples)
-        if has_fixed_data and not (max_accumulation or max_global_batch or pin):
-            # A larger batch would pass the same data in fewer updates, and end at a higher loss.
-            max_accumulation = accumulation
+        finite = any(end is not None for end in (scheduler, lr, epochs, max_samples))
         limits = Limits(
             accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
         )
@@ -125,6 +122,9 @@ class Job(Generic[Batch]):
             name=self._placement.ticket.job if self._placement else "",
             offered=offered,
             default=limits.default,
+            harmless=limits.harmless(finite),
+            finite=finite,
+            length=limits.length(max_samples, epochs, None),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
             own_codecs=True,

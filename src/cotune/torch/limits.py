@@ -1,4 +1,4 @@
-"""The settings that an owner's limits leave to the tuner."""
+"""The settings that an owner's limits leave to the tuner, and which of them need no evidence."""
 
 import math
 from dataclasses import dataclass
@@ -7,7 +7,7 @@ from typing import get_args
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
-from cotune.core.jobs import Mode
+from cotune.core.jobs import Mode, harmless_among
 
 DEFAULT_MAX_ACCUMULATION = 32
 
@@ -16,7 +16,7 @@ DEFAULT_MAX_ACCUMULATION = 32
 class Limits:
     accumulation: int
     pin: tuple[float, int] | None
-    min_bits: float
+    min_bits: float | None
     max_accumulation: int | None
     max_global_batch: int | None
     # Samples in a step at accumulation 1, where the loader tells.
@@ -29,20 +29,39 @@ class Limits:
 
     def offered(self) -> tuple[Setting, ...]:
         default, largest = self.default, self._largest_accumulation()
+        least = 0.0 if self.min_bits is None else self.min_bits
+        if not (isinstance(least, int | float) and least >= 0):
+            raise InputError(f"min_bits must be a number, 0 or more, not {least!r}")
         if default.bits not in RUNGS:
             rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
             raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
         require_positive(int, pin=default.accumulation)
-        if default.bits < self.min_bits or default.accumulation > largest:
+        if default.bits < least or default.accumulation > largest:
             raise InputError(
                 f"the job's own setting, {default}, is outside its limits: at least "
-                f"{self.min_bits:g} bits, and accumulation of at most {largest}"
+                f"{least:g} bits, and accumulation of at most {largest}"
             )
         if self.pin:
             return (default,)
         accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
-        rungs_allowed = [bits for bits in RUNGS if bits >= self.min_bits]
+        rungs_allowed = [bits for bits in RUNGS if bits >= least]
         return tuple(Setting(bits, a) for bits in rungs_allowed for a in sorted(accumulations))
+
+    def harmless(self, finite: bool) -> tuple[Setting, ...]:
+        """A larger batch would use up a `finite` schedule in fewer updates, and end higher."""
+        keeps_batch = finite and self.max_accumulation is None and self.max_global_batch is None
+        return harmless_among(self.offered(), self.default, self.min_bits, keeps_batch)
+
+    def length(
+        self, max_samples: int | None, epochs: int | None, epoch_batches: int | None
+    ) -> int | None:
+        """The steps that the job takes at its own setting, where its loader tells."""
+        own, ends = self.default.accumulation, []
+        if max_samples and self.global_micro_batch:
+            ends.append(math.ceil(max_samples / (own * self.global_micro_batch)))
+        if epochs and epoch_batches:
+            ends.append(epochs * math.ceil(epoch_batches / own))
+        return min(ends, default=None)
 
     def _largest_accumulation(self) -> int:
         largest = self.max_accumulation or max(DEFAULT_MAX_ACCUMULATION, self.default.accumulation)

@@ -115,6 +115,7 @@ class Belief:
     def outlook(self, micro_batch_s: float) -> Outlook:
         memory, timing, points = self.memory, self.memory.timing, self._points()
         own_s, hidden_s = timing.own_and_hidden(self.grid, self.spec, micro_batch_s)
+        compute_s = timing.compute_s(self.grid, self.spec, micro_batch_s, hidden_s)
         log_rates, progress = self._predict(points), memory.progress
         progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))
         seconds_left = progress_left * float(((own_s + hidden_s) / np.exp(log_rates)).min())
@@ -135,6 +136,7 @@ class Belief:
             leaving_steps=_RESIDUAL_STEPS * holds_residual,
             progress=progress,
             progress_left=progress_left,
+            recipe_compute_s=compute_s[self.grid.index.get(self.spec.default, 0)],
         )
 
     def _points(self) -> Points:

@@ -14,15 +14,20 @@ from cotune.tuning.outlook import Outlook
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
 _OFF_LIMITS = 100
+# A job trains as written until the exchange adds this share to its step, and again from half that.
+_FREE_EXCHANGE = 0.05
+# Outweighs any gain in time, but not a failure of the owner's own setting.
+_NEEDLESS = 10.0
 # The weight that a job gives to its step's time in a surge of load.
 _SURGE_SHARE = 0.006
 
 # The board's arrays, each with the value that a new row starts from. Tables are jobs by settings.
-_TABLES = {"log_steps": 0.0, "barred": np.inf, "own_s": 1.0, "sent_bytes": 0.0}
+_TABLES = {"log_steps": 0.0, "barred": np.inf, "own_s": 1.0, "sent_bytes": 0.0, "batch": 0.0}
 _COLUMNS = {
     **dict.fromkeys(("uses", "shares", "hidden_s", "leaving_steps", "floor", "choice"), 0.0),
+    **dict.fromkeys(("recipe", "recipe_compute_s"), 0.0),
     **dict.fromkeys(("progress_left", "value"), 1.0),
-    "ceiling": np.inf,
+    **dict.fromkeys(("ceiling", "largest_batch"), np.inf),
 }
 
 
@@ -51,6 +56,10 @@ class Board:
         self.value = np.zeros(0)
         # The setting that each job has been given, as an index into its grid.
         self.choice = np.zeros(0, dtype=np.intp)
+        # The owner's own setting, likewise, and a step's compute there; 0 if it counts for nothing.
+        self.recipe, self.recipe_compute_s = np.zeros(0, dtype=np.intp), np.zeros(0)
+        # Each setting's accumulation, and the largest that the job's data bears.
+        self.batch, self.largest_batch = np.zeros((0, 1)), np.zeros(0)
 
     def add(self, seat: Seat, pods: Sequence[int]) -> None:
         width = max(len(seat.grid), self.own_s.shape[1])
@@ -62,6 +71,7 @@ class Board:
             setattr(self, name, new)
         self.uses[-1] = [pod in pods for pod in self._pods]
         self.barred[-1, : len(seat.grid)] = 0.0
+        self.batch[-1, : len(seat.grid)] = seat.grid.accumulation
         self.row[seat.name] = len(self.seats)
         self.seats.append(seat)
 
@@ -80,6 +90,7 @@ class Board:
         self.own_s[row, :width] = outlook.own_s
         self.sent_bytes[row, :width] = outlook.sent_bytes
         self.hidden_s[row] = outlook.hidden_s
+        self.recipe_compute_s[row] = outlook.recipe_compute_s
         self.leaving_steps[row] = outlook.leaving_steps
         self.progress_left[row] = outlook.progress_left
 
@@ -106,4 +117,14 @@ class Board:
         toll = (price[rows] / self.value[rows])[:, None] * sent_bytes / step_s
         # A surge in load would catch the job at this setting, and hold it to its floor.
         toll += _SURGE_SHARE * np.log1p(sent_bytes / (step_s * self.floor[rows, None] + 1.0))
-        return np.asarray(self.log_steps[rows] + np.log(step_s) + toll + self.barred[rows])
+        barred = self.barred[rows] + RULED_OUT * (self.batch[rows] > self.largest_batch[rows, None])
+        barred += _NEEDLESS * self._is_needless(step_s, rows)
+        return np.asarray(self.log_steps[rows] + np.log(step_s) + toll + barred)
+
+    def _is_needless(self, step_s: Reals, rows: slice) -> Mask:
+        """Every setting but the owner's own, where the exchange costs that one no time."""
+        recipe = self.recipe[rows]
+        bearable = np.where(self.choice[rows] == recipe, _FREE_EXCHANGE, _FREE_EXCHANGE / 2)
+        at_recipe = step_s[np.arange(len(recipe)), recipe]
+        is_free = at_recipe <= (1 + bearable) * self.recipe_compute_s[rows]
+        return np.asarray(is_free[:, None] & (np.arange(step_s.shape[1]) != recipe[:, None]))

@@ -46,7 +46,9 @@ class FixedPolicy:
         pinned = jobs[job].pinned if job in jobs else None
         grant = EqualGrants(self._fleet, self._specs.values()).of(self._specs[job])
         setting = pinned or self._settings[job]
-        return Decision(job, setting, grant, Reason("fixed", f"fixed at {setting}"))
+        return Decision(
+            job, setting, grant, Reason("fixed", f"fixed at {setting}"), warrant="rival"
+        )
 
     def observe_step(self, now: float, measurement: Measurement) -> None:
         pass
@@ -63,10 +65,10 @@ class FixedPolicy:
             setting, grant = view.pinned or self._settings[name], grants.of(view.spec)
             if setting != view.current.setting:
                 reason = Reason("fixed", f"fixed at {setting}")
-                decisions.append(Decision(name, setting, grant, reason))
+                decisions.append(Decision(name, setting, grant, reason, warrant="rival"))
             elif is_stale(view.current.grant, grant):
                 reason = Reason("share", "the number of jobs on its links changed")
-                decisions.append(Decision(name, setting, grant, reason))
+                decisions.append(Decision(name, setting, grant, reason, warrant="rival"))
         return decisions
 
     def job_memory(self, job: str) -> bytes:

@@ -1,4 +1,4 @@
-"""Turns a plan into decisions: each job's setting with its grant, and early checkpoints."""
+"""Turns a plan into decisions: each job's setting with its grant."""
 
 from collections.abc import Iterator, Mapping
 
@@ -16,16 +16,12 @@ from cotune.tuning.policy import Decision, JobView
 
 # New versions in one pass that change only a grant. The rest wait for the next.
 _MOST_REGRANTS = 32
-# A divergence undoes all work since the last checkpoint, and any setting may diverge. So no more
-# than this much work is left unsaved, or this share of all so far.
-_UNSAVED_S, _UNSAVED_SHARE = 45.0, 0.1
 
 
 class Granter:
     """Holds for one set of jobs; make another when a job arrives or leaves."""
 
     def __init__(self, fleet: FleetSpec, beliefs: Mapping[str, Belief], ranked: bool) -> None:
-        self._store_pod = fleet.store_pod
         self._beliefs = beliefs
         self._ranked = ranked
         self._shares = EqualGrants(fleet, (belief.spec for belief in beliefs.values()))
@@ -57,19 +53,6 @@ class Granter:
                 reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
                 yield Decision(seat.name, setting, grant, reason, risky)
-            elif self._checkpoint_pays(belief, view):
-                yield Decision(seat.name, held.setting, grant, held.reason, held.risky, True)
-
-    def _checkpoint_pays(self, belief: Belief, view: JobView) -> bool:
-        """One that must cross the spine costs a hundred steps' bytes, so it is left to its time."""
-        memory, store = belief.memory, self._store_pod
-        unsaved_s = (view.step - view.checkpoint_step) * memory.timing.step_s.value
-        return (
-            unsaved_s > max(_UNSAVED_S, _UNSAVED_SHARE * memory.trained_s)
-            and view.spec.mode == "full"
-            and not (view.pinned or view.current.risky)
-            and (store is None or view.spec.pod_sizes.keys() == {store})
-        )
 
 
 def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: float) -> Grant:

@@ -5,6 +5,8 @@ import math
 import numpy as np
 from msgspec import Struct
 
+from cotune.core.configuration import Warrant
+from cotune.core.jobs import JobSpec
 from cotune.tuning.arrays import Grid, Mask
 
 
@@ -17,9 +19,11 @@ class Levers(Struct, frozen=True):
     learning: bool = True
     families: bool = True
     trials: bool = True
+    # Frees the search from the owner's recipe. It gathers no evidence of harm by itself.
+    warrant: Warrant | None = None
 
-    def off_limits(self, grid: Grid) -> Mask:
-        held = np.zeros(len(grid), dtype=bool)
+    def off_limits(self, grid: Grid, spec: JobSpec) -> Mask:
+        held = np.array([not self.warrant and spec.needs_evidence(each) for each in grid.settings])
         for values, wanted in ((grid.bits, self.bits), (grid.accumulation, self.accumulation)):
             if wanted is not None:
                 held |= values != _nearest(set(values.tolist()), wanted)

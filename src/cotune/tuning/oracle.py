@@ -41,6 +41,7 @@ class _Recording:
         return timed._replace(
             log_steps=np.log((steps + 0.1) / (made + 0.1)),
             ruled_out=fails * 1.0,
+            recipe_compute_s=0.0,
             progress=progress,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )
@@ -48,7 +49,7 @@ class _Recording:
 
 class OraclePolicy(SearchPolicy):
     def __init__(self, fleet: FleetSpec, future: Future) -> None:
-        super().__init__(fleet, Levers(learning=False, trials=False))
+        super().__init__(fleet, Levers(learning=False, trials=False, warrant="evidence"))
         self._future = future
         self._recordings: dict[str, _Recording] = {}
 

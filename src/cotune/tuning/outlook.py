@@ -23,3 +23,5 @@ class Outlook(NamedTuple):
     leaving_steps: float
     progress: float
     progress_left: float
+    # A step's compute at the owner's own setting.
+    recipe_compute_s: float

@@ -71,7 +71,8 @@ class PerJobPolicy:
         tuner = self._tuners[job]
         tuner.restart(cause)
         grant = EqualGrants(self._fleet, self._specs.values()).of(self._specs[job])
-        return Decision(job, tuner.setting, grant, Reason("start", f"starts at {tuner.setting}"))
+        reason = Reason("start", f"starts at {tuner.setting}")
+        return Decision(job, tuner.setting, grant, reason, warrant="rival")
 
     def observe_step(self, now: float, measurement: Measurement) -> None:
         self._tuners[measurement.job].observe(measurement)
@@ -87,7 +88,7 @@ class PerJobPolicy:
                 tuner, current = self._tuners[name], view.current
                 grant, reason = tuner.choose(current, grants.of(view.spec))
                 if tuner.setting != current.setting or is_stale(current.grant, grant):
-                    decisions.append(Decision(name, tuner.setting, grant, reason))
+                    decisions.append(Decision(name, tuner.setting, grant, reason, warrant="rival"))
         return decisions
 
     def job_memory(self, job: str) -> bytes:

@@ -1,11 +1,12 @@
 """What the controller asks of a tuning policy."""
 
 from collections.abc import Mapping, Sequence
+from math import inf
 from typing import Protocol
 
 from msgspec import Struct
 
-from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Reason, Setting, Warrant
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 
@@ -24,6 +25,8 @@ class JobView(Struct):
     step: int = 0
     # The step of the newest acknowledged checkpoint, or 0.
     checkpoint_step: int = 0
+    # Above this, bad micro-batches would spoil too many steps, and the controller refuses.
+    largest_accumulation: float = inf
 
 
 class Decision(Struct, frozen=True):
@@ -31,10 +34,10 @@ class Decision(Struct, frozen=True):
     setting: Setting
     grant: Grant
     reason: Reason
-    # The controller holds a risky change back until a recent checkpoint is acknowledged.
+    # The controller holds a risky change back unless a recent checkpoint is acknowledged.
     risky: bool = False
-    # Asks for a checkpoint ahead of time. The rest of the decision may well change nothing.
-    checkpoint: bool = False
+    # Without one, the controller refuses a setting that needs evidence.
+    warrant: Warrant | None = None
 
 
 class Assessment(Struct, frozen=True):

@@ -4,8 +4,9 @@ import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from cotune.core.configuration import Reason, Setting
+from cotune.core.configuration import Reason, Setting, Warrant
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Mask, Reals
@@ -22,9 +23,6 @@ from cotune.tuning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
 from cotune.tuning.trials import begin_trials, continue_trials
 
-# A job's first step is planned as if its links were at least this crowded: a few frugal steps cost
-# little, and a few lavish ones can cost minutes.
-_OPENING_CROWD = 4.0
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 18
 
@@ -46,7 +44,10 @@ class SearchPolicy:
     def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self.retire(now, spec.name)
         grid = self._knowledge.admit(spec, memory).grid
-        self._board.add(Seat(spec.name, grid, self._levers.off_limits(grid)), spine_pods(spec))
+        self._board.add(
+            Seat(spec.name, grid, self._levers.off_limits(grid, spec)), spine_pods(spec)
+        )
+        self._board.recipe[-1] = grid.index.get(spec.default, 0)
         self._granter = self._planner = None
 
     def retire(self, now: float, job: str) -> None:
@@ -71,9 +72,12 @@ class SearchPolicy:
             self._restarted.add(job)
         setting = _forced(belief.spec, view) or self._opening(now, belief)
         reason = Reason("opening", f"{setting} is the best guess for the first steps")
+        if setting == belief.spec.default:
+            reason = Reason("opening", f"{setting} is the owner's own setting")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
-        return Decision(job, setting, self._grants().opening(belief.spec), reason)
+        grant, warrant = self._grants().opening(belief.spec), self._warrant(belief)
+        return Decision(job, setting, grant, reason, warrant=warrant)
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
         if not self._beliefs:
@@ -102,7 +106,8 @@ class SearchPolicy:
             calm = ~is_dwelling(now, news_at)
             idle = [n for n in renewed if n in tunable and n not in moves and calm[board.row[n]]]
             moves.update(begin_trials(planner, self._knowledge, idle))
-        return list(self._grants().decisions(planner, jobs, moves))
+        decisions = self._grants().decisions(planner, jobs, moves)
+        return [replace(each, warrant=self._levers.warrant) for each in decisions]
 
     def job_memory(self, job: str) -> bytes:
         return encode(self._beliefs[job].memory)
@@ -132,17 +137,21 @@ class SearchPolicy:
         return belief.outlook(self._knowledge.micro_batch_s(belief))
 
     def _opening(self, now: float, belief: Belief) -> Setting:
-        board, row, capacity = self._board, self._board.row[belief.spec.name], self._capacity(now)
+        board, row = self._board, self._board.row[belief.spec.name]
         board.update(row, self._outlook(belief))
-        planner = Planner(board, capacity, self._levers.prices)
-        if belief.memory.timing.step_s.count:
-            costs = planner.costs(row)
-        else:
-            crowded = _OPENING_CROWD * (board.uses / capacity).max(axis=1, initial=0.0)
-            pace = np.maximum(planner.congestion.pace, crowded)
-            costs = board.costs(pace, np.zeros_like(pace), slice(row, row + 1))[0]
-        board.choice[row] = costs.argmin()
+        costs = Planner(board, self._capacity(now), self._levers.prices).costs(row)
+        is_new = not (belief.memory.timing.step_s.count or self._levers.warrant)
+        recipe = board.recipe[row]
+        board.choice[row] = recipe if is_new and costs[recipe] < RULED_OUT / 4 else costs.argmin()
         return board.setting(row)
+
+    def _warrant(self, belief: Belief) -> Warrant | None:
+        """For opening at another setting than the owner's, though only at a harmless one."""
+        board, row = self._board, self._board.row[belief.spec.name]
+        if board.seats[row].off_limits[board.recipe[row]]:
+            return "rival"
+        failed = belief.hazards.ruled_out()[board.recipe[row]]
+        return "evidence" if failed else self._levers.warrant
 
     def _restarting(self) -> Mask:
         """For each job, whether it has just restarted, or is diverging and soon will."""
@@ -168,6 +177,7 @@ class SearchPolicy:
             if view := jobs.get(seat.name):
                 given = view.pending or view.current
                 board.choice[row] = seat.grid.index.get(given.setting, 0)
+                board.largest_batch[row] = view.largest_accumulation
                 board.ceiling[row] = given.grant.ceiling
                 board.floor[row] = given.grant.floor * honoured
 
@@ -189,6 +199,8 @@ class SearchPolicy:
         belief, new = self._beliefs[self._board.seats[move.row].name], self._board.setting(move.row)
         if objection := dict(belief.hazards.objections()).get(move.old):
             return Reason(objection.code, f"{objection.text}; {new} is next best")
+        if new == belief.spec.default and move.gain > 0.999:
+            return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
 
     def _grants(self) -> Granter:

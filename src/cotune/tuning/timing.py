@@ -123,14 +123,17 @@ class Timing(Struct, array_like=True):
         """Each setting's time apart from the crossing, and how much of the crossing is hidden."""
         rest_s, hidden_s = self._rest_and_hidden(_STREAMED_SHARE * micro_batch_s * spec.own_codecs)
         codec_s = np.array([self._codec_at(bits, spec.own_codecs) for bits in grid.rungs.tolist()])
+        compute_s = self.compute_s(grid, spec, micro_batch_s, hidden_s)
+        return compute_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
+
+    def compute_s(self, grid: Grid, spec: JobSpec, micro_batch_s: float, hidden_s: float) -> Reals:
         compute_s = max(micro_batch_s, 1e-6) * grid.accumulation
         if self.scatter.count:
             lag_per_scatter = _LAG_PER_SCATTER * math.log(max(spec.workers, 1))
             straggle = min(lag_per_scatter * self.scatter.value, _MOST_STRAGGLE)
             measured = max(1 - straggle * self.inverse_root.value, 0.5)
             compute_s *= measured + straggle / np.sqrt(grid.accumulation)
-        relay_s = _RELAY_SHARE * hidden_s * grid.bits / FULL_BITS
-        return compute_s + relay_s + np.maximum(codec_s[grid.rung_of] + rest_s, -hidden_s), hidden_s
+        return compute_s + _RELAY_SHARE * hidden_s * grid.bits / FULL_BITS
 
     def _rest_and_hidden(self, streamed_s: float) -> tuple[float, float]:
         if not self.exchanges:

@@ -7,15 +7,13 @@ import math
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 
-from msgspec.structs import replace
-
 from cotune.collective.plan import Plan
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Transfer
 from cotune.core.tickets import Address
-from cotune.history.events import CheckpointAcknowledged
+from cotune.history.events import CheckpointAcknowledged, RecipeDeclared
 from cotune.protocol import lead as ledger_side
 from cotune.protocol.messages import Report, Update
 from cotune.protocol.round import Sequel
@@ -61,7 +59,7 @@ class JobLead:
         self._gathering = Gathering(
             self._roster, placement.workers, self._request_generation, self._on_uploaded
         )
-        self._health = Health()
+        self._health = Health(spec.default.accumulation)
         # The answers with which a generation was last requested.
         self._requested_with: list[Present] | None = None
         self._closed_at = math.inf
@@ -164,11 +162,14 @@ class JobLead:
         if answers is None or answers == self._requested_with:
             return
         self._requested_with = answers
-        spec = replace(self._spec, pod_sizes=dict(Counter(answer.pod for answer in answers)))
+        spec = self._spec_for(answers)
         token = self._randomness.getrandbits(63)
         after = max(answer.last_generation for answer in answers)
         cause = self._roster.cause
         self._perform(self._lead.request_generation(self._clock(), spec, cause, token, after))
+
+    def _spec_for(self, answers: list[Present]) -> JobSpec:
+        return self._spec.placed(dict(Counter(answer.pod for answer in answers)))
 
     def _begin(self, begin: ledger_side.Begin) -> None:
         answers = self._roster.gathered()
@@ -179,6 +180,8 @@ class JobLead:
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         self._enter(generation, step)
         self._health.begin(step)
+        spec = self._spec_for(answers)
+        self._recorder.record(RecipeDeclared, generation, spec.default, spec.harmless)
         level = logging.INFO if self._roster.cause == "first" else logging.WARNING
         _log.log(
             level, "generation %d resumes after step %d: %s", generation, step, self._roster.why

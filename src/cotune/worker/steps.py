@@ -83,6 +83,7 @@ class Generation:
             applied.digest,
             foreign_stamps,
             skipped=bool(commit.non_finite_ranks),
+            warrant=configuration.warrant,
         )
         if self._lead:
             self._lead.applied(configuration.setting, self._clock() - began, applied)

@@ -88,7 +88,7 @@ def main(
     target_loss: float | None = None,
     max_batches: Annotated[int, typer.Option(help="Give up after this many batches.")] = 20_000,
     pin: Annotated[tuple[float, int] | None, typer.Option(metavar="BITS ACCUMULATION")] = None,
-    min_bits: float = 0.0,
+    min_bits: float | None = None,
     max_accumulation: int | None = None,
     weight: float = 1.0,
     family: str | None = None,

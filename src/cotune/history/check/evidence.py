@@ -12,6 +12,7 @@ from cotune.history.events import (
     Event,
     GenerationEntered,
     GrantHeard,
+    RecipeDeclared,
     RoundApplied,
     RunStarted,
     SpineCounted,
@@ -30,6 +31,8 @@ class JobEvidence:
     entered: list[GenerationEntered] = field(default_factory=list)
     acknowledged: list[CheckpointAcknowledged] = field(default_factory=list)
     heard: list[GrantHeard] = field(default_factory=list)
+    # By generation.
+    recipes: dict[int, RecipeDeclared] = field(default_factory=dict)
     # By pod.
     counted: dict[int, list[SpineCounted]] = field(default_factory=lambda: defaultdict(list))
     # By generation and rank, in the order of that worker's log.
@@ -76,6 +79,8 @@ def gather(events: Iterable[Event]) -> list[JobEvidence]:
                 jobs[event.job].entered.append(event)
             case CheckpointAcknowledged():
                 jobs[event.job].acknowledged.append(event)
+            case RecipeDeclared():
+                jobs[event.job].recipes[event.generation] = event
             case RunStarted():
                 run = event
     ledger_was_read = run is not None or any(job.saved for job in jobs.values())

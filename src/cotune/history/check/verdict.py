@@ -4,7 +4,9 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-Promise = Literal["one-version", "saved-first", "never-guessed", "checkpoints", "send-rate"]
+Promise = Literal[
+    "one-version", "saved-first", "never-guessed", "checkpoints", "send-rate", "no-harm"
+]
 
 # Each promise, and the unit in which its evidence is counted.
 PROMISES: dict[Promise, tuple[str, str]] = {
@@ -16,6 +18,7 @@ PROMISES: dict[Promise, tuple[str, str]] = {
         "checkpoints and restores",
     ),
     "send-rate": ("No job exceeds its grant for longer than one interval", "byte counts"),
+    "no-harm": ("No setting that can hurt runs without a warrant", "rounds matched to a recipe"),
 }
 
 

@@ -1,0 +1,198 @@
+"""No harm by default: a script's own options, under the real controller and lead."""
+
+import random
+from collections import Counter
+
+import pytest
+import torch
+from torch.optim.lr_scheduler import CosineAnnealingLR
+from torch.utils.data import DataLoader
+
+from cotune.control.rules import LONGEST_TRIAL_S
+from cotune.control.work import Pin
+from cotune.core.configuration import Setting
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
+from cotune.protocol.round_health import Health
+from cotune.torch import Job
+from cotune.tuning.policies import make_policy
+from cotune.tuning.policy import Decision
+from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
+from tests.pytorch.toys import Line
+
+TWO_PODS, ONE_POD = {0: 1, 1: 1}, {0: 2}
+MICRO_BATCH_S, GRADIENT_BYTES = 0.25, 4_000_000
+# The time that a gradient takes to cross at 32 bits.
+IDLE_S, CONGESTED_S = 0.002, 40.0
+
+
+def declared(pods=TWO_PODS, scheduler=False, **options):
+    """What a script with these options tells the controller."""
+    model = Line((1000, GRADIENT_BYTES // 4000))
+    optimizer = torch.optim.AdamW(model.parameters())
+    if scheduler:
+        options["scheduler"] = CosineAnnealingLR(optimizer, 100)
+    return Job(model, optimizer, DataLoader(range(400), 4), **options)._spec.placed(pods)
+
+
+class Run:
+    """A job under `joint`, whose gradient is so noisy that a larger batch always looks good."""
+
+    def __init__(self, spec, crossing_s, bad_share=0.0, seed=0):
+        self.capacity = GRADIENT_BYTES / crossing_s
+        fleet = FleetSpec(tuple(LinkSpec(pod, self.capacity) for pod in (0, 1)))
+        self.world = World(fleet, make_policy=lambda: make_policy("joint", fleet))
+        self.job = Runner(self.world, spec)
+        self.world.runners.append(self.job)
+        self.job.request()
+        self.world.settle()
+        self.health = Health(spec.default.accumulation)
+        self.bad_share, self.random = bad_share, random.Random(seed)
+        self.steps, self.batches, self.snapshots = [], 0, 0
+
+    def train(self, steps, floor=0.0):
+        world, job = self.world, self.job
+        for _ in range(steps):
+            step = self._measure(floor)
+            self.steps.append(step)
+            world.now += step.step_s
+            self.snapshots += job.lead.snapshot_due(world.now, step.step, every=1e9)
+            job.configuration, job.step_number = job.lead.announce(step.step + 1), step.step + 1
+            job.do(job.lead.committed(world.now, step))
+            assert self.health.diverged(step) is None
+            for pod in (0, 1):
+                world.controller.link_sample(world.now, LinkSample(pod, 1.0, 0.0, 0.0))
+            world.settle()
+            world.tick()
+            world.settle()
+        return [step.setting for step in self.steps]
+
+    def _measure(self, floor):
+        spec, ran = self.job.spec, self.job.configuration
+        bits, accumulation = ran.setting.bits, ran.setting.accumulation
+        sent = round(GRADIENT_BYTES * bits / 32) * (len(spec.pod_sizes) > 1)
+        compute_s, busy_s = MICRO_BATCH_S * accumulation, sent / self.capacity
+        bad = any(self.random.random() < self.bad_share for _ in range(2 * accumulation))
+        self.batches += accumulation * (not bad)
+        loss = max(1 + 40 / (100 + self.batches) ** 0.5, floor) + self.random.gauss(0, 0.002)
+        signals = Signals(None) if bad else Signals(loss, 500.0)
+        where = spec.name, ran.generation, self.job.step_number, ran.version, ran.setting
+        transfers = (Transfer(0, sent, busy_s),) if sent else ()
+        return Measurement(*where, compute_s + busy_s, compute_s, 0, transfers, signals, bad)
+
+
+FINITE = [{"scheduler": True}, {"lr": lambda seen: 0.1}, {"epochs": 50}, {"max_samples": 10**6}]
+
+
+@pytest.mark.parametrize("target", [None, 1.1])
+@pytest.mark.parametrize("schedule", FINITE, ids=lambda options: next(iter(options)))
+def test_a_finite_schedule_keeps_its_batch_and_at_least_4_bits(schedule, target):
+    run = Run(declared(accumulation=2, target_loss=target, **schedule), CONGESTED_S)
+    settings = run.train(40)
+    assert settings[0] == Setting(32, 2) and settings[-1] == Setting(4, 2)
+    assert all(each.bits >= 4 and each.accumulation == 2 for each in settings)
+
+
+@pytest.mark.parametrize(
+    ("word", "fewest_bits", "largest"),
+    [({"min_bits": 0.5}, 0.5, 1), ({"max_accumulation": 4}, 4, 4), ({"max_global_batch": 8}, 4, 2)],
+)
+def test_the_owners_word_allows_what_it_names_and_no_more(word, fewest_bits, largest):
+    settings = Run(declared(epochs=50, **word), 100 * CONGESTED_S).train(40)
+    assert settings[0] == Setting(32, 1)
+    assert min(each.bits for each in settings) == fewest_bits
+    assert max(each.accumulation for each in settings) == largest
+
+
+@pytest.mark.parametrize("pods", [TWO_PODS, ONE_POD], ids=["idle-link", "one-pod"])
+@pytest.mark.parametrize(
+    "options", [{}, {"target_loss": 1.1}, {"epochs": 9, "min_bits": 0, "max_accumulation": 32}]
+)
+def test_where_the_exchange_costs_no_time_a_job_trains_as_written(pods, options):
+    assert set(Run(declared(pods, accumulation=2, **options), IDLE_S).train(100)) == {
+        Setting(32, 2)
+    }
+
+
+def test_a_loss_that_levels_off_under_the_owners_schedule_changes_nothing():
+    run = Run(declared(scheduler=True, target_loss=1.1), IDLE_S)
+    assert set(run.train(1500, floor=3.5)) == {Setting(32, 1)}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed):
+    clean = Run(declared(target_loss=1.01), CONGESTED_S).train(100)
+    assert max(each.accumulation for each in clean) == 32
+    run = Run(declared(target_loss=1.01), CONGESTED_S, bad_share=0.02, seed=seed)
+    run.train(400)
+    taken = Counter()
+    for step in run.steps:
+        taken[step.skipped] += step.setting.accumulation
+    assert taken[True] < 0.25 * taken.total()
+
+
+def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
+    run = Run(declared(target_loss=1.01), CONGESTED_S)
+    assert run.train(60)[-1].accumulation == 32
+    run.bad_share = 1.0
+    with pytest.raises(AssertionError, match="training diverged"):
+        run.train(15)
+    assert run.steps[-1].setting.accumulation == 1
+
+
+def test_the_tuner_asks_for_no_checkpoint():
+    run = Run(declared(target_loss=1.01, min_bits=0), CONGESTED_S)
+    run.train(200)
+    assert run.world.now > 300 and not run.snapshots
+
+
+def test_a_job_tells_how_long_its_schedule_is():
+    assert not declared(target_loss=1).finite
+    assert declared(scheduler=True).length is None
+    assert declared(accumulation=3, epochs=2, max_samples=100).length == 9
+
+
+@pytest.mark.parametrize("warrant", [None, "pin", "pending", "evidence"])
+def test_no_policy_can_give_a_setting_that_may_hurt_without_evidence(warrant):
+    world = World()
+    job = world.start(harmless=(FAST,))
+    world.change(job, FAST)
+    world.wishes["job"] = Decision("job", BAD, OPEN, WHY, warrant=warrant)
+    world.tick()
+    world.settle()
+    expected = (BAD, "evidence") if warrant == "evidence" else (FAST, None)
+    assert (world.newest().setting, world.newest().warrant) == expected
+
+
+def test_no_policy_can_open_a_job_away_from_its_recipe_without_evidence():
+    world = World()
+    world.wishes["job"] = Decision("job", FAST, OPEN, WHY)
+    assert world.start().ran == [(1, 1, SAFE)]
+
+
+def test_an_operators_pin_warrants_a_setting_only_while_it_lasts():
+    world = World()
+    job = world.start(harmless=())
+    for pinned, expected in [(BAD, (BAD, "pin")), (None, (SAFE, None))]:
+        world.command(Pin("job", pinned))
+        world.settle()
+        job.step(3)
+        world.settle()
+        assert (job.configuration.setting, job.configuration.warrant) == expected
+
+
+@pytest.mark.parametrize("failovers", [False, True])
+def test_a_risky_setting_holds_checkpoints_back_only_for_a_while(failovers):
+    world = World()
+    job = world.start()
+    world.change(job, BAD, risky=True)
+    began = world.now
+    while not job.lead.snapshot_due(world.now, job.step_number - 1, every=0):
+        assert world.now - began < LONGEST_TRIAL_S + 60
+        job.step(10)
+        if failovers:
+            world.elect()
+        world.settle()
+        world.tick()
+        world.settle()
+    assert world.now - began > LONGEST_TRIAL_S and job.configuration.setting == SAFE
