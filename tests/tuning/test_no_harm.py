@@ -31,7 +31,8 @@ def declared(pods=TWO_PODS, scheduler=False, **options):
     model = Line((1000, GRADIENT_BYTES // 4000))
     optimizer = torch.optim.AdamW(model.parameters())
     if scheduler:
-        options["scheduler"] = CosineAnnealingLR(optimizer, 100)
+        schedule = CosineAnnealingLR(optimizer, 100)
+        options["scheduler"] = None if scheduler == "kept by the script" else schedule
     return Job(model, optimizer, DataLoader(range(400), 4), **options)._spec.placed(pods)
 
 
@@ -91,6 +92,11 @@ def test_a_finite_schedule_keeps_its_batch_and_at_least_4_bits(schedule, target)
     settings = run.train(40)
     assert settings[0] == Setting(32, 2) and settings[-1] == Setting(4, 2)
     assert all(each.bits >= 4 and each.accumulation == 2 for each in settings)
+
+
+@pytest.mark.parametrize("options", [{}, {"target_loss": 1.1, "scheduler": "kept by the script"}])
+def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_too(options):
+    assert {each.accumulation for each in Run(declared(**options), CONGESTED_S).train(40)} == {1}
 
 
 @pytest.mark.parametrize(

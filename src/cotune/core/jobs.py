@@ -27,7 +27,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     default: Setting
     # The offered settings that need no evidence. The owner's own never does.
     harmless: tuple[Setting, ...] = ()
-    # The job ends, or its learning rate runs down, by a count of data.
+    # The job may end, or its learning rate run down, before it reaches a target.
     finite: bool = False
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None

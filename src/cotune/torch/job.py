@@ -26,7 +26,7 @@ from cotune.torch.engine import Engine
 from cotune.torch.gradients import Gradients
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.limits import Limits, require_mode, require_positive
+from cotune.torch.limits import Limits, is_finite, require_mode, require_positive
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.plain import Alone, OnDDP
 from cotune.torch.schedule import Scaling, Schedule
@@ -93,7 +93,7 @@ class Job(Generic[Batch]):
         self._placement = launch.placement(checkpoint_every)
         batch_size = getattr(loader, "batch_size", None)
         global_micro_batch = batch_size and batch_size * self.workers
-        finite = any(end is not None for end in (scheduler, lr, epochs, max_samples))
+        finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples)
         limits = Limits(
             accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
         )

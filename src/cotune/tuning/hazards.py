@@ -45,8 +45,7 @@ class Hazards:
     def check_for_stall(self) -> bool:
         """Judge the newest blocks. Returns whether that changed anything."""
         memory, phase = self._memory, phase_of(self._memory.progress)
-        spec = self._spec
-        if memory.setting == spec.default and (spec.finite or spec.target_loss is None):
+        if self._spec.finite and memory.setting == self._spec.default:
             return False  # The owner's own run may well level off.
         earlier = sum(each.kind == "stalled" and each.phase > phase - 1 for each in memory.failures)
         self._distrust_unproven()
