@@ -21,6 +21,14 @@ def free_port():
         return probe.getsockname()[1]
 
 
+def agreed_port():
+    """For one more job among workers that have a process group; it also waits for them all."""
+    torch.distributed.barrier()
+    port = [str(free_port())]
+    torch.distributed.broadcast_object_list(port)
+    return port[0]
+
+
 class Launcher:
     """engine: `ddp` is the off switch; `cotune` is our exchange, with a pod for each worker."""
 

@@ -2,19 +2,27 @@
 
 import os
 import random
+from dataclasses import dataclass
 
 import numpy as np
 import pytest
 import torch
-from hypothesis import given
+import torch.distributed as dist
+from hypothesis import given, settings
 from hypothesis import strategies as st
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, Subset
+from torch.utils.data import (
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
+)
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
 from cotune.torch.data import Batches
-from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import classifier, points, train, weights
+from tests.pytorch.launching import Launcher, agreed_port
+from tests.pytorch.toys import classifier, line_updates, points, train, weights
 
 SAMPLES = 60
 
@@ -33,51 +41,100 @@ class OwnBatchSampler:
         yield from (order[i : i + 7] for i in range(0, SAMPLES, 7))
 
 
-def loader(kind, rank, workers):
+def loader(kind, rank, workers, size=4):
     data = range(SAMPLES)
     options = {
-        "shuffled": {"batch_size": 4, "shuffle": True},
-        "generator": {"batch_size": 4, "shuffle": True, "generator": torch.Generator()},
-        "distributed": {"batch_size": 4, "sampler": DistributedSampler(data, workers, rank)},
+        "shuffled": {"batch_size": size, "shuffle": True},
+        "generator": {"batch_size": size, "shuffle": True, "generator": torch.Generator()},
+        "distributed": {"batch_size": size, "sampler": DistributedSampler(data, workers, rank)},
         "batch-sampler": {"batch_sampler": OwnBatchSampler()},
-        "iterable": {"batch_size": 4},
+        "iterable": {"batch_size": size},
     }[kind]
     return DataLoader(
         OwnPart(rank, workers) if kind == "iterable" else data, **options, collate_fn=list
     )
 
 
-def epoch_order(kind, workers, epoch, plan):
-    """`plan` gives each step's accumulation, and which ranks restart before it."""
-    ranks, taken, position = [None] * workers, [], 0
-    for accumulation, restarted in [*plan, (SAMPLES, ())]:
-        for rank in range(workers):
-            if ranks[rank] is None or rank in restarted:
-                ranks[rank] = Batches(loader(kind, rank, workers), rank, workers, 0, None)
-            ranks[rank].seek(epoch, position)
-        taken += [s for _ in range(accumulation) for r in ranks if r.more for s in r.take()]
-        position += accumulation * workers
-    return taken
+def epoch_order(kind, plan):
+    """The second epoch. Before each step of `plan`, the job restarts with its workers and batch."""
+    torch.manual_seed(0), random.seed(0)
+    saved, taken, epoch, position = [], [], 0, 0
+    for workers, size, accumulation in [(*plan[0][:2], SAMPLES), *plan, (*plan[-1][:2], SAMPLES)]:
+        ranks = [
+            Batches(loader(kind, r, workers, size), r, workers, None, None) for r in range(workers)
+        ]
+        for rank, batches in enumerate(ranks if saved else ()):
+            batches.load_state_dict(saved[rank if rank < len(saved) else 0])
+        offer = ranks[0].offer()
+        for batches in ranks:
+            batches.adopt(offer)
+            batches.seek(epoch, position)
+        samples = [s for _ in range(accumulation) for r in ranks if r.more for s in r.take()[0]]
+        taken.append(samples)
+        position += ranks[0].span(accumulation)
+        if epoch == 0:
+            epoch, position = 1, 0
+            ranks[0].adopt(ranks[0].offer())
+        saved = [batches.state_dict() for batches in ranks]
+    second = [sample for samples in taken[1:] for sample in samples]
+    assert second != taken[0]
+    return second
 
 
+@settings(max_examples=40)
 @given(
     kind=st.sampled_from(["shuffled", "generator", "distributed", "batch-sampler", "iterable"]),
     workers=st.integers(1, 4),
-    plan=st.lists(st.tuples(st.integers(1, 4), st.sets(st.integers(0, 3))), max_size=4),
+    accumulations=st.lists(st.integers(1, 4), min_size=1, max_size=4),
 )
-def test_each_sample_comes_once_in_one_order(kind, workers, plan):
-    second = epoch_order(kind, workers, 1, plan)
+def test_each_sample_comes_once_in_one_order(kind, workers, accumulations):
+    second = epoch_order(kind, [(workers, 4, accumulation) for accumulation in accumulations])
     assert sorted(second) == list(range(SAMPLES))
-    assert second == epoch_order(kind, workers, 1, [])
-    assert second != epoch_order(kind, workers, 0, [])
+    assert second == epoch_order(kind, [(workers, 4, SAMPLES)])
+
+
+@settings(max_examples=60)
+@given(
+    kind=st.sampled_from(["shuffled", "generator", "distributed", "batch-sampler"]),
+    plan=st.lists(
+        st.tuples(st.integers(1, 4), st.integers(1, 7), st.integers(1, 2)), min_size=2, max_size=4
+    ),
+)
+def test_each_sample_comes_once_under_other_batch_sizes_and_numbers_of_workers(kind, plan):
+    assert sorted(epoch_order(kind, plan)) == list(range(SAMPLES))
+
+
+@pytest.mark.parametrize(
+    ("then", "why"), [((2, 5, 1), "batch size was 4, not 5"), ((3, 4, 1), "2 ways, not 3")]
+)
+def test_a_stream_cannot_be_cut_anew_in_mid_epoch(then, why):
+    with pytest.raises(InputError, match=why):
+        epoch_order("iterable", [(2, 4, 1), then])
 
 
 def test_going_back_offers_the_same_samples_again():
-    batches = Batches(loader("shuffled", 0, 1), 0, 1, 0, None)
+    batches = Batches(loader("shuffled", 0, 1), 0, 1, None, None)
     batches.seek(0, 0)
-    first = [batches.take() for _ in range(SAMPLES // 4)]
-    batches.seek(0, 12)
-    assert [batches.take() for _ in range(3)] == first[12:]
+    assert batches.more and batches.take()
+    saved = batches.state_dict()
+    rest = [batches.take() for _ in range(SAMPLES) if batches.more]
+    batches.load_state_dict(saved)
+    batches.seek(0, 4)
+    assert [batches.take() for _ in range(SAMPLES) if batches.more] == rest
+
+
+class Unrepeatable:
+    def __iter__(self):
+        return iter(random.SystemRandom().sample(range(SAMPLES), SAMPLES))
+
+
+def test_an_order_that_cannot_be_repeated_is_refused():
+    batches = Batches(DataLoader(range(SAMPLES), 8, sampler=Unrepeatable()), 0, 1, None, None)
+    batches.seek(0, 0)
+    assert batches.more and batches.take()
+    batches.load_state_dict(batches.state_dict())
+    with pytest.raises(InputError, match="does not repeat the order"):
+        batches.seek(0, 8)
 
 
 def resumable(folder, resume, loader_workers=0):
@@ -88,7 +145,7 @@ def resumable(folder, resume, loader_workers=0):
     job = Job(model, optimizer, data, epochs=2, scheduler=scheduler, resume=resume and folder)
 
     def export(result):
-        if result.step == 16 and job.rank == 0 and not resume:
+        if result.step == 16 and not resume:
             job.export(folder)
 
     return [result.step for result in train(job, model, export)], weights(model)
@@ -112,16 +169,48 @@ def test_a_damaged_or_foreign_export_is_refused(tmp_path):
         resumable(tmp_path, True)
 
 
-def train_on_own_half(sharded):
-    model = classifier()
-    half = Subset(points().dataset, range(int(os.environ["RANK"]), 100, 2))
-    job = Job(
-        model, torch.optim.SGD(model.parameters()), DataLoader(half, 5), epochs=1, sharded=sharded
+@dataclass
+class Record:
+    number: torch.Tensor
+
+
+class Sealed(Record):
+    def __reduce__(self):
+        raise TypeError
+
+
+def train_on_own_half(kind, sharded):
+    rank, whole = int(os.environ["RANK"]), torch.arange(100.0)
+    mine, sampler = whole[rank::2], None
+    if kind in ("records", "sealed"):
+        mine = list(map(Record if kind == "records" else Sealed, mine))
+    elif kind == "same start":
+        mine = torch.cat([torch.zeros(40), mine[:10]])
+    elif kind == "sampler":
+        mine, sampler = whole, SubsetRandomSampler(range(rank, 100, 2))
+    elif kind == "generator":
+        generator = torch.Generator().manual_seed(rank)
+        mine, sampler = whole, WeightedRandomSampler([1] * 100, 50, generator=generator)
+    loader = DataLoader(mine, 5, sampler=sampler, collate_fn=lambda samples: [1] * len(samples))
+    try:
+        return line_updates(loader, {"sharded": sharded})[-1][0].samples_seen
+    except InputError as error:
+        return "pass sharded=True" in str(error) and "refused"
+
+
+def train_on_own_halves():
+    dist.init_process_group("gloo")
+    outcomes = set()
+    for kind in "tensors", "records", "sealed", "same start", "sampler", "generator":
+        for sharded in None, True:
+            os.environ["COTUNE_PORT"] = agreed_port()
+            outcomes.add((sharded, train_on_own_half(kind, sharded)))
+    return outcomes
+
+
+@pytest.mark.parametrize("engine", ["cotune", "ddp"])
+def test_data_that_is_already_split_is_never_split_again(tmp_path, engine):
+    assert (
+        Launcher(tmp_path, engine).run(train_on_own_halves)
+        == [{(None, "refused"), (True, 100)}] * 2
     )
-    return train(job, model)[-1].samples_seen
-
-
-def test_data_that_is_already_split_is_never_split_again(tmp_path):
-    with pytest.raises(RuntimeError, match="pass sharded=True"):
-        Launcher(tmp_path, "cotune").run(train_on_own_half, None)
-    assert Launcher(tmp_path, "cotune").run(train_on_own_half, True) == [100, 100]

@@ -108,4 +108,9 @@ class Toy:
 
     async def adopt_weights(self):
         self.state.weights = int(self.result[0])
+
+    async def offer_start(self):
+        return None
+
+    async def adopt_start(self, offer):
         return self.state.weights

@@ -133,6 +133,7 @@ class Round:
             total.result_finite,
             switch_to=None if following.version == self.stamp.version else following,
             snapshot=snapshot,
+            offer=total.offer[1] if total.offer else b"",
         )
         return self._on_commit(commit)
 
@@ -195,4 +196,5 @@ def combine(votes: Sequence[Ready]) -> Ready:
         max(vote.compute_s for vote in votes),
         max(vote.codec_s for vote in votes),
         tuple(chain.from_iterable(vote.transfers for vote in votes)),
+        min((vote.offer for vote in votes if vote.offer), default=None),
     )

@@ -30,6 +30,8 @@ class Ready(Message, frozen=True):
     codec_s: float = 0.0
     # One for each gateway.
     transfers: tuple[Transfer, ...] = ()
+    # The lowest rank of the subtree that has something for all workers, and what it has.
+    offer: tuple[int, bytes] | None = None
 
 
 class Objection(Message, frozen=True):
@@ -48,6 +50,7 @@ class Committed(Message, frozen=True):
     result_finite: bool = True
     switch_to: Configuration | None = None
     snapshot: bool = False
+    offer: bytes = b""
 
 
 class Aborted(Message, frozen=True):

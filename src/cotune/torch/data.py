@@ -1,199 +1,285 @@
-"""The user's loader, made resumable: a position names the same micro-batches after any restart."""
+"""The script's loader, read as its own loop would read it, and made resumable."""
 
-import random
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
-from itertools import count, islice
-from typing import Any, Generic, TypeVar
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Sized
+from itertools import chain, islice
+from typing import Any, Generic, TypeVar, cast
 
-import numpy as np
-import torch
-import xxhash
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
 
 from cotune.core.errors import InputError
+from cotune.torch import contents
+from cotune.torch.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
+from cotune.torch.generators import Generators, States, mix, parts_of
+from cotune.torch.loading import Loading, Processes
+from cotune.torch.order import Draws, Order
 
 Batch = TypeVar("Batch")
 
-# Samplers may be endless, so their indices are drawn this many batches at a time.
-DRAWN_AT_ONCE = 1024
+SAMPLES_COMPARED = 16
+SAY_IF_SHARDED = (
+    "pass sharded=True if each holds its own part, or sharded=False if they hold the same samples "
+    "in the same order and only augment them apart"
+)
 
 
 class Batches(Generic[Batch]):
-    """This worker's micro-batches, read one ahead so that the last of an epoch is known.
+    """This worker's micro-batches.
 
-    A position counts the micro-batches that all workers together have taken in an epoch.
+    A position is how much of the epoch's order is done, by all workers together: in samples, or in
+    batches if the loader has no batch size. `others` may hold more generators to save.
     """
 
     def __init__(
-        self, loader: Iterable[Batch], rank: int, workers: int, seed: int, sharded: bool | None
+        self,
+        loader: Iterable[Batch],
+        rank: int,
+        workers: int,
+        seed: int | None,
+        sharded: bool | None,
+        others: Iterable[object] = (),
     ) -> None:
         if isinstance(loader, Iterator):
             raise InputError("the loader can be read only once; pass a DataLoader or a list")
+        self._loader = cast(Any, loader)
         self._rank, self._workers, self._seed = rank, workers, seed
-        self._user_loader = self._loader = loader
-        self._indices: _Indices | None = None
-        if _is_indexed(loader):
-            assert isinstance(loader, DataLoader)
-            self._indices = _Indices(loader, seed)
-            self._loader = _reading(loader, self._indices)
-        if sharded is None:
-            distributed = any(isinstance(part, DistributedSampler) for part in _parts(loader))
-            self._sharded = distributed or self._indices is None
-        else:
-            self._sharded = sharded
+        stock = isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
+        self._indexed = stock and not isinstance(self._loader.dataset, IterableDataset)
+        copied = self._indexed or (stock and self._loader.persistent_workers)
+        self._loading = Loading(self._loader) if copied else None
+        self._layout = Layout(rank, workers, _batch_size(loader))
+
+        parts = parts_of(loader, "loader")
+        for number, other in enumerate(others):
+            parts |= parts_of(other, f"other {number}", depth=1)
+        self._generators = Generators(parts)
+        if seed is not None:
+            self._generators.restore(Generators({}).from_seed(seed % 2**32))
+        self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
+
+        self._interleaved = any(isinstance(part, DistributedSampler) for part in parts.values())
+        self._sharded = self._interleaved or not self._indexed if sharded is None else sharded
+        self._dealt = not self._sharded and workers > 1
+        self._guessed = sharded is None
         # Equal on all workers if they hold the same data, which dealing it out assumes.
-        guessed_shared = sharded is None and not self._sharded and workers > 1
-        self.fingerprint = self._first_sample_digest() if guessed_shared else 0
-        self._epoch, self._position = -1, 0
-        self._stream: Iterator[Batch] = iter(())
-        self._ahead: list[Batch] = []
+        self.fingerprint = 0
+        self._data_digest: int | None = None
+
+        self._epoch: int | None = None
+        self._draws: Draws | None = None
+        self._next_opening: States = {}
+        # What a checkpoint gave. It waits for the first step, as the script may draw until then.
+        self._loaded: Mapping[str, Any] | None = None
+        self._mine: Iterator[Any] = iter(())
+        # Batches, or their indices: those read but not yet taken, and those not yet being loaded.
+        self._ahead: deque[Any] = deque()
+        self._unfed: deque[Any] = deque()
+        self._batches: Iterator[Batch] = iter(())
 
     @property
     def more(self) -> bool:
-        return bool(self._ahead)
+        return bool(self._ahead) or self._read()
 
-    def seek(self, epoch: int, position: int) -> None:
-        ran_out = not self.more and position >= self._position
-        if epoch == self._epoch and (position == self._position or ran_out):
-            return
-        self._epoch, self._position = epoch, position
-        for part in _parts(self._user_loader):
+    def take(self) -> tuple[Batch, int]:
+        """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
+        item = self._ahead.popleft()
+        batch = next(self._batches) if self._indexed else item
+        if self._indexed and self._loader.batch_sampler is not None and isinstance(item, Sized):
+            return batch, len(item)
+        return batch, contents.rows(batch) or 1
+
+    def span(self, accumulation: int) -> int:
+        """How far a step moves the position."""
+        return accumulation * self._workers * (self._layout.batch_size or 1)
+
+    def seek(self, epoch: int, position: int) -> int:
+        """Call it before each step. Returns the position, which format 1 kept in batches."""
+        if self._loaded is not None:
+            position = self._take_up(self._loaded["bookmark"], epoch, position)
+        if epoch != self._epoch:
+            self._open(epoch, position)
+        return position
+
+    def offer(self) -> States:
+        """Dealt batches need one order, though the ranks' generators may differ."""
+        if not self._dealt:
+            return {}
+        if self._loaded is None or self._loaded["bookmark"] is None:
+            return self._generators.capture()
+        saved = Bookmark.unpack(self._loaded["bookmark"])
+        return saved.next_opening or saved.generators
+
+    def adopt(self, opening: States) -> None:
+        self._next_opening = opening
+
+    def state_dict(self) -> Mapping[str, Any]:
+        if self._loaded is not None:
+            return self._loaded
+        processes = self._loading.processes if self._loading else Processes()
+        states, opening = self._generators.capture(), self._next_opening
+        mark = Bookmark(self._layout, self._origins, states, self._draws, opening, processes)
+        return {"bookmark": mark.pack()}
+
+    def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
+        self._loaded = state or {"bookmark": None}
+
+    def _take_up(self, saved: bytes | None, epoch: int, position: int) -> int:
+        self._loaded = self._epoch = self._data_digest = None
+        if saved is None:
+            return self._take_up_format_1(epoch, position)
+        mark = Bookmark.unpack(saved)
+        apart = set()
+        if mark.layout.rank != self._rank:
+            apart = mark.lend(self._generators, self._origins, self._rank)
+        if position:
+            assert mark.draws
+            self._fit(mark.layout, mark.draws, apart)
+        self._origins, self._draws = mark.origins, mark.draws
+        self._generators.restore(mark.generators)
+        if self._loading:
+            self._loading.restart(mark.processes)
+        return position
+
+    def _take_up_format_1(self, epoch: int, position: int) -> int:
+        reader = None if self._indexed else self._rank * self._sharded
+        self._draws = format_1_draws(self._generators, self._seed or 0, epoch, reader)
+        if epoch or position:  # Or else the job would draw its first numbers again.
+            label = mix(epoch, position)
+            self._generators.restore(self._generators.branches(self._generators.capture(), label))
+            self._next_opening = self._generators.branches(self._next_opening, label)
+        if self._loading:
+            self._loading.restart(Processes())
+        return position * (self._layout.batch_size or 1)
+
+    def _fit(self, then: Layout, draws: Draws, apart: set[str]) -> None:
+        """Refuses to go on in mid-epoch unless the samples that are done can be told."""
+        now = self._layout
+        rebatched = then.batch_size != now.batch_size
+        can_rebatch = self._indexed and then.batch_size and now.batch_size and not draws.jumps
+        if rebatched and not can_rebatch:
+            raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
+        if self._sharded and not (self._interleaved and self._indexed):
+            if then.workers != now.workers:
+                raise refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
+            if apart & draws.drawn_from:
+                raise refuse_mid_epoch(f"lacks rank {now.rank}'s order (export on every rank)")
+        elif self._sharded and then.workers != now.workers and not now.batch_size:
+            raise refuse_mid_epoch(f"was batched for {then.workers} workers, not {now.workers}")
+        if rebatched or (self._sharded and then != now):
+            draws.reads, draws.digest = 0, None
+
+    def _open(self, epoch: int, position: int) -> None:
+        self._epoch, self._batches = epoch, iter(())
+        self._ahead.clear()
+        self._unfed.clear()
+        before = self._generators.capture()
+        for part in _epoch_parts(self._loader):
             if hasattr(part, "set_epoch"):
                 part.set_epoch(epoch)
+        if position:
+            self._generators.restore(before)
+        else:
+            opening = self._generators.capture()
+            if self._dealt:  # What set_epoch has seeded stays so.
+                unseeded = {name for name in before if opening[name] == before[name]}
+                opening |= {n: state for n, state in self._next_opening.items() if n in unseeded}
+            self._draws = Draws(opening)
+        assert self._draws
+        if self._dealt:
+            self._draws.private = set(before)
+        order = self._order(self._draws, epoch, resumed=position > 0)
         if self._sharded:
-            first, stride = position // self._workers, 1
-        else:
-            first, stride = position + self._rank, self._workers
-        if self._indices is not None:
-            self._indices.select(epoch, first, stride)
-            self._stream = self._seeded_reads(epoch, count(first, stride))
-        else:
-            self._stream = islice(self._seeded_reads(epoch, count()), first, None, stride)
-        self._ahead = list(islice(self._stream, 1))
+            position = -((self._rank - position) // self._workers)
+        self._mine = self._skip(order, position)
+        order.replaying = False
+        if self._dealt:
+            self._mine = self._deal(self._mine)
+        if self._indexed and self._loading:
+            self._batches = self._loading.indexed(self._feed())
 
-    def take(self) -> Batch:
-        """The next micro-batch. Seeds PyTorch, so that dropout too repeats after a restart."""
-        batch = self._ahead.pop()
-        self._ahead.extend(islice(self._stream, 1))
-        _seed_torch(self._seed, "compute", self._epoch, self._position + self._rank)
-        self._position += self._workers
-        return batch
+    def _order(self, draws: Draws, epoch: int, resumed: bool) -> Order:
+        """Draws from the generators just as `iter(loader)` does."""
+        loader, loading = self._loader, self._loading
 
-    def _seeded_reads(self, epoch: int, numbers: Iterator[int]) -> Iterator[Batch]:
-        reader = self._rank if self._sharded else 0
-        _seed_torch(self._seed, "open", epoch, self._rank if self._indices else reader)
-        batches = iter(self._loader)
-        for number in numbers:
-            _seed_torch(self._seed, "read", epoch, number, reader)
-            try:
-                yield next(batches)
-            except StopIteration:
-                return
+        def start() -> Iterator[Any]:
+            if loading is None:
+                return iter(cast(Iterable[Any], loader))
+            sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+            indices: Iterator[Any] = iter(sampler)
+            seeding = loading.draw_seed() if loading.draws_seed(epoch) else None
+            if not resumed:
+                loading.begin_epoch(seeding)
+            if not self._indexed:
+                return loading.stream()
+            return iter(sampler) if seeding and loader.num_workers else indices
 
-    def _first_sample_digest(self) -> int:
-        assert self._indices is not None and isinstance(self._user_loader, DataLoader)
-        first = next(iter(self._indices), None)
-        if first is None:
-            return 0
-        index = first if self._user_loader.batch_sampler is None else first[0]
-        with _all_seeded(self._seed):
-            sample = self._user_loader.dataset[index]
-        return xxhash.xxh32_intdigest(b"".join(_contents((index, sample))))
+        before = loading.seeder.get_state() if loading else None
+        order = Order(self._generators, draws, start, of_indices=self._indexed, replaying=resumed)
+        if self._indexed and loading and loading.draws_seed(epoch) and not resumed:
+            assert before is not None
+            if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
+                loading.begin_epoch(loading.draw_seed())
+        return order
 
+    def _skip(self, order: Iterator[Any], done: int) -> Iterator[Any]:
+        size = self._layout.batch_size or 1
+        deque(islice(order, done // size), maxlen=0)
+        if not done % size:
+            return order
+        rest = chain(next(order, [])[done % size :], chain.from_iterable(order))
+        return iter(BatchSampler(rest, size, self._loader.batch_sampler.drop_last))
 
-class _Indices:
-    """Every `stride`-th batch of the user's sampler from `first`; the epoch fixes the order."""
+    def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
+        hands = iter(BatchSampler(order, self._workers, drop_last=False))
+        first: list[Any] = next(hands, [])
+        if self._indexed:
+            if self._guessed and self._data_digest is None:
+                self._data_digest = self._digest_data(first)
+            self.fingerprint = mix(contents.digest(first), self._data_digest)
+        return (hand[self._rank] for hand in chain([first], hands) if self._rank < len(hand))
 
-    def __init__(self, loader: DataLoader[Any], seed: int) -> None:
-        self._loader, self._seed = loader, seed
-        self.select(0, 0, 1)
+    def _digest_data(self, hand: list[Any]) -> int:
+        dataset = self._loader.dataset
+        keys = hand if self._loader.batch_sampler is None else chain.from_iterable(hand)
+        keys = list(islice(keys, SAMPLES_COMPARED))
+        size = len(dataset) if isinstance(dataset, Sized) else 0
+        if type(self._loader.sampler).__module__.startswith("torch.") and self._covers(size):
+            keys += range(size - 1, -1, -(size // SAMPLES_COMPARED + 1))
+        with self._generators.seeded(0):
+            found = contents.digest([dataset[key] for key in keys])
+        if found is None:
+            raise InputError(f"the workers' samples cannot be compared: {SAY_IF_SHARDED}")
+        # A sampler's own generator, if the script seeds it by rank, is meant to differ.
+        own = ("loader.generator", "loader.sampler.", "loader.batch_sampler.")
+        return mix(size, found, [o for name, o in self._origins.items() if name.startswith(own)])
 
-    def select(self, epoch: int, first: int, stride: int) -> None:
-        self._epoch, self._first, self._stride = epoch, first, stride
+    def _covers(self, size: int) -> bool:
+        """Whether any index below `size` may be drawn, and so can be loaded."""
+        source = getattr(self._loader.sampler, "data_source", None)
+        return source is self._loader.dataset and self._layout.batch_size is not None and size > 0
 
-    def __iter__(self) -> Iterator[Any]:
-        return islice(self._draw(self._epoch), self._first, None, self._stride)
+    def _read(self) -> bool:
+        found = list(islice(self._mine, 1))
+        self._ahead.extend(found)
+        if self._indexed:
+            self._unfed.extend(found)
+        return bool(found)
 
-    def _draw(self, epoch: int) -> Iterator[Any]:
-        for part in _parts(self._loader):
-            if isinstance(generator := getattr(part, "generator", None), torch.Generator):
-                generator.manual_seed(_mix(self._seed, "sampler", epoch))
-        sampler = self._loader.batch_sampler
-        with _all_seeded(_mix(self._seed, "order", epoch)):
-            indices = iter(self._loader.sampler if sampler is None else sampler)
-        for draw in count():
-            with _all_seeded(_mix(self._seed, "order", epoch, draw)):
-                drawn = list(islice(indices, DRAWN_AT_ONCE))
-            yield from drawn
-            if len(drawn) < DRAWN_AT_ONCE:
-                return
-
-
-def _is_indexed(loader: Iterable[Any]) -> bool:
-    """Whether batches can be skipped by their indices, without loading them."""
-    plain = isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
-    return plain and not isinstance(getattr(loader, "dataset", None), IterableDataset)
-
-
-def _reading(loader: DataLoader[Batch], indices: _Indices) -> DataLoader[Batch]:
-    """The same loader, over `indices`."""
-    order: dict[str, Any] = {"batch_sampler": indices}
-    if loader.batch_sampler is None:
-        order = {"sampler": indices, "batch_size": None}
-    return DataLoader(
-        loader.dataset,
-        **order,
-        num_workers=loader.num_workers,
-        collate_fn=loader.collate_fn,
-        pin_memory=loader.pin_memory,
-        timeout=loader.timeout,
-        worker_init_fn=loader.worker_init_fn,
-        multiprocessing_context=loader.multiprocessing_context,
-        prefetch_factor=loader.prefetch_factor,
-        persistent_workers=loader.persistent_workers,
-    )
+    def _feed(self) -> Iterator[Any]:
+        while self._unfed or self._read():
+            yield self._unfed.popleft()
 
 
-def _parts(loader: object) -> list[Any]:
+def _batch_size(loader: object) -> int | None:
+    batch_sampler = getattr(loader, "batch_sampler", None)
+    if batch_sampler is not None:
+        return batch_sampler.batch_size if type(batch_sampler) is BatchSampler else None
+    size = getattr(loader, "batch_size", None)
+    return size if isinstance(size, int) else None
+
+
+def _epoch_parts(loader: object) -> list[Any]:
     batch_sampler = getattr(loader, "batch_sampler", None)
     samplers = getattr(loader, "sampler", None), getattr(batch_sampler, "sampler", None)
-    return [loader, getattr(loader, "dataset", None), batch_sampler, *samplers]
-
-
-def _contents(sample: object) -> Iterator[bytes]:
-    match sample:
-        case torch.Tensor() if not sample.is_sparse:
-            yield sample.detach().double().numpy().tobytes()
-        case np.ndarray() if sample.dtype != object:
-            yield sample.tobytes()
-        case Mapping():
-            yield from _contents(list(sample.values()))
-        case list() | tuple():
-            for item in sample:
-                yield from _contents(item)
-        case str() | bytes() | int() | float():
-            yield repr(sample).encode()
-
-
-def _mix(*parts: int | str) -> int:
-    return xxhash.xxh32_intdigest(repr(parts).encode())
-
-
-def _seed_torch(*parts: int | str) -> None:
-    torch.default_generator.manual_seed(_mix(*parts))
-
-
-@contextmanager
-def _all_seeded(seed: int) -> Iterator[None]:
-    """Samplers draw from any of three global generators; the user's streams are left untouched."""
-    python_state, numpy_state = random.getstate(), np.random.get_state()
-    with torch.random.fork_rng(devices=[]):
-        random.seed(seed)
-        np.random.seed(seed % 2**32)
-        torch.default_generator.manual_seed(seed)
-        try:
-            yield
-        finally:
-            random.setstate(python_state)
-            np.random.set_state(numpy_state)
+    parts = loader, getattr(loader, "dataset", None), batch_sampler, *samplers
+    return list({id(part): part for part in parts}.values())

@@ -74,7 +74,7 @@ class Job(Generic[Batch]):
         weight: float = 1.0,
         family: str | None = None,
         # Data and checkpoints.
-        seed: int = 0,
+        seed: int | None = None,
         sharded: bool | None = None,
         state: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
@@ -110,9 +110,11 @@ class Job(Generic[Batch]):
             rank=self.rank,
             workers=self.workers,
             rungs=rungs if self._placement else (),
-            batches=Batches(loader, self.rank, self.workers, seed, sharded),
+            batches=Batches(
+                loader, self.rank, self.workers, seed, sharded, (optimizer, *model.modules())
+            ),
             gradients=gradients,
-            buffers=Buffers(model, self.rank, self.workers),
+            buffers=Buffers(model),
             loss_scale=loss_scale,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
             state=TrainingState(parts, state or {}, list(model.parameters()), self.rank),

@@ -2,18 +2,21 @@
 
 import logging
 import math
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Generic
 
+import msgspec
 import numpy as np
 
 from cotune.collective.norms import norm_sketch
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
-from cotune.torch.buffers import Buffers
-from cotune.torch.data import Batch, Batches
+from cotune.torch.buffers import Buffers, Value, refuse_differing
+from cotune.torch.data import SAY_IF_SHARDED, Batch, Batches
+from cotune.torch.generators import States, mix
 from cotune.torch.gradients import Gradients, norm
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.state import TrainingState
@@ -23,6 +26,20 @@ from cotune.torch.updates import Goal, StepResult, Updater
 from cotune.worker.trainer import Commit, Contribution
 
 _log = logging.getLogger(__name__)
+
+
+class _Offer(msgspec.Struct):
+    """What one worker gives to all."""
+
+    buffers: dict[str, Value]
+    next_opening: States
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self) if self.buffers or self.next_opening else b""
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "_Offer":
+        return msgspec.msgpack.decode(packed, type=cls) if packed else cls({}, {})
 
 
 @dataclass
@@ -41,6 +58,7 @@ class Learner(Generic[Batch]):
     _statistics: Statistics = field(init=False)
 
     def __post_init__(self) -> None:
+        self.state.own["data"] = self.batches
         self._forget_statistics()
 
     def restore(self, shards: Sequence[bytes]) -> None:
@@ -55,13 +73,24 @@ class Learner(Generic[Batch]):
         self._forget_statistics()
 
     def begin(self) -> None:
-        self.batches.seek(self.state.progress.epoch, self.state.progress.position)
+        progress = self.state.progress
+        progress.position = self.batches.seek(progress.epoch, progress.position)
         self.gradients.begin()
         self.buffers.begin()
 
     def contribute(
-        self, count: float, loss: float, micro_batches: int, compute_s: float, bits: float
+        self,
+        count: float,
+        loss: float,
+        micro_batches: int,
+        samples: int,
+        started: float,
+        bits: float,
     ) -> Contribution:
+        more = self.batches.more
+        compute_s = time.perf_counter() - started
+        changes = self.buffers.offer_changes() if self.workers > 1 else {}
+        offer = _Offer(changes, {} if more else self.batches.offer())
         self.gradients.end()
         if self.loss_scale.scaler:
             # Before the exchange, so that a codec's residual is never in another step's scale.
@@ -71,20 +100,23 @@ class Learner(Generic[Batch]):
             count=count,
             loss=loss,
             micro_batches=micro_batches,
-            more=self.batches.more,
+            samples=samples,
+            more=more,
             stop=self.stop_requested,
-            fingerprint=spread(self.batches.fingerprint),
+            fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
             sketch=self._statistics.sketch(count * finite, self.state.progress.step + 1),
             norm_sketch=norm_sketch(self.gradients.local, bits, self.state.progress.step + 1),
             used=self.gradients.used,
-            buffers=self.buffers.offer(),
         )
-        return Contribution(tally.pack(), finite, compute_s)
+        return Contribution(
+            tally.pack(), finite, compute_s, offer.pack() if micro_batches else None
+        )
 
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
         progress = self.state.progress
-        tally = Tally.unpack(commit.tally, len(self.gradients.used), setting.bits)
-        self._check_data(tally)
+        tally = Tally.unpack(commit.tally, setting.bits)
+        offer = _Offer.unpack(commit.offer)
+        self._check_data(tally, offer)
         progress.step += 1
         result = StepResult(
             "skipped",
@@ -98,25 +130,26 @@ class Learner(Generic[Batch]):
             self._estimate_noise(tally)
             result = self.updater.update(progress, tally, result)
         if result.applied:
-            self.buffers.adopt(tally.buffers)
+            self.buffers.adopt(offer.buffers)
         else:
             self.buffers.undo()
         self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
 
         if not progress.finished:
-            progress.pass_data(setting.accumulation * self.workers, epoch_ends=not tally.more)
+            self.batches.adopt(offer.next_opening)
+            progress.pass_data(self.batches.span(setting.accumulation), epoch_ends=not tally.more)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         return result, self._signals(result, tally)
 
-    def _check_data(self, tally: Tally) -> None:
+    def _check_data(self, tally: Tally, offer: _Offer) -> None:
         progress = self.state.progress
         if not tally.micro_batches and progress.position == 0 and not progress.finished:
             raise InputError("the loader gave no batch")
         if not tally.fingerprints_agree(self.workers):
-            raise InputError(
-                "the workers' loaders hold different data: pass sharded=True if each holds its own "
-                "part, or sharded=False if they hold the same samples and only augment them apart"
-            )
+            unsent = [name for name, value in offer.buffers.items() if value.data is None]
+            if names := unsent or self.buffers.too_large():
+                raise refuse_differing(names)
+            raise InputError(f"the workers' loaders hold different data: {SAY_IF_SHARDED}")
 
     def _estimate_noise(self, tally: Tally) -> None:
         in_counts = self._statistics.noise_scale(tally.sketch)
@@ -141,6 +174,14 @@ class Learner(Generic[Batch]):
     def _forget_statistics(self) -> None:
         optimizer = self.updater.schedule.optimizer
         self._statistics = Statistics(self.gradients, optimizer, self.rungs)
+
+    def offer_start(self) -> bytes | None:
+        return None if self.rank else _Offer(self.buffers.offer_all(), self.batches.offer()).pack()
+
+    def adopt_start(self, packed: bytes) -> None:
+        offer = _Offer.unpack(packed)
+        self.buffers.adopt_all(offer.buffers)
+        self.batches.adopt(offer.next_opening)
 
     def offer_weights(self) -> None:
         if self.rank == 0:

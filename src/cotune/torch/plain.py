@@ -1,6 +1,7 @@
 """Steps with no cluster: alone, or on stock DistributedDataParallel over gloo."""
 
 import gc
+import math
 from contextlib import nullcontext
 from typing import Any
 
@@ -40,7 +41,9 @@ class Alone:
         pass
 
     def _verdict(self, contribution: Contribution) -> Commit:
-        return Commit(contribution.tally, () if contribution.finite else (0,))
+        return Commit(
+            contribution.tally, () if contribution.finite else (0,), contribution.offer or b""
+        )
 
 
 class OnDDP(Alone):
@@ -62,6 +65,8 @@ class OnDDP(Alone):
         if self._owns_group:
             # On a cluster the script has no group unless it made one, so it has none here.
             dist.group.WORLD = None
+        learner.buffers.room = math.inf
+        learner.adopt_start(self._broadcast(learner.offer_start(), 0))
         self._reduced = False
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
         self._sparse = [table.weight for table in tables if table.sparse]
@@ -101,12 +106,23 @@ class OnDDP(Alone):
             parameter.grad = parameter_grad
 
     def _verdict(self, contribution: Contribution) -> Commit:
-        workers = self._learner.workers
-        non_finite = torch.zeros(workers)
-        non_finite[self._learner.rank] = not contribution.finite
-        sums = torch.cat([non_finite, torch.from_numpy(contribution.tally)])
+        # For each rank: is it not finite, does it offer, and does its offer hold anything?
+        flags = torch.zeros(3, self._learner.workers)
+        mine = not contribution.finite, contribution.offer is not None, bool(contribution.offer)
+        flags[:, self._learner.rank] = torch.tensor(mine)
+        sums = torch.cat([flags.flatten(), torch.from_numpy(contribution.tally)])
         dist.all_reduce(sums, group=self._group)
-        return Commit(sums[workers:].numpy(), tuple(sums[:workers].nonzero().flatten().tolist()))
+        flags, tally = sums[: flags.numel()].view_as(flags), sums[flags.numel() :]
+        non_finite, offering, not_empty = (row.nonzero().flatten().tolist() for row in flags)
+        offer = b""
+        if offering and offering[0] in not_empty:
+            offer = self._broadcast(contribution.offer, offering[0])
+        return Commit(tally.numpy(), tuple(non_finite), offer)
+
+    def _broadcast(self, data: bytes | None, source: int) -> bytes:
+        held = [data]
+        dist.broadcast_object_list(held, source, self._group)
+        return held[0] or b""
 
 
 class _Parameters(nn.Module):

@@ -31,7 +31,7 @@ class Progress(msgspec.Struct):
 
     step: int = 0
     epoch: int = 0
-    # Micro-batches that all workers together have taken in this epoch.
+    # How much of this epoch's order is done, as `Batches` counts it.
     position: int = 0
     # These two count applied steps only: the sum of the counts, and the owner's own batches.
     samples_seen: int = 0
@@ -43,11 +43,11 @@ class Progress(msgspec.Struct):
     noise_scale: float | None = None
     finished: bool = False
 
-    def pass_data(self, micro_batches: int, epoch_ends: bool) -> None:
+    def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
             self.epoch, self.position = self.epoch + 1, 0
         else:
-            self.position += micro_batches
+            self.position += span
 
 
 class TrainingState:

@@ -28,7 +28,7 @@ class Step(Generic[Batch]):
         self.committed = False
         self._learner, self._engine, self._on_commit = learner, engine, on_commit
         self._started = time.perf_counter()
-        self._taken = 0
+        self._taken = self._samples = 0
         self._awaits_backward = False
         self._count = self._loss = 0.0
         learner.begin()
@@ -37,7 +37,9 @@ class Step(Generic[Batch]):
         while self._has_more():
             self._taken += 1
             self._awaits_backward = True
-            yield self._learner.batches.take()
+            batch, samples = self._learner.batches.take()
+            self._samples += samples
+            yield batch
 
     def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
         """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
@@ -62,9 +64,8 @@ class Step(Generic[Batch]):
             raise CotuneError("commit the step after the loop over its micro-batches, not inside")
         self.committed, self._awaits_backward = True, False
         self._engine.end_backward()
-        compute_s = time.perf_counter() - self._started
         contribution = self._learner.contribute(
-            self._count, self._loss, self._taken, compute_s, self.setting.bits
+            self._count, self._loss, self._taken, self._samples, self._started, self.setting.bits
         )
         result = self._engine.commit(contribution, self.setting) or self._aborted()
         self._on_commit(result)

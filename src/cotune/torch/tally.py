@@ -8,7 +8,7 @@ from cotune.collective.norms import sketch_length
 from cotune.collective.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
-SCALARS = 5
+SCALARS = 6
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
@@ -19,6 +19,7 @@ class Tally:
     count: float
     loss: float
     micro_batches: float
+    samples: float
     # How many workers have data left in this epoch, and how many want the job to end.
     more: float
     stop: float
@@ -28,16 +29,15 @@ class Tally:
     norm_sketch: Floats
     # For each parameter, how many workers used it.
     used: Floats
-    buffers: Floats
 
     def pack(self) -> Floats:
-        scalars = self.count, self.loss, self.micro_batches, self.more, self.stop
-        parts = scalars, self.fingerprint, self.sketch, self.norm_sketch, self.used, self.buffers
+        scalars = self.count, self.loss, self.micro_batches, self.samples, self.more, self.stop
+        parts = scalars, self.fingerprint, self.sketch, self.norm_sketch, self.used
         return np.concatenate(parts, dtype=np.float32)
 
     @classmethod
-    def unpack(cls, values: Floats, parameters: int, bits: float) -> "Tally":
-        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits), parameters])
+    def unpack(cls, values: Floats, bits: float) -> "Tally":
+        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits)])
         scalars, *vectors = np.split(values, ends)
         return cls(*scalars.tolist(), *vectors)
 

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from torch import Tensor
 
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.errors import CotuneError
 from cotune.core.gradients import StandIn
 from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
@@ -107,8 +108,14 @@ class _Trainer:
     async def offer_weights(self) -> None:
         await self._call(self._learner.offer_weights)
 
-    async def adopt_weights(self) -> int:
+    async def adopt_weights(self) -> None:
         await self._call(self._learner.gradients.adopt_weights)
+
+    async def offer_start(self) -> bytes | None:
+        return await self._call(self._learner.offer_start)
+
+    async def adopt_start(self, offer: bytes) -> int:
+        await self._call(lambda: self._learner.adopt_start(offer))
         return await self._call(self._learner.state.digest)
 
     async def _call(self, work: Callable[[], T]) -> T:
@@ -144,7 +151,10 @@ class Tuned:
                 self._computing = request
                 return request.setting
             assert isinstance(request, _Call)
-            request.answer.set_result(request.work())
+            try:
+                request.answer.set_result(request.work())
+            except CotuneError as error:  # It comes back as the end, once the others have heard.
+                request.answer.set_exception(error)
 
     def backward(self, loss: Tensor, last: bool) -> None:
         assert self._computing is not None

@@ -76,11 +76,11 @@ class Rounds:
     def stamp(self) -> Stamp:
         return self._round.stamp
 
-    async def compare(self, digest: int) -> bool:
-        """A round with no data. False: not all hold these weights, and the round is still open."""
-        verdict = self._verdict = self._loop.create_future()
-        self._perform(self._round.ready(Ready(self.stamp, digest)))
-        return await verdict is not None
+    async def compare(self, digest: int, offer: bytes | None = None) -> Committed | None:
+        """A round with no data. None: not all hold these weights, and the round is still open."""
+        self._verdict = self._loop.create_future()
+        self._perform(self._round.ready(Ready(self.stamp, digest, offer=self._signed(offer))))
+        return await self._verdict
 
     def begin(self, bits: float) -> None:
         self._bits, self._final_tensors = bits, 0
@@ -146,8 +146,12 @@ class Rounds:
             contribution.compute_s,
             report.codec_s,
             (report.transfer,) if report.transfer else (),
+            self._signed(contribution.offer),
         )
         self._perform(self._round.ready(vote))
+
+    def _signed(self, offer: bytes | None) -> tuple[int, bytes] | None:
+        return None if offer is None else (self._placement.rank, offer)
 
     def _perform(self, work: Work) -> None:
         for item in work:

@@ -93,15 +93,20 @@ class Generation:
         to_blame = verdict.non_finite_ranks
         if not (to_blame or verdict.result_finite):
             to_blame = tuple(range(self._placement.workers))  # Their sum overflowed.
-        return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame)
+        return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame, verdict.offer)
 
     async def _open(self, checkpoint: Manifest | None) -> None:
         stamp = self._rounds.stamp
         self._digest = await self._restore(checkpoint)
-        if not await self._rounds.compare(self._digest):
-            if checkpoint or not isinstance(self._trainer, SharesWeights):
+        sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
+        offer = await sharing.offer_start() if sharing else None
+        verdict = await self._rounds.compare(self._digest, offer)
+        if verdict is None:
+            if checkpoint or not sharing:
                 raise CotuneError("the workers' weights differ before the first step")
-            self._digest = await self._share_weights(self._trainer)
+            verdict = await self._share_weights(sharing, offer)
+        if sharing:
+            self._digest = await sharing.adopt_start(verdict.offer)
         self._relay.close()
         self._context.recorder.record(
             GenerationEntered, self._placement.rank, stamp.generation, stamp.step, self._digest
@@ -115,9 +120,11 @@ class Generation:
             lambda index: self._relay.get(shards[index]), len(shards)
         )
 
-    async def _share_weights(self, trainer: SharesWeights) -> int:
+    async def _share_weights(self, trainer: SharesWeights, offer: bytes | None) -> Committed:
         """Like DDP, begin from the weights of rank 0."""
         await trainer.offer_weights()
         self._rounds.begin(FULL_BITS)
-        await self._rounds.settle(Contribution(np.empty(0, TALLY_TYPE), True, 0.0), digest=0)
-        return await trainer.adopt_weights()
+        contribution = Contribution(np.empty(0, TALLY_TYPE), True, 0.0, offer)
+        verdict, _ = await self._rounds.settle(contribution, digest=0)
+        await trainer.adopt_weights()
+        return verdict

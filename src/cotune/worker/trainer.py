@@ -18,6 +18,8 @@ class Contribution(Struct, frozen=True):
     # False makes every worker skip the step.
     finite: bool
     compute_s: float
+    # All workers are given that of the lowest rank that has one.
+    offer: bytes | None = None
 
 
 class Commit(Struct, frozen=True):
@@ -26,6 +28,7 @@ class Commit(Struct, frozen=True):
     tally: Floats
     # Ranks whose gradient was not finite. If there are any, the weights stay as they are.
     non_finite_ranks: tuple[int, ...] = ()
+    offer: bytes = b""
 
 
 class Applied(Struct, frozen=True):
@@ -80,11 +83,17 @@ class Trainer(Protocol):
 class SharesWeights(Protocol):
     """A trainer whose workers may begin with different weights, and then take those of rank 0."""
 
+    async def offer_start(self) -> bytes | None:
+        """What all workers must hold besides the weights that are trained, as in `Contribution`."""
+
+    async def adopt_start(self, offer: bytes) -> int:
+        """Take that up; return the digest."""
+
     async def offer_weights(self) -> None:
         """Fill `gradient` with the weights on rank 0, and with zeros elsewhere."""
 
-    async def adopt_weights(self) -> int:
-        """Take the weights from `result`; return the digest."""
+    async def adopt_weights(self) -> None:
+        """Take the weights from `result`."""
 
 
 @runtime_checkable

@@ -1,0 +1,53 @@
+"""What a sample or a tensor holds, in a form that is the same in every process."""
+
+import io
+import pickle
+from collections.abc import Mapping
+from types import FunctionType
+
+import torch
+import xxhash
+from torch import Tensor
+
+
+def raw(tensor: Tensor) -> memoryview:
+    flat = tensor.detach().resolve_conj().contiguous().reshape(-1)
+    return flat.as_strided((flat.numel(),), (1,)).view(torch.uint8).numpy().data
+
+
+def digest(value: object) -> int | None:
+    """None if `value` cannot be read."""
+    file = io.BytesIO()
+    try:
+        _Writer(file).dump(value)
+    except Exception:  # An object's own __reduce__ may raise anything.
+        return None
+    return xxhash.xxh3_64_intdigest(file.getbuffer())
+
+
+def rows(batch: object) -> int | None:
+    """The length of the first tensor or array in a batch."""
+    if shape := getattr(batch, "shape", None):
+        return int(shape[0])
+    held = batch.values() if isinstance(batch, Mapping) else batch
+    if not isinstance(batch, Mapping | list | tuple):
+        held = getattr(batch, "__dict__", {}).values()
+    return next((found for found in map(rows, held) if found is not None), None)  # type: ignore[call-overload]
+
+
+class _Writer(pickle.Pickler):
+    """Pickle knows how to reach all of an object. Nothing ever loads what this writes."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.fast = True  # Equal values are then written alike, whether or not they are one object.
+
+    def persistent_id(self, value: object) -> object:
+        match value:
+            case Tensor():
+                return str(value.dtype), tuple(value.shape), bytes(raw(value.to_dense()))
+            case set() | frozenset():
+                return sorted(map(repr, map(digest, value)))
+            case type() | FunctionType():
+                return value.__qualname__
+        return None

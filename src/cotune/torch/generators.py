@@ -1,0 +1,118 @@
+"""The random generators that a script draws from, and their states as bytes."""
+
+import random
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from types import ModuleType
+from typing import Any, TypeAlias
+
+import msgspec
+import numpy as np
+import torch
+import xxhash
+
+# By generator: a global one's name, or the path of attributes that leads to it.
+States: TypeAlias = dict[str, bytes]
+
+KINDS = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
+# Enough for a transform in a list, in a dataset, in a few wrappers.
+DEEPEST = 8
+# Longer collections are data.
+LONGEST = 64
+
+
+class Generators:
+    """Python's, NumPy's and PyTorch's global generators, and any among `parts`."""
+
+    def __init__(self, parts: Mapping[str, object]) -> None:
+        self._all: dict[str, Any] = {
+            "python": random,
+            "numpy": np.random,
+            "torch": torch.default_generator,
+        }
+        for path, part in parts.items():
+            has_state = isinstance(part, KINDS) and not isinstance(part, random.SystemRandom)
+            if has_state and part is not torch.default_generator:
+                self._all[path] = part
+
+    def capture(self) -> States:
+        return {name: _state(generator) for name, generator in self._all.items()}
+
+    def restore(self, states: States) -> None:
+        for name in states.keys() & self._all.keys():
+            _set_state(self._all[name], states[name])
+
+    @contextmanager
+    def seeded(self, seed: int) -> Iterator[None]:
+        """Afterwards all are as they were."""
+        before = self.capture()
+        for generator in self._all.values():
+            _seed(generator, seed)
+        try:
+            yield
+        finally:
+            self.restore(before)
+
+    def from_seed(self, seed: int) -> States:
+        with self.seeded(seed):
+            return self.capture()
+
+    def branches(self, states: States, label: int) -> States:
+        """For each state another, whose numbers have nothing to do with its own."""
+        known = states.keys() & self._all.keys()
+        return {name: self.from_seed(mix(states[name], label))[name] for name in known}
+
+
+def parts_of(root: object, name: str, depth: int = DEEPEST) -> dict[str, object]:
+    """`root` and the objects that it holds, each under the shortest path to it."""
+    found: dict[int, tuple[str, object]] = {}
+    level = [(name, root)]
+    for _ in range(depth + 1):
+        fresh = [entry for entry in level if found.setdefault(id(entry[1]), entry) is entry]
+        level = [(f"{path}.{key}", item) for path, part in fresh for key, item in _held(part)]
+    return dict(found.values())
+
+
+def mix(*parts: object) -> int:
+    return xxhash.xxh32_intdigest(repr(parts).encode())
+
+
+def _held(part: object) -> list[tuple[object, object]]:
+    if isinstance(part, dict):
+        return list(part.items()) if len(part) <= LONGEST else []
+    if isinstance(part, list | tuple):
+        return list(enumerate(part)) if len(part) <= LONGEST else []
+    if isinstance(part, type | ModuleType):
+        return []
+    return list(getattr(part, "__dict__", {}).items())
+
+
+def _state(generator: Any) -> bytes:
+    if isinstance(generator, torch.Generator):
+        return generator.get_state().numpy().tobytes()
+    if isinstance(generator, np.random.Generator):  # JSON, for integers of 128 bits.
+        return msgspec.json.encode(generator.bit_generator.state, enc_hook=np.ndarray.tolist)
+    if hasattr(generator, "getstate"):
+        return msgspec.msgpack.encode(generator.getstate())
+    return msgspec.json.encode(generator.get_state(legacy=False), enc_hook=np.ndarray.tolist)
+
+
+def _set_state(generator: Any, state: bytes) -> None:
+    if isinstance(generator, torch.Generator):
+        generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = msgspec.json.decode(state)
+    elif hasattr(generator, "setstate"):
+        version, words, spare_normal = msgspec.msgpack.decode(state)
+        generator.setstate((version, tuple(words), spare_normal))
+    else:
+        generator.set_state(msgspec.json.decode(state))
+
+
+def _seed(generator: Any, seed: int) -> None:
+    if isinstance(generator, torch.Generator):
+        generator.manual_seed(seed)
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = type(generator.bit_generator)(seed).state
+    else:
+        generator.seed(seed)
