@@ -2,27 +2,55 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import re
+import time
+from datetime import datetime
+from email.utils import formatdate
 
-import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from cotune.checkpoints import Store, StoreError, bucket
+from cotune.checkpoints import Store, StoreError, StoreRefused, bucket
+from cotune.checkpoints import store as store_module
+from cotune.cluster import create_cluster, issue_ticket
+from cotune.cluster.model import S3Key
+from cotune.cluster.schema import CheckpointsTable, S3Table
+from cotune.control.work import Collect
+from cotune.controller import collector
 from cotune.core.entries import Manifest
+from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
+from tests.cluster.rig import eventually
 
 DATA = bytes(range(256)) * 400
+
+
+def error(status, code, message=""):
+    text = f"<Code>{code}</Code><Message>{message}</Message><Resource>/big-quota</Resource>"
+    return web.Response(status=status, text=text)
 
 
 class Endpoint:
     def __init__(self, objects):
         self.objects, self.mood, self.requests = objects, "well", 0
+        self.ahead_s, self.heard = 0, ""
 
     async def __call__(self, request):
         self.requests += 1
-        key = request.path.removeprefix("/bucket/")
+        self.heard += f"{request.raw_path} {request.headers}"
+        key, now = request.path.removeprefix("/bucket/"), time.time() + self.ahead_s
+        signed = datetime.fromisoformat(request.headers["x-amz-date"]).timestamp()
+        response = error(403, "RequestTimeTooSkewed")
+        if abs(signed - now) < 900:
+            response = await self._answer(request, key)
+        response.headers["Date"] = formatdate(now, usegmt=True)
+        return response
+
+    async def _answer(self, request, key):
+        if self.mood == "forbidding":
+            return error(403, "AccessDenied", "no access to the bucket big-quota")
         if self.mood == "frozen":
             await asyncio.sleep(60)
         if self.mood == "full":
@@ -32,7 +60,7 @@ class Endpoint:
             self.objects[key] = data[:-1] if self.mood == "truncating" else data
             return web.Response()
         if "list-type" in request.query:
-            return self._list(request.query["prefix"])
+            return self._list(request.query["prefix"], request.query.get("continuation-token", ""))
         if "delete" in request.query:
             return self._delete(re.findall("<Key>(.*?)</Key>", await request.text()))
         if self.mood == "unhealed" or key not in self.objects:
@@ -40,10 +68,11 @@ class Endpoint:
         data = self.objects[key][:-1] + b"!" if self.mood == "corrupt" else self.objects[key]
         return web.Response(body=data[request.http_range])
 
-    def _list(self, prefix):
-        facts = "<Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified>"
-        keys = [key for key in self.objects if key.startswith(prefix)]
-        items = "".join(f"<Contents><Key>{key}</Key>{facts}</Contents>" for key in keys)
+    def _list(self, prefix, after):
+        keys = sorted(key for key in self.objects if key.startswith(prefix) and key > after)
+        items = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys[:3])
+        if keys[3:]:
+            items += f"<NextContinuationToken>{keys[2]}</NextContinuationToken>"
         return web.Response(text=f"<ListBucketResult>{items}</ListBucketResult>")
 
     def _delete(self, keys):
@@ -66,6 +95,7 @@ def run(test):
                 access = StoreAccess(endpoints=urls, bucket="bucket", prefix=prefix, **keys)
                 return Store(access, **options)
 
+            store.urls = urls
             await test(store, endpoints)
 
     asyncio.run(with_endpoints())
@@ -117,16 +147,90 @@ def test_corrupt_bytes_are_never_returned():
     run(test)
 
 
-def test_an_error_never_shows_a_signed_url(monkeypatch):
-    async def time_out(self, key, data):
-        raise aiohttp.ConnectionTimeoutError(f"timeout to host {await self._url('PUT', key)}")
-
+@pytest.mark.parametrize("data", [DATA, DATA * 300], ids=["small", "large"])
+def test_a_final_refusal_is_not_waited_out_nor_taken_for_a_full_disk(data, monkeypatch):
     async def test(store, endpoints):
-        with pytest.raises(StoreError, match="timeout to host http") as raised:
-            await store(patience=0).put(1, 10, DATA)
+        set_moods(endpoints, "forbidding", "forbidding", "forbidding")
+        with pytest.raises(StoreRefused, match="403 no access") as raised:
+            await asyncio.wait_for(store(patience=1800).put(1, 10, data), 60)
         assert "Signature" not in str(raised.value)
 
-    monkeypatch.setattr(bucket.Bucket, "put", time_out)
+    monkeypatch.setattr(store_module, "GRACE_S", 0.2)
+    run(test)
+
+
+def test_a_shard_that_stays_missing_is_not_waited_out(monkeypatch):
+    async def test(store, endpoints):
+        shard = await store().put(1, 10, DATA)
+        endpoints[0].objects.clear()
+        with pytest.raises(StoreRefused, match=f"cannot read {shard.key}"):
+            await asyncio.wait_for(store(patience=1800).get(shard), 60)
+
+    monkeypatch.setattr(store_module, "GRACE_S", 0.2)
+    run(test)
+
+
+@pytest.mark.parametrize("ahead_s", [-7200, 7200, 400 * 86400])
+def test_a_wrong_clock_stops_nothing(ahead_s):
+    async def test(store, endpoints):
+        for endpoint in endpoints:
+            endpoint.ahead_s = ahead_s
+        shard = await store(patience=0).put(1, 10, DATA)
+        assert await store(patience=0).get(shard) == DATA
+        await store(patience=0).collect([])
+        assert not endpoints[0].objects
+
+    run(test)
+
+
+def test_the_environment_has_no_say(monkeypatch):
+    async def test(store, endpoints):
+        stranger = Endpoint({})
+        async with RawTestServer(stranger) as server:
+            for name in ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "http_proxy", "ALL_PROXY"):
+                monkeypatch.setenv(name, f"http://127.0.0.1:{server.port}")
+            for name in ("AWS_SESSION_TOKEN", "AWS_ACCESS_KEY_ID", "AWS_REGION"):
+                monkeypatch.setenv(name, "the-users-own")
+            for name in ("no_proxy", "NO_PROXY"):
+                monkeypatch.delenv(name, raising=False)
+            assert await store().get(await store().put(1, 10, DATA)) == DATA
+            await store().collect([])
+        assert not stranger.requests
+        assert not any("the-users-own" in endpoint.heard for endpoint in endpoints)
+
+    run(test)
+
+
+def test_a_ticket_is_issued_only_for_a_key_that_works(tmp_path):
+    async def test(store, endpoints):
+        s3 = S3Table(endpoints=store.urls, bucket="bucket")
+        cluster = create_cluster(tmp_path)
+        file = cluster.file.model_copy(update={"checkpoints": CheckpointsTable(s3=s3)})
+        cluster = dataclasses.replace(cluster, file=file)
+        await issue_ticket(cluster, "job", S3Key("id", "secret"))
+        assert not endpoints[0].objects
+        set_moods(endpoints, "forbidding", "forbidding", "forbidding")
+        with pytest.raises(InputError, match=r"the S3 key id failed: .* 403"):
+            await issue_ticket(cluster, "job", S3Key("id", "secret"))
+
+    run(test)
+
+
+def test_a_collection_that_failed_is_tried_again(monkeypatch):
+    async def test(store, endpoints):
+        _, kept = [await store().put(1, step, DATA) for step in (1, 2)]
+        set_moods(endpoints, "forbidding", "forbidding", "forbidding")
+        working = collector.Collector(
+            lambda _: store()._buckets[0]._access,
+            on_emptied=None,
+            on_error=lambda: set_moods(endpoints, "well", "well", "well"),
+        )
+        working.add(Collect("job", (Manifest(1, 2, (kept,)),)))
+        running = asyncio.create_task(working.run())
+        await eventually(lambda: asyncio.sleep(0, set(endpoints[0].objects) == names(kept)), 60)
+        running.cancel()
+
+    monkeypatch.setattr(collector, "_RETRY_S", 0.1)
     run(test)
 
 
@@ -150,7 +254,7 @@ def test_a_shard_that_the_store_cut_short_is_not_saved():
 
 def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
     class Pacer:
-        spent = 0
+        spent, quantum = 0, 16 << 10
 
         async def spend(self, size):
             assert size <= 16 << 10
@@ -171,7 +275,7 @@ def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
     run(test)
 
 
-def test_collection_deletes_only_what_is_older_than_all_that_is_kept():
+def test_collection_spares_what_is_kept_and_what_may_yet_be_acknowledged():
     async def test(store, endpoints):
         mine, objects = store(), endpoints[0].objects
         theirs = await store("theirs/").put(1, 1, DATA)
@@ -180,8 +284,8 @@ def test_collection_deletes_only_what_is_older_than_all_that_is_kept():
             for generation, step in [(1, 9), (1, 10), (1, 30), (2, 20), (2, 100)]
         ]
         await mine.collect([Manifest(2, 20, (newest,)), Manifest(1, 10, (kept,))])
-        assert old.key not in objects
-        assert set(objects) == names(theirs, kept, abandoned, newest, uploading)
+        assert set(objects).isdisjoint(names(old, abandoned))
+        assert set(objects) == names(theirs, kept, newest, uploading)
         await mine.collect([])
         assert set(objects) == names(theirs)
 

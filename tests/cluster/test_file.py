@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from cotune.checkpoints import Store
 from cotune.cluster import create_cluster, find_cluster, issue_ticket
 from cotune.cluster.files import write_private
 from cotune.cluster.folder import check_file, new_secret
@@ -85,7 +86,9 @@ def test_a_secret_is_never_replaced(tmp_path):
         new_secret(tmp_path)
 
 
-def test_with_another_s3_service_a_ticket_never_holds_the_operators_key(tmp_path):
+def test_with_another_s3_service_a_ticket_never_holds_the_operators_key(tmp_path, monkeypatch):
+    # The service does not exist, so the key must not be tried.
+    monkeypatch.setattr(Store, "check", lambda _: asyncio.sleep(0))
     cluster = cluster_of(STORES.sub("", EXAMPLE) + S3, tmp_path)
     (tmp_path / "s3-key").write_text("operator\nsecret\n")
     prefix = cluster.store_access("lm").prefix

@@ -2,16 +2,25 @@
 
 import asyncio
 import os
+import time
+from types import SimpleNamespace
 
 import aiohttp
 import msgspec
 import pytest
+from prometheus_client import CollectorRegistry
 
-from cotune.checkpoints import Store, StoreError
+from cotune.checkpoints import Store, StoreError, StoreRefused, bucket
+from cotune.checkpoints import store as store_module
+from cotune.checkpoints.failures import Full
+from cotune.checkpoints.witnesses import BLOCK_BYTES, STORE_KEY, Witnesses, block_name
 from cotune.cluster import admin, calls, health, issue_ticket
+from cotune.cluster.blocks import Blocks
 from cotune.cluster.garage import layout_file
+from cotune.cluster.metrics import NodeMetrics
 from cotune.cluster.store_supervisor import _applied_layout
 from cotune.core.errors import CotuneError
+from cotune.transport import ChannelClosed, connect
 from tests.cluster.rig import Rig, eventually
 
 
@@ -69,6 +78,110 @@ def test_a_corrupt_copy_is_passed_over(rig):
         assert await Store(through_first).get(shard) == data
 
     asyncio.run(run())
+
+
+def block_file(process, data):
+    name = block_name(data).hex()
+    return process.disk / "data" / name[:2] / name[2:4] / name
+
+
+def cut_short(processes, data):
+    """As a full disk leaves a block. Garage acknowledges it, and never writes over it."""
+    for path in (block_file(process, data) for process in processes):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(b"")
+
+
+def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(8_050_000)
+        through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
+        store, tail = Store(through_third, patience=0), data[BLOCK_BYTES:]
+        store._witnesses = Witnesses(access, None, 0)
+        cut_short(rig.processes[:2], tail)
+        with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
+            await store.put(2, 1, data)
+        assert await Store(access).get(await store.put(2, 1, data)) == data
+
+        data = os.urandom(50_000)
+        cut_short(rig.processes[:1], data)
+        await store.put(2, 2, data)
+        await eventually(lambda: asyncio.sleep(0, all(copies_on(each, data) for each in rig)))
+
+    asyncio.run(run())
+
+
+def test_a_job_may_ask_a_supervisor_about_blocks_and_nothing_else(rig):
+    async def run():
+        address, identity = rig.cluster.table(rig.nodes[0]).supervisor, STORE_KEY + "mine"
+        channel = await connect(address, identity, rig.cluster.key(identity))
+        channel.send(calls._seal(calls.Excuse((1,))))
+        with pytest.raises(ChannelClosed):
+            await channel.receive()
+
+    asyncio.run(run())
+
+
+def test_a_wrong_clock_stops_nothing(rig, monkeypatch):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "late")).store, os.urandom(9_000_000)
+        monkeypatch.setattr(bucket, "time", SimpleNamespace(time=lambda: time.time() - 3 * 86400))
+        shard = await Store(access, patience=0).put(1, 1, data)
+        assert await Store(access, patience=0).get(shard) == data
+        await Store(access, patience=0).collect([])
+        with pytest.raises(StoreError, match="404"):
+            await Store(access, patience=0).get(shard)
+
+    asyncio.run(run())
+
+
+def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, monkeypatch):
+    async def first_node():
+        return (await rig.reports())[0]
+
+    async def lacks(count):
+        return (await first_node()).missing_blocks == count
+
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "unlucky")).store, os.urandom(8_050_000)
+        shard, tail = await Store(access).put(1, 7, data), data[BLOCK_BYTES:]
+        await eventually(lambda: asyncio.sleep(0, all(block_file(n, tail).exists() for n in rig)))
+        cut_short(rig.processes, tail)
+        with pytest.raises(Full):
+            await Witnesses(access, None, 0).prove([block_name(tail)])
+        with pytest.raises(StoreRefused, match="has all of its blocks"):
+            await asyncio.wait_for(Store(access, patience=1800).get(shard), 60)
+
+        await eventually(lambda: lacks(1))
+        line = next(line for line in (await health(rig.cluster)).lines() if "store:0" in line)
+        assert "cannot finish healing" in line
+        assert f"{shard.key} of job unlucky" in line
+        metrics, registry = NodeMetrics(rig.cluster), CollectorRegistry()
+        registry.register(metrics)
+        await metrics.refresh()
+        for name, value in {
+            "store_missing_blocks": 1,
+            "store_healed": 0,
+            "node_serving": 1,
+        }.items():
+            assert registry.get_sample_value(f"cotune_{name}", {"node": "store:0"}) == value
+        assert registry.get_sample_value("cotune_node_serving", {"node": "controller:0"}) == 0
+
+        await Store(access).collect([])
+        await eventually(lambda: lacks(0))
+
+    monkeypatch.setattr(store_module, "GRACE_S", 0.2)
+    asyncio.run(run())
+
+
+def test_a_sweep_finds_blocks_that_were_cut_short_before_anybody_asked(tmp_path):
+    node = SimpleNamespace(disk=tmp_path)
+    cut_short([node], b"whole")
+    cut_short([node], b"cut")
+    block_file(node, b"whole").write_bytes(b"whole")
+    blocks = Blocks(tmp_path / "data")
+    assert (blocks.sweep(), blocks.sweep()) == ([block_name(b"cut").hex()], [])
+    assert [blocks.vouch(block_name(data)) for data in (b"whole", b"cut")] == ["whole", "absent"]
 
 
 def test_a_supervisor_of_another_format_is_refused_by_name(rig, monkeypatch):

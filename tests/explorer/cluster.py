@@ -97,8 +97,11 @@ class Cluster:
                 self._record(EntrySaved(self.loop.time(), entry))
 
     def collect(self, keep):
-        horizon = min((kept.generation, kept.step) for kept in keep)
-        self.objects = {key: held for key, held in self.objects.items() if held[0] >= horizon}
+        kept = {(each.generation, each.step) for each in keep}
+        self.delete(lambda position: position < max(kept) and position not in kept)
+
+    def delete(self, doomed):
+        self.objects = {key: held for key, held in self.objects.items() if not doomed(held[0])}
 
 
 class Replica:
@@ -222,6 +225,10 @@ class Store:
         if shard.key not in self._cluster.objects:
             raise StoreError(f"no copy of {shard.key}")
         return self._cluster.objects[shard.key][1]
+
+    async def discard(self, abandoned):
+        await self._reach()
+        self._cluster.delete(abandoned)
 
     async def _reach(self):
         network = self._cluster.network

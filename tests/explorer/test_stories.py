@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from cotune.checkpoints import StoreRefused
 from cotune.core.configuration import Grant
 from cotune.history.events import (
     CheckpointAcknowledged,
@@ -14,7 +15,7 @@ from cotune.history.events import (
     RoundApplied,
 )
 from cotune.protocol.round_health import REPEAT_LIMIT
-from tests.explorer.cluster import Restless
+from tests.explorer.cluster import Restless, Store
 from tests.explorer.network import CONTROLLER
 from tests.explorer.schedule import judge
 from tests.explorer.world import World
@@ -153,6 +154,16 @@ def test_a_job_that_could_not_save_its_end_fails_and_says_what_is_left(full_at, 
     assert all(f"step 30 is not saved, and {left}" in error for error in errors(world))
 
 
+def test_a_job_stops_at_the_first_upload_that_is_refused_for_good(monkeypatch):
+    async def refuse(*_):
+        raise StoreRefused("403 Forbidden")
+
+    monkeypatch.setattr(Store, "put", refuse)
+    world = calm(steps=1000, checkpoint_every=1.0)
+    assert world.run(deadline=60)
+    assert all("is not saved, nor can any be: 403" in str(each.error) for each in world.workers)
+
+
 def test_a_job_whose_end_no_controller_acknowledged_fails():
     world = calm()
     world.at(3, world.network.cut, lambda *ends: CONTROLLER in ends)
@@ -167,6 +178,17 @@ def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(ra
         world.at(fault * gap, world.kill, rank, 0.2)
     world.run(deadline=6 * gap + 3)
     assert entered(world)[-1] * world.step_s >= 6 * gap / 10
+
+
+def test_uploads_that_are_never_acknowledged_do_not_pile_up():
+    world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
+    for fault in range(1, 9):
+        world.at(fault * 3.2, world.kill, 0, 0.2)
+        world.at(fault * 3.2, lambda: held.append({at for at, _ in world.cluster.objects.values()}))
+    world.run(deadline=27)
+    assert not world.of(CheckpointAcknowledged)
+    assert len(world.cluster.uploaded) >= 6
+    assert max(map(len, held)) == 1
 
 
 def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing():

@@ -5,13 +5,16 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
 from cotune.collective.plan import Plan
 from cotune.core.entries import Shard
+from cotune.core.errors import CotuneError
+from cotune.core.tickets import StoreAccess
 from cotune.worker.context import Context
 from cotune.worker.relay import Relay, source_rank
-from cotune.worker.shards import uploaders
+from cotune.worker.shards import download_weight, uploaders
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 
@@ -29,13 +32,25 @@ def test_only_gateways_upload_over_the_spine(store_pod, ranks):
     assert uploaders(Plan(PODS, 1000), store_pod) == ranks
 
 
-def restore_all(gone=(), corrupt=()):
+@pytest.mark.parametrize("store_pod", [0, 3])
+def test_the_downloads_of_all_pods_together_fit_one_grant(store_pod):
+    plan = Plan([0, 0, 1, 1, 1, 2], 1 << 30)
+    heads = [plan.pods[pod].ranks[0] for pod in plan.pods if pod != store_pod]
+    rates = [plan.share(rank) / download_weight(plan, rank, store_pod) for rank in heads]
+    assert sum(rates) == pytest.approx(1)
+
+
+def restore_all(gone=(), corrupt=(), store_pod=None):
     """Counts each rank's reads from the store."""
     reads = Counter()
 
     async def main():
         plan, tasks = Plan(PODS, 1000), Tasks()
-        relays = [Relay(Context(place, None, None, tasks, None)) for place in places(PODS)]
+        store = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="", pod=store_pod)
+        placed = [
+            replace(p, ticket=replace(p.ticket, store=store), patience=0) for p in places(PODS)
+        ]
+        relays = [Relay(Context(place, None, None, tasks, None)) for place in placed]
         addresses = {rank: relay.listen() for rank, relay in enumerate(relays)}
         for rank, relay in enumerate(relays):
 
@@ -47,9 +62,13 @@ def restore_all(gone=(), corrupt=()):
         for rank in gone:
             relays[rank].close()
         left = [relay for rank, relay in enumerate(relays) if rank not in (*gone, *corrupt)]
-        fetched = await asyncio.gather(*(relay.get(shard) for relay in left for shard in STORED))
-        for relay in relays:
-            relay.close()
+        try:
+            fetched = await asyncio.gather(*(r.get(shard) for r in left for shard in STORED))
+        finally:
+            for relay in relays:
+                relay.close()
+            if tasks.outcome.done():
+                await tasks.outcome
         return fetched == list(STORED.values()) * len(left)
 
     assert asyncio.run(main())
@@ -62,6 +81,11 @@ def test_the_store_sends_a_checkpoint_once_a_pod():
 
 def test_a_worker_whose_source_is_gone_goes_to_the_store():
     assert set(restore_all(gone=[1])) == {0, 3, 4, 7}
+
+
+def test_across_the_spine_only_one_worker_of_a_pod_ever_goes_to_the_store():
+    with pytest.raises(CotuneError, match="did not hand on"):
+        restore_all(gone=[1], store_pod=1)
 
 
 def test_a_damaged_copy_from_a_peer_is_passed_over():

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Collection
 
+from cotune.checkpoints import Store, StoreError
 from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
 from cotune.cluster.model import Cluster, Node, S3Key
 from cotune.cluster.status import can_go_on_without, health, supervised_reports
@@ -64,6 +65,11 @@ async def issue_ticket(
             f"a ticket must act on one job alone, so make {job!r} an S3 key that may use only the"
             f" prefix {prefix} of the bucket, and give it with --s3-key"
         )
+    else:
+        try:
+            await Store(cluster.store_access(job, s3_key), patience=0).check()
+        except StoreError as error:
+            raise InputError(f"a trial of the S3 key {s3_key.key_id} failed: {error}") from None
     return cluster.ticket(job, cluster.store_access(job, s3_key))
 
 

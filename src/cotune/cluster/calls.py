@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from importlib.metadata import PackageNotFoundError, version
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Struct
 
+from cotune.checkpoints.witnesses import NAME_BYTES, STORE_KEY, Copy
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
 from cotune.protocol import rejoin
@@ -48,8 +49,10 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     layout: bytes = b""
     # A store node that has had every other's list of jobs since it started.
     knows_jobs: bool = False
-    # A store node that has caught up with every other since it started.
+    # A store node that has caught up with every other since it started, and lacks no block.
     healed: bool = False
+    missing_blocks: int = 0
+    free_bytes: int = 0
 
 
 class Unreachable(Struct, frozen=True):
@@ -65,19 +68,31 @@ class _Envelope(Struct):
 
 Request = GetReport | Excuse | Admit
 Handler = Callable[[Request], Awaitable[NodeReport]]
+Witness = Callable[[list[bytes]], Awaitable[list[Copy]]]
+_BlockName = Annotated[bytes, msgspec.Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
 
 
-async def answer_calls(cluster: Cluster, node: Node, handle: Handler) -> Server:
+async def answer_calls(
+    cluster: Cluster, node: Node, handle: Handler, vouch: Witness | None = None
+) -> Server:
+    """With `vouch`, jobs may call too, but only to ask about blocks."""
+
+    def key_for(identity: str) -> bytes | None:
+        may_call = identity == _identity(node) or (vouch and identity.startswith(STORE_KEY))
+        return cluster.key(identity) if may_call else None
+
     async def answer(channel: Channel) -> None:
         message = await channel.receive()
+        if vouch and channel.identity != _identity(node):
+            names = msgspec.msgpack.decode(message, type=list[_BlockName])
+            return channel.send(msgspec.msgpack.encode(await vouch(names)))
         try:
             reply = _seal(await handle(msgspec.msgpack.decode(_open(message), type=Request)))
         except CotuneError as error:
             reply = _seal(None, str(error))
         channel.send(reply)
 
-    keys = {_identity(node): cluster.key(_identity(node))}
-    return await serve(cluster.table(node).supervisor, keys.get, answer)
+    return await serve(cluster.table(node).supervisor, key_for, answer)
 
 
 async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -> NodeReport:

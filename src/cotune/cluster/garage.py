@@ -9,7 +9,7 @@ from typing import Any
 import aiohttp
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cotune.checkpoints.bucket import BLOCK_BYTES
+from cotune.checkpoints.witnesses import BLOCK_BYTES
 from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
@@ -88,6 +88,10 @@ def peers_address(cluster: Cluster, number: int) -> str:
     return f"{address}:{port}"
 
 
+def block_folder(cluster: Cluster, number: int) -> Path:
+    return cluster.disk(Node("store", number)) / "data"
+
+
 def layout_file(cluster: Cluster, number: int) -> Path:
     return cluster.disk(Node("store", number)) / "metadata" / "cluster_layout"
 
@@ -114,7 +118,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
     disk, table = cluster.disk(Node("store", number)), cluster.file.stores[number]
     text = _CONFIGURATION.format(
         metadata=json.dumps(str(disk / "metadata"), ensure_ascii=False),
-        data=json.dumps(str(disk / "data"), ensure_ascii=False),
+        data=json.dumps(str(block_folder(cluster, number)), ensure_ascii=False),
         listening=f"{listening_address(table.host)}:{table.peers.port}",
         peers=peers_address(cluster, number),
         rpc_secret=cluster.key("garage-rpc").hex(),

@@ -8,6 +8,7 @@ from typing import Any
 
 import structlog
 
+from cotune.cluster.blocks import Blocks
 from cotune.cluster.garage import Garage, GarageError
 from cotune.cluster.tasks import race
 
@@ -15,8 +16,7 @@ _POLL_S = 0.1
 _RETRY_S = 0.5
 _AFTER_FAILURE_S = 1.0
 _TIMEOUTS_S = (0.5, 2.0, 8.0)
-# An upload that was cut short leaves a block that no node has, so errors may never reach zero.
-_BLOCK_TRIES = 4
+_BLOCK_RETRIES = 3
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
 # The repair covers only these tables, so we rely on no other.
 _JOB_TABLES = ("bucket_v2", "key")
@@ -35,23 +35,37 @@ async def learn_jobs(garage: Garage, node_ids: Collection[str]) -> None:
         await _fetch_rows(garage, node_ids, _JOB_TABLES)
 
 
-async def catch_up(garage: Garage, node_ids: Collection[str]) -> None:
-    """Return once this node has as many rows as any of these nodes, and every row's blocks.
+async def catch_up(garage: Garage, blocks: Blocks, node_ids: Collection[str]) -> list[str]:
+    """Get as many rows as any of these nodes has, and their blocks. Return what `mend` does.
 
     Raises `GarageError` if one of them is lost.
     """
     for variable, value in _RESYNC.items():
         await _on(garage, "self", "SetWorkerVariable", {"variable": variable, "value": value})
     await _fetch_rows(garage, node_ids, _TABLES)
-    await _copy_blocks(garage)
+    return await mend(garage, blocks)
 
 
-async def heal(garage: Garage, node_ids: Collection[str]) -> None:
+async def heal(garage: Garage, blocks: Blocks, node_ids: Collection[str]) -> list[str]:
     """Catch up, and also compare every row, which takes 256 round trips even if none differs."""
+    missing = []
     if await _holds_anything(garage, node_ids):
         await _compare_tables(garage, node_ids, _TABLES)
-        await catch_up(garage, node_ids)
-    _log.info("healed", nodes=len(node_ids))
+        missing = await catch_up(garage, blocks, node_ids)
+    _log.info("healed", nodes=len(node_ids), missing_blocks=len(missing))
+    return missing
+
+
+async def needs_mending(garage: Garage, blocks: Blocks) -> bool:
+    return bool(await asyncio.to_thread(blocks.sweep) or await _owners(garage, []))
+
+
+async def mend(garage: Garage, blocks: Blocks) -> list[str]:
+    """Fetch absent and damaged blocks. For each that stays so, return the name of its shard."""
+    await asyncio.to_thread(blocks.sweep)
+    await _copy_blocks(garage)
+    # On a full disk, Garage counts a fetch as done even though it left an empty file.
+    return await _owners(garage, await asyncio.to_thread(blocks.sweep))
 
 
 async def _copy_blocks(garage: Garage) -> None:
@@ -62,12 +76,38 @@ async def _copy_blocks(garage: Garage) -> None:
     while not any(w["id"] > newest for w in await _on(garage, "self", "ListWorkers", {})):
         await asyncio.sleep(_POLL_S)
     await _await_workers(garage, "self", "Block repair", _done)
-    for _ in range(_BLOCK_TRIES):
-        await _await_workers(garage, "self", "Block resync", _idle)
+    await _await_workers(garage, "self", "Block resync", _idle)
+    for _ in range(_BLOCK_RETRIES):
         if not await _on(garage, "self", "ListBlockErrors"):
             return
         await asyncio.sleep(_RETRY_S)
         await _on(garage, "self", "RetryBlockResync", {"all": True})
+        await _await_workers(garage, "self", "Block resync", _idle)
+
+
+async def _owners(garage: Garage, damaged: list[str]) -> list[str]:
+    """Of these blocks, and those that Garage failed to fetch."""
+    errors = await _on(garage, "self", "ListBlockErrors")
+    lacking = {*damaged, *(error["blockHash"] for error in errors if error["refcount"])}
+    return [owner for block in sorted(lacking) if (owner := await _owner(garage, block))]
+
+
+async def _owner(garage: Garage, block: str) -> str | None:
+    """An upload that was cut short leaves a block that no node has, and no whole object needs."""
+    try:
+        info = await _on(garage, "self", "GetBlockInfo", {"blockHash": block})
+    except GarageError as error:
+        if "NoSuchBlock" in str(error):
+            return None
+        raise
+    for use in info["versions"]:
+        if not use["versionDeleted"] and (place := (use["backlink"] or {}).get("object")):
+            versions = (await garage.call("InspectObject", **place))["versions"]
+            whole = (v["uuid"] for v in versions if not (v["uploading"] or v["aborted"]))
+            if use["versionId"] in whole:
+                bucket = await garage.call("GetBucketInfo", id=place["bucketId"])
+                return f"{place['key']} of job {', '.join(key['name'] for key in bucket['keys'])}"
+    return None
 
 
 async def _fetch_rows(garage: Garage, node_ids: Collection[str], tables: Tables) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from cotune.checkpoints.witnesses import STORE_KEY
 from cotune.cluster.certificates import Certificates, issue_certificates
 from cotune.cluster.schema import ClusterFile, NodeTable
 from cotune.core.errors import InputError
@@ -143,7 +144,7 @@ class Cluster:
             endpoints = tuple(f"http://{table.address}" for table in self.file.stores)
             bucket, region, prefix = name, GARAGE_REGION, ""
             key_id = "GK" + self.key(f"store-key-id:{job}").hex()[:24]
-            s3_key = S3Key(key_id, self.key(f"store-key:{job}").hex())
+            s3_key = S3Key(key_id, self.key(STORE_KEY + job).hex())
         else:
             endpoints, bucket, region, prefix = s3.endpoints, s3.bucket, s3.region, f"{name}/"
             s3_key = s3_key or read_s3_key(self.folder / "s3-key")
@@ -155,6 +156,7 @@ class Cluster:
             secret=s3_key.secret,
             prefix=prefix,
             pod=self.file.checkpoints.pod,
+            job=job,
         )
 
     def ticket(self, job: str, store: StoreAccess) -> Ticket:

@@ -39,17 +39,20 @@ async def _run(cluster: Cluster, node: Node) -> None:
     await ensure_programs_for(cluster, [node])
     kind = LedgerSupervisor if node.kind == "controller" else StoreSupervisor
     supervisor = kind(cluster, node.number)
-    with contextlib.closing(await answer_calls(cluster, node, supervisor.answer)):
+    vouch = supervisor.vouch if isinstance(supervisor, StoreSupervisor) else None
+    with contextlib.closing(await answer_calls(cluster, node, supervisor.answer, vouch)):
         beside = [_replica(cluster, node.number)] if node.kind == "controller" else []
         await race(supervisor.run(), *beside)
 
 
 def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
+    from cotune.cluster.metrics import NodeMetrics
     from cotune.controller.replica import ReplicaPlan, run_replica
 
     # A missing S3 key should fail now, not at the first collection.
     cluster.store_access("")
     table = cluster.file.controllers[number]
+    nodes = NodeMetrics(cluster)
     plan = ReplicaPlan(
         replica=number,
         listen=table.address,
@@ -59,8 +62,9 @@ def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
         http=table.web,
         store_for=cluster.store_access,
         history=cluster.history,
+        more_metrics=nodes,
     )
-    return run_replica(plan)
+    return race(run_replica(plan), nodes.run())
 
 
 async def _monitor(cluster: Cluster, pod: int) -> None:

@@ -10,17 +10,20 @@ from typing import Any
 import msgspec
 import structlog
 
+from cotune.checkpoints.witnesses import BLOCK_BYTES, Copy
+from cotune.cluster.blocks import Blocks
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.garage import (
     Garage,
     GarageError,
+    block_folder,
     layout_file,
     node_id,
     peers_address,
     run_garage,
 )
-from cotune.cluster.healing import catch_up, heal, learn_jobs
+from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
@@ -28,6 +31,7 @@ from cotune.core.errors import CotuneError
 _POLL_S = 0.1
 _CALM_S = 1.0
 _RETRY_S = 1.0
+_AUDIT_S = 60.0
 _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
@@ -48,6 +52,12 @@ class StoreSupervisor:
         self._layout_file = layout_file(cluster, number)
         self._disk = cluster.disk(Node("store", number))
         make_folder(self._disk)
+        self._block_folder = block_folder(cluster, number)
+        make_folder(self._block_folder)
+        self._blocks = Blocks(self._block_folder)
+        # For each block that healing could not bring here, its shard.
+        self._missing: list[str] = []
+        self._found_damage = False
         self._layout_copy = self._disk / "layout"
         self._layout = _applied_layout(self._layout_copy)
         self._serving: Garage | None = None
@@ -83,6 +93,12 @@ class StoreSupervisor:
             async with self._admitting:
                 await self._admit(request.job)
         return self._describe()
+
+    async def vouch(self, names: list[bytes]) -> list[Copy]:
+        """What this node's own disk holds of these blocks."""
+        copies = {n: await asyncio.to_thread(self._blocks.vouch, n) for n in dict.fromkeys(names)}
+        self._found_damage |= "damaged" in copies.values()
+        return [copies[name] for name in names]
 
     async def _install_layout(self) -> None:
         """Garage never syncs its own file, and would learn it from a peer only ten seconds on."""
@@ -143,7 +159,8 @@ class StoreSupervisor:
                     if self._number == 0 and set(layouts) == {b""}:
                         await self._lay_out(garage)
                 elif len(self._connected) >= _QUORUM:
-                    await catch_up(garage, [self._ids[number] for number in self._connected])
+                    ids = [self._ids[number] for number in self._connected]
+                    self._missing = await catch_up(garage, self._blocks, ids)
                     self._caught_up = True
 
     async def _lay_out(self, garage: Garage) -> None:
@@ -165,15 +182,33 @@ class StoreSupervisor:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
         _log.info("serving")
-        in_step = {self._number}
+        clock = asyncio.get_running_loop().time
+        in_step, audited_at, pause = {self._number}, clock(), _RETRY_S
         while True:
             in_step &= (nodes := self._connected)
             if nodes - in_step and len(nodes) >= _QUORUM:
                 with contextlib.suppress(GarageError):
-                    await heal(garage, [self._ids[number] for number in nodes])
+                    ids = [self._ids[number] for number in nodes]
+                    self._missing = await heal(garage, self._blocks, ids)
                     self._healed_with |= nodes
                     in_step = set(nodes)
+            elif clock() - audited_at > (pause if self._is_damaged else _AUDIT_S):
+                await self._audit(garage)
+                audited_at = clock()
+                pause = min(2 * pause, _AUDIT_S) if self._is_damaged else _RETRY_S
             await asyncio.sleep(_POLL_S)
+
+    @property
+    def _is_damaged(self) -> bool:
+        return self._found_damage or bool(self._missing)
+
+    async def _audit(self, garage: Garage) -> None:
+        known, self._found_damage = self._is_damaged, False
+        try:
+            if known or await needs_mending(garage, self._blocks):
+                self._missing = await mend(garage, self._blocks)
+        except GarageError:
+            self._found_damage = True
 
     async def _admit(self, job: str) -> None:
         if (garage := self._serving) is None:
@@ -204,15 +239,22 @@ class StoreSupervisor:
         awaited = set(range(len(self._nodes))) - self._excused
         needs = tuple(sorted(awaited - self._jobs_from - self._connected))
         names = ", ".join(str(self._nodes[number]) for number in needs)
+        free, place = min((shutil.disk_usage(p).free, p) for p in (self._disk, self._block_folder))
         fields: dict[str, Any] = {
             "layout": self._layout,
             "needs": needs,
             "knows_jobs": awaited <= self._jobs_from,
-            "healed": awaited <= self._healed_with,
+            "healed": awaited <= self._healed_with and not self._missing,
+            "missing_blocks": len(self._missing),
+            "free_bytes": free,
         }
-        if (free := shutil.disk_usage(self._disk).free) < _NEARLY_FULL_BYTES:
-            detail = f"its disk is full: {free >> 20} MiB are free at {self._disk}"
+        if shutil.disk_usage(self._disk).free < _NEARLY_FULL_BYTES or free < BLOCK_BYTES:
+            detail = f"its disk is full: {free >> 20} MiB are free at {place}"
             return NodeReport(state="failing", detail=detail, **fields)
+        if self._serving and self._missing:
+            count, shard = len(self._missing), self._missing[0]
+            detail = f"cannot finish healing: it lacks {count} blocks, such as one of {shard}"
+            return NodeReport(state="serving", detail=detail, **fields)
         if self._serving:
             detail = names and f"admits no new job, since {names} may know of one that it forgot"
             detail = detail or ("" if fields["healed"] else "still comparing with the others")

@@ -49,7 +49,7 @@ class Send(Struct, frozen=True):
 
 
 class Collect(Struct, frozen=True):
-    """Delete the job's checkpoints that are older than all of `keep`.
+    """Delete the job's checkpoints that are older than the newest of `keep`, and not in it.
 
     With none kept, delete all, and then call `emptied`.
     """

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
+from prometheus_client.registry import Collector
 
 from cotune.control.status import FleetStatus, fleet_status
 from cotune.controller.collector import StoreFinder
@@ -42,6 +43,7 @@ class ReplicaPlan:
     http: Address | None = None
     store_for: StoreFinder = lambda _: None
     history: Path | None = None
+    more_metrics: Collector | None = None
 
 
 async def run_replica(plan: ReplicaPlan) -> None:
@@ -62,6 +64,8 @@ class _Replica:
         self._plan = plan
         self._server: Server | None = None
         self._metrics = Metrics(self._status, lambda: self._server.refused if self._server else 0)
+        if plan.more_metrics:
+            self._metrics.registry.register(plan.more_metrics)
         self._switchboard = Switchboard(plan.fleet, self._metrics.errors.labels("message").inc)
 
     async def run(self) -> None:

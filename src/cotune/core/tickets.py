@@ -34,6 +34,13 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
     prefix: str = ""
     # The one pod that has the store. None: every pod reaches it without the spine.
     pod: int | None = None
+    # Whose key this is.
+    job: str = ""
+
+    @property
+    def is_garage(self) -> bool:
+        """Only in the cluster's own store does a job have a whole bucket."""
+        return not self.prefix
 
 
 class Ticket(Struct, frozen=True, kw_only=True):

@@ -32,3 +32,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     def keeps_checkpoints(self) -> bool:
         """Only the ledger can acknowledge one, so a store alone is not enough."""
         return bool(self.ticket.controllers and self.ticket.store)
+
+    @property
+    def is_far_from_store(self) -> bool:
+        """The store is across the spine."""
+        return bool(self.ticket.store and self.ticket.store.pod not in (None, self.pod))

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from cotune.checkpoints import is_intact
 from cotune.collective.plan import Plan
 from cotune.core.entries import Shard
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.transport.handshake import Session
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
@@ -20,6 +21,7 @@ from cotune.worker.context import Context
 _SHARDS_AT_ONCE = 3
 # A source that is silent for this long may be waiting for the store, or may be gone for good.
 _SILENCE_S = 120.0
+_RETRY_S = 0.5
 
 Read = Callable[[Shard], Awaitable[bytes]]
 
@@ -68,11 +70,18 @@ class Relay:
 
     async def _fetch(self, shard: Shard) -> bytes:
         async with self._turn:
-            if self._source:
+            deadline = self._loop.time() + self._placement.patience
+            while self._source:
                 with contextlib.suppress(OSError):
                     data = await self._take(self._source, shard)
                     if await is_intact(shard, data):
                         return data
+                # Across the spine, the grant has room for only one download in each pod.
+                if not self._placement.is_far_from_store:
+                    break
+                if self._loop.time() > deadline:
+                    raise CotuneError(f"the worker at {self._source} did not hand on {shard.key}")
+                await asyncio.sleep(_RETRY_S)
             return await self._from_store(shard)
 
     async def _take(self, source: Address, shard: Shard) -> bytes:

@@ -3,10 +3,14 @@
 import asyncio
 from collections.abc import Callable
 from functools import cached_property
+from math import ceil
+from typing import NamedTuple
 
-from cotune.checkpoints import Pacer, Store, StoreError
+from msgspec.structs import replace
+
+from cotune.checkpoints import Pacer, Store, StoreError, StoreRefused
 from cotune.collective.plan import Plan
-from cotune.core.entries import Shard
+from cotune.core.entries import Manifest, Shard
 from cotune.core.errors import CotuneError
 from cotune.protocol.round_messages import OwnPart, Uploaded
 from cotune.worker.context import Context
@@ -22,11 +26,31 @@ def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
     return [rank for pod in plan.pods for rank in plan.gateways(pod)]
 
 
+class Weighted(NamedTuple):
+    """Counts each byte `weight` times."""
+
+    pacer: Pacer
+    weight: float
+
+    @property
+    def quantum(self) -> int:
+        return int(self.pacer.quantum / self.weight)
+
+    async def spend(self, nbytes: int, /) -> None:
+        await self.pacer.spend(ceil(nbytes * self.weight))
+
+
+def download_weight(plan: Plan, rank: int, store_pod: int | None) -> float:
+    """One rank of each other pod downloads, all up the store's link, so they split one grant."""
+    return (plan.share(rank) or 1.0) * sum(pod != store_pod for pod in plan.pods)
+
+
 class Shards:
     def __init__(
         self,
         context: Context,
         plan: Plan,
+        restored: Manifest | None,
         pacer: Pacer | None,
         report: Callable[[Uploaded | OwnPart], None],
     ) -> None:
@@ -39,18 +63,30 @@ class Shards:
         count -= isinstance(self._trainer, HasOwnPart)
         ranks, rank = uploaders(plan, access.pod if access else None), self._placement.rank
         self._mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
+        self._weight = download_weight(plan, rank, access.pod if access else None)
+        self._restored = (restored.generation, restored.step) if restored else (0, 0)
+        self._has_tidied = rank != 0
+        self._failed: tuple[int, int] | None = None
 
     @cached_property
     def _store(self) -> Store:
+        return self._open(self._pacer)
+
+    @cached_property
+    def _source(self) -> Store:
+        return self._open(self._pacer and Weighted(self._pacer, self._weight))
+
+    def _open(self, pacer: Pacer | None) -> Store:
         ticket = self._placement.ticket
         if ticket.store is None:
             raise CotuneError(f"job {ticket.job} has a checkpoint, but its ticket names no store")
-        across_spine = ticket.store.pod not in (None, self._placement.pod)
-        pacer = self._pacer if across_spine else None
-        return Store(ticket.store, pacer, ticket.dscp, self._placement.patience)
+        pacer = pacer if self._placement.is_far_from_store else None
+        # Older tickets name the job only once.
+        access = replace(ticket.store, job=ticket.job)
+        return Store(access, pacer, ticket.dscp, self._placement.patience)
 
     async def download(self, shard: Shard) -> bytes:
-        return await self._store.get(shard)
+        return await self._source.get(shard)
 
     async def snapshot(self, generation: int, step: int) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
@@ -80,10 +116,25 @@ class Shards:
             self._uploading.pop().cancel()
 
     async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
+        await self._discard_abandoned(generation)
         for index in list(shards):
             try:
                 shard = await self._store.put(generation, step, shards.pop(index))
+            except StoreRefused as error:
+                raise StoreRefused(f"step {step} is not saved, nor can any be: {error}") from None
             except StoreError as error:
+                self._failed = failed = (generation, step)
+                await self._store.discard(failed.__eq__)
                 self._report(Uploaded(generation, step, index, None, str(error)))
                 return
             self._report(Uploaded(generation, step, index, shard))
+
+    async def _discard_abandoned(self, generation: int) -> None:
+        """So that a job which never gets a checkpoint acknowledged cannot fill the store."""
+        if not self._has_tidied and generation > 1:
+            self._has_tidied = True
+            await self._store.discard(lambda position: self._restored < position < (generation, 0))
+        # Other ranks may have added to it since it failed.
+        if failed := self._failed:
+            self._failed = None
+            await self._store.discard(failed.__eq__)

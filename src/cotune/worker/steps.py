@@ -41,7 +41,8 @@ class Generation:
     def start(self, start: Start, report: Callable[[Uploaded | OwnPart], None]) -> None:
         plan = Plan(start.pods, gradient_bytes(self._trainer))
         self._rounds.join(start, plan, self._lead.decide if self._lead else None)
-        self._shards = Shards(self._context, plan, self._rounds.exchange.pacer, report)
+        pacer = self._rounds.exchange.pacer
+        self._shards = Shards(self._context, plan, start.checkpoint, pacer, report)
         if self._lead:
             self._lead.relay_cuts(self._rounds.cut)
             self._lead.on_own_part = self._shards.gather

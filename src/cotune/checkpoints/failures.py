@@ -1,0 +1,31 @@
+"""How the store fails, and which failures no waiting cures."""
+
+from cotune.core.errors import CotuneError
+
+
+class StoreError(CotuneError):
+    """The store could not do it, at any endpoint; the message has each one's answer."""
+
+
+class StoreRefused(StoreError):
+    """The store answers, and will not do it however often it is asked."""
+
+
+class Failure(Exception):
+    """One try at one endpoint failed."""
+
+
+class Final(Failure):
+    """The endpoint works, and refuses the request or has no whole copy."""
+
+
+class Corrupt(Final):
+    pass
+
+
+class Full(Failure):
+    pass
+
+
+class WrongClock(Failure):
+    """The request bore the wrong time. The next will bear the endpoint's own."""

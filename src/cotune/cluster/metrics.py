@@ -1,0 +1,44 @@
+"""Prometheus metrics of every supervised node, which each replica reports."""
+
+import asyncio
+from collections.abc import Iterator
+
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cotune.cluster.calls import NodeReport, Unreachable
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.status import supervised_reports
+
+_POLL_S = 10.0
+_STORE_GAUGES = {
+    "healed": "1 once it has caught up with both others, and lacks no block",
+    "missing_blocks": "Blocks that healing could not bring to it",
+    "free_bytes": "Room left on its disk",
+}
+
+
+class NodeMetrics(Collector):
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._reports: dict[Node, NodeReport | Unreachable] = {}
+
+    async def run(self) -> None:
+        while True:
+            await self.refresh()
+            await asyncio.sleep(_POLL_S)
+
+    async def refresh(self) -> None:
+        self._reports = await supervised_reports(self._cluster)
+
+    def collect(self) -> Iterator[Metric]:
+        serving = GaugeMetricFamily("cotune_node_serving", "1 while it serves", labels=["node"])
+        for node, report in self._reports.items():
+            serving.add_metric([str(node)], getattr(report, "state", "") == "serving")
+        yield serving
+        for name, meaning in _STORE_GAUGES.items():
+            family = GaugeMetricFamily(f"cotune_store_{name}", meaning, labels=["node"])
+            for node, report in self._reports.items():
+                if node.kind == "store" and isinstance(report, NodeReport):
+                    family.add_metric([str(node)], getattr(report, name))
+            yield family
