@@ -12,10 +12,34 @@ block was cut short on all three. The likely cause is that the error of a buffer
 | stop writes near a reserve of free space | another program can fill the reserve between two checks |
 | write a canary after the shard | failed uploads free their space, so the canary can pass |
 | read the whole shard back | doubles a checkpoint's bytes over the spine |
-| **read the last byte of each block** | Garage checks a block's hash on any read. One small request for each 8 MB |
+| read the last byte of each block (0.1.0) | Garage checks a block's hash on any read. One small request for each 8 MB |
 
 One request at a time, the probes ran at 102 MB/s of shard, half the speed of the upload. Eight at a time run at
 640 MB/s. The same experiment now ends with "the store's disk is full", and every acknowledged shard can be read.
+
+That proved one good copy, not two. With two disks full, 0.5 MB shards were acknowledged as empty files on both, and
+the third disk's loss took the checkpoint. Garage's `src/block/manager.rs` shows why no S3 request can do better:
+
+- A write is `write_all`, `sync_all` and a rename, with no flush between them to report a failed last write.
+- A read moves on to the next node when a copy is bad, so it succeeds through any endpoint.
+- Writes and repairs skip a block whose file exists, so an empty file is never replaced, and healing calls it done.
+
+| option | why not, or cost |
+| --- | --- |
+| read back through two endpoints | each may be served by the same third node |
+| Garage's `GetBlockInfo` or `ListBlockErrors` | they read its tables, never the file |
+| the controller checks before it records the manifest | it would wait for disks, and a fork needs the same check |
+| **each supervisor hashes and syncs its own files** | jobs must reach one more port, and we depend on how Garage names its files, which a test pins |
+
+The supervisor removes a damaged file, so that Garage fetches the block again. A block that no node has is reported
+only if a whole object needs it, since an upload that was cut short leaves such blocks too.
+
+## Faults that come faster than checkpoints
+
+The timer began again with each generation, so faults under ten minutes apart prevented all progress. Carrying the
+timer over fails in another way: with a fault every five minutes it fires just after a restart, and saves nothing
+new. It would also need a clock that outlives the lead. Instead the wait halves with each generation since the newest
+checkpoint, a count that the ledger already has. The waits sum to under twice `checkpoint_every`.
 
 ## Power cuts
 
@@ -49,10 +73,14 @@ every start.
 ## Pacing
 
 obstore's own sockets would bypass the job's grant, and a multipart upload's smallest part, 5 MB, is too large a
-burst. So obstore only signs the request, and the body goes through our socket in 16 kB pieces. That also lets a
+burst. So the body goes through our socket in 16 kB pieces. That also lets a
 transfer end on silence instead of duration, which a low grant needs. Joining a list of pieces made a download 25%
 slower than obstore's, and 16 at once ran at 130 MB/s. Writing into one buffer took that to 294 to 415 MB/s; those
 runs were not interleaved, and uploads, which did not change, were also half again as fast in the later ones.
+
+obstore then only signed, listed and deleted, but it took its endpoint, session token and proxy from the user's
+environment, and the time from the worker's clock. AWS's standalone signer needs Python 3.12, and botocore is a large
+dependency for one function, so `signing.py` does it in twenty lines, tested against Garage.
 
 ## What is left
 
