@@ -1,3 +1,5 @@
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -78,19 +80,19 @@ def test_a_large_table_costs_its_touched_rows_and_they_arrive_precisely(bits):
 
 @pytest.mark.parametrize("bits", RUNGS)
 def test_a_fixed_mask_is_sent_once(bits):
-    one, mask = coder(bits, SHAPES, 0), live("pruned", None)
+    one, mask = coder(bits, SHAPES, 0), np.random.default_rng(0).random(SIZE) < 0.1
     sizes = []
     for step, (values, out) in enumerate(gradients(2)):
         payload = one.encode(values * mask, step)
         one.finish([payload], out)
         one.commit()
         sizes.append(len(payload))
-    assert sizes[1] < sizes[0] - 0.95 * SIZE / 8
-    assert sizes[1] < (0.55 * one.size if bits >= 4 else one.size + 64)
+    assert sizes[1] < sizes[0] - 0.45 * SIZE / 8  # The mask's entropy is 0.47 bits a value.
+    assert sizes[1] < (0.12 * one.size if bits >= 4 else one.size + 64)
 
 
 def test_a_sparse_payload_is_never_taken_for_a_dense_one_of_its_size():
-    for size in range(16, 120):
-        sums = np.ones((2, size), np.float32)
-        sums[:, np.random.default_rng(size).permutation(size)[: size // 4 + 1]] = 0
-        assert np.array_equal(Pods(16, shapes=((size,),)).round(sums, 1), 2 * sums[0])
+    for size, tensors in product(range(2, 40), (1, 2, 3)):
+        sums = np.zeros((2, size * tensors), np.float32)
+        sums[:, 1 : size // 9] = 1
+        assert np.array_equal(Pods(16, shapes=((size,),) * tensors).round(sums, 1), 2 * sums[0])

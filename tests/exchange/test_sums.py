@@ -58,6 +58,23 @@ def test_some_worker_reports_a_result_that_is_not_finite(bits):
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("pod_of", [[0, 0, 1, 1], [2, 0, 1] * 2], ids=["two pods", "three pods"])
+def test_payloads_of_any_size_keep_zeros_and_replicas_alike(pod_of):
+    async def run():
+        random = np.random.default_rng(0)
+        async with crew(pod_of, SHAPES) as members:
+            for step, bits in enumerate(np.repeat([32.0, 4.0, 1.0, 0.25], 4), 1):
+                for member in members:
+                    live = random.random(len(member.gradient)) < (0.5, 0.01, 0, 1)[step % 4]
+                    member.gradient[:] = live * random.integers(1, 99, len(live))
+                await members.round(step, float(bits))
+                assert len({member.result.tobytes() for member in members}) == 1
+                assert not members[0].result[members.plain_sum() == 0].any()
+                assert bits < 32 or (members[0].result == members.plain_sum()).all()
+
+    asyncio.run(run())
+
+
 def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
     async def run():
         async with crew([0, 0, 1, 1], SHAPES) as members:

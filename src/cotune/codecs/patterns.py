@@ -70,13 +70,11 @@ class Pattern:
     @np.errstate(invalid="ignore")
     def mask(self, values: Floats) -> None:
         """Zero all but the live values."""
-        matrix = values.reshape(self.shape)
-        if self.count == len(self._live_rows) * self.shape[1]:
-            matrix[np.unpackbits(self._rows, count=self.shape[0]) == 0] = 0
-        else:
-            live = np.zeros_like(self._holes)
-            live[self._live_rows] = self._live_bits()
-            matrix *= self._unpacked(live)
+        matrix, live = values.reshape(self.shape), self._live_bits()
+        matrix[np.unpackbits(self._rows, count=self.shape[0]) == 0] = 0
+        gapped = np.bitwise_count(live).sum(axis=1) < self.shape[1]
+        rows = slice(None) if gapped.sum() == len(matrix) else self._live_rows[gapped]
+        matrix[rows] *= self._unpacked(live[gapped])
 
     @cached_property
     def _live_rows(self) -> NDArray[np.intp]:

@@ -16,7 +16,7 @@ from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.codecs.interface import Payload
 from cotune.codecs.parts import Part, parts, spans
 from cotune.codecs.patterns import Outline, Pattern
-from cotune.codecs.sparse import MOST_PACKED_SHARE, Masked, sparing_zeros
+from cotune.codecs.sparse import Masked, needs_patterns, sparing_zeros
 from cotune.core.gradients import Floats, Shapes
 
 LENGTH_BYTES = 4
@@ -54,7 +54,7 @@ class Format:
         bodies, outlines = [], {}
         for index, (part, place) in enumerate(zip(self._parts, self._places, strict=True)):
             codec = part.codec
-            if _needs_patterns(part, fresh[place]):
+            if needs_patterns(part, fresh[place]):
                 last = self._last_patterns(sender, index)
                 tensors = (fresh[place][span] for span in spans(map(prod, part.shapes)))
                 patterns = list(map(Pattern.next_of, last, tensors))
@@ -125,8 +125,3 @@ class Format:
             return msgspec.msgpack.decode(told.data, type=_Zeros)
         except msgspec.DecodeError as error:
             raise ValueError(f"a payload has {len(data)} bytes, not {self.size}") from error
-
-
-def _needs_patterns(part: Part, values: Floats) -> bool:
-    live = int(np.count_nonzero(values != 0))
-    return live < len(values) * (MOST_PACKED_SHARE if part.codec.keeps_zeros else 1)

@@ -17,10 +17,17 @@ from cotune.core.gradients import Floats
 
 # With more of its values live, leaving out a part's zeros costs more time than it saves bytes.
 MOST_PACKED_SHARE = 0.75
+# The same for codecs that keep zeros anyway, which are far quicker and serve fast links.
+MOST_PACKED_SHARE_OF_FLOATS = 0.125
 # With more, a matrix keeps its own factors, for what they have learnt from earlier steps.
 MOST_CROPPED_SHARE = 0.25
 # What the live values of a rung with feedback may get, out of the bytes that its zeros save.
 FINER_BITS = (8, 4, 2)
+
+
+def needs_patterns(part: Part, values: Floats) -> bool:
+    live = int(np.count_nonzero(values != 0))
+    return live < len(values) * (MOST_PACKED_SHARE_OF_FLOATS if part.codec.keeps_zeros else 1)
 
 
 def sparing_zeros(part: Part, bits: float, patterns: Sequence[Pattern]) -> Codec:
@@ -59,8 +66,7 @@ class Masked(Codec):
             write(values, out, into)
 
     def _masked(self, values: Floats) -> Floats:
-        places = spans(prod(pattern.shape) for pattern in self._patterns)
-        for pattern, place in zip(self._patterns, places, strict=True):
+        for pattern, place in zip(self._patterns, _places(self._patterns), strict=True):
             pattern.mask(values[place])
         return values
 
@@ -70,16 +76,23 @@ class Packed(Codec):
 
     def __init__(self, codec: Codec, patterns: Sequence[Pattern]) -> None:
         self._codec, self.size = codec, codec.size
-        places = spans(prod(pattern.shape) for pattern in patterns)
-        pairs = zip(patterns, places, strict=True)
-        self._positions = np.concatenate([each.positions() + place.start for each, place in pairs])
+        positions = [pattern.positions() for pattern in patterns]
+        for each, place in zip(positions[1:], _places(patterns)[1:], strict=True):
+            each += place.start
+        self._positions = np.concatenate(positions) if positions[1:] else positions[0]
 
     def encode(self, values: Floats, seed: int) -> Bytes:
-        return self._codec.encode(values[self._positions], seed)
+        return self._codec.encode(values.take(self._positions), seed)
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
         if into is Into.REPLACE:
             out.fill(0)
-        live = out[self._positions]
+            live = np.empty(len(self._positions), np.float32)
+        else:
+            live = out.take(self._positions)
         self._codec.decode(payload, live, into)
         out[self._positions] = live
+
+
+def _places(patterns: Sequence[Pattern]) -> list[slice]:
+    return spans(prod(pattern.shape) for pattern in patterns)
