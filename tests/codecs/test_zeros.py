@@ -92,7 +92,8 @@ def test_a_fixed_mask_is_sent_once(bits):
 
 
 def test_a_sparse_payload_is_never_taken_for_a_dense_one_of_its_size():
-    for size, tensors in product(range(2, 40), (1, 2, 3)):
-        sums = np.zeros((2, size * tensors), np.float32)
-        sums[:, 1 : size // 9] = 1
-        assert np.array_equal(Pods(16, shapes=((size,),) * tensors).round(sums, 1), 2 * sums[0])
+    for size, spot in product(range(9, 40), range(9)):
+        sums = np.zeros((2, size), np.float32)
+        sums[:, spot] = 1
+        for bits in 16, 32:
+            assert np.array_equal(Pods(bits, shapes=((size,),)).round(sums, 1), 2 * sums[0])

@@ -14,7 +14,7 @@ import numpy as np
 
 from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.codecs.interface import Payload
-from cotune.codecs.parts import Part, parts, spans
+from cotune.codecs.parts import parts, spans
 from cotune.codecs.patterns import Outline, Pattern
 from cotune.codecs.sparse import Masked, needs_patterns, sparing_zeros
 from cotune.core.gradients import Floats, Shapes
