@@ -17,14 +17,14 @@ groups:
           summary: The lead of {{ $labels.name }} has seen entries that the ledger has lost.
 
       - alert: CotuneJobOutOfReach
-        expr: max by (name) (cotune_job_state{state="out-of-reach"}) == 1
+        expr: max by (name) (cotune_job_state{state=~"out-of-reach|failed"}) == 1
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: The lead of {{ $labels.name }} has not been connected for five minutes.
+          summary: The job {{ $labels.name }} has failed, or been out of reach, for five minutes.
 
       - alert: CotuneJobNotStarting
-        expr: max by (name) (cotune_job_state{state=~"starting|restarting|waiting-for-cap"}) == 1
+        expr: max by (name) (cotune_job_state{state=~"starting|restarting|waiting-for-.*"}) == 1
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -197,6 +197,11 @@ def test_a_ceiling_has_a_floor(world, ceiling):
         ({"offered": ()}, "offers 1 to"),
         ({"weight": float("nan")}, "above zero"),
         ({"default": Setting(0, 1)}, "not a setting"),
+        ({"default": Setting(1e-300, 1)}, "not a setting"),
+        ({"offered": (SAFE, Setting(8, 10**15))}, "max_accumulation are at most 4,096"),
+        ({"weight": 1e300}, "weight is from 0.001 to 1000"),
+        ({"pod_sizes": {0: 10**9}}, "at most 65,536 workers"),
+        ({"gradient_bytes": 2**62}, "gradient has at most"),
     ],
 )
 def test_a_wrong_job_is_refused_with_the_cause_and_leaves_nothing(world, changes, message):

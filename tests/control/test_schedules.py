@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from cotune.control.lease import LEASE_S
 from cotune.control.work import Freeze, Pin
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
@@ -59,7 +60,7 @@ def disturb(world, rng, job):
             job.request("lost-worker")
         case 2:
             world.kill(job)
-            world.submit(job.name)
+            world.submit(job.name, after=job.last_report.generation * (rng.random() < 0.8))
         case 3:
             try:
                 world.command(rng.choice((Pin(job.name, FAST), Pin(job.name, None))))
@@ -72,7 +73,8 @@ def disturb(world, rng, job):
 
 
 def calm(world):
-    for _ in range(12):
+    # A lead whose death no leader saw is waited for until its lease ends.
+    for _ in range(int(LEASE_S) + 12):
         world.now += 1
         world.tick()
         for job in world.runners:

@@ -99,6 +99,7 @@ class Runner:
         for item in work:
             if isinstance(item, Report):
                 world.reports.append((self.name, item))
+                self.last_report = item
                 continue
             self.heard.append(item)
             if isinstance(item, Begin):
@@ -112,10 +113,10 @@ class Runner:
             elif isinstance(item, Stop):
                 self.stopped, self.configuration = item.reason.code, None
 
-    def request(self, cause="first"):
+    def request(self, cause="first", after=0):
         self.configuration = None
         token = next(self.world.tokens)
-        self.do(self.lead.request_generation(self.world.now, self.spec, cause, token))
+        self.do(self.lead.request_generation(self.world.now, self.spec, cause, token, after))
 
     def step(self, times=1, seconds=1.0, loss=2.0, skipped=False):
         for _ in range(times):
@@ -185,10 +186,11 @@ class World:
         for runner in self.runners:
             runner.do(runner.lead.connected(self.now))
 
-    def submit(self, name="job", **changes):
+    def submit(self, name="job", after=0, **changes):
+        """`after` is the generation that a surviving worker was in."""
         runner = Runner(self, spec_of(name, **changes))
         self.runners.append(runner)
-        runner.request()
+        runner.request(after=after)
         return runner
 
     def start(self, name="job", **changes):
@@ -201,6 +203,7 @@ class World:
 
     def kill(self, runner):
         self.runners.remove(runner)
+        self.controller.hung_up(self.now, runner.name, runner.last_report)
         self.controller.disconnected(runner.name)
 
     def wish(self, job, setting, grant=OPEN, risky=False):

@@ -137,8 +137,8 @@ class LiveJob:
 
 
 class Rig:
-    def __init__(self, policy="untuned"):
-        links = (LinkSpec(0, 1e9), LinkSpec(1, 1e9, monitored=False))
+    def __init__(self, policy="untuned", cap=None):
+        links = (LinkSpec(0, 1e9, fleet_cap=cap), LinkSpec(1, 1e9, monitored=False))
         self.fleet = FleetSpec(links, INTERVAL, policy)
         addresses = free_addresses(4)
         self.replicas, self.web = tuple(addresses[:2]), addresses[2:]
@@ -181,7 +181,7 @@ class Rig:
 
     async def start(self, name="job"):
         job = LiveJob(self.ticket(name))
-        self.spawn(job.run())
+        job.task = self.spawn(job.run())
         await until(lambda: job.step > 2)
         return job
 

@@ -245,3 +245,20 @@ async def test_every_metric_that_an_alert_reads_is_served():
 
 async def has_current(rig):
     return (await rig.status()).jobs[0].current
+
+
+@synchronous
+async def test_a_lead_that_hangs_up_frees_its_share_and_reads_as_failed():
+    async with Rig(cap=1e8) as rig:
+        (await rig.start("first")).task.cancel()
+        following = await rig.start("next")
+        assert following.configuration.grant.ceiling == 1e8
+        assert [job.state for job in (await rig.status()).jobs] == ["failed", "running"]
+
+
+@synchronous
+async def test_a_lead_whose_report_is_past_a_limit_is_told_why():
+    async with Rig() as rig:
+        job = await rig.start()
+        job.uplink.send(Report(announced=2**60))
+        await until(lambda: job.stopped == "refused")

@@ -158,7 +158,7 @@ class Uplink:
         self._cluster, self._job = cluster, ticket.job
         self._on_leader, self._on_update = on_leader, on_update
         self._process = CURRENT.get()
-        self._leader = None
+        self._leader = self._last_report = None
 
     async def run(self):
         self._cluster.uplinks.append(self)
@@ -174,6 +174,14 @@ class Uplink:
         cluster = self._cluster
         if self in cluster.uplinks:
             cluster.uplinks.remove(self)
+            heard = cluster.network.is_open(self._process.node, CONTROLLER)
+            if (
+                self._last_report
+                and heard
+                and (leader := self._leader)
+                and leader is cluster.leader
+            ):
+                leader.controller.hung_up(leader._now(), self._job, self._last_report)
             if cluster.leader and not cluster.uplinks:
                 cluster.leader.controller.disconnected(self._job)
 
@@ -186,6 +194,7 @@ class Uplink:
             self._on_leader()
 
     def send(self, report):
+        self._last_report = report
         if (leader := self._leader) and not self._loses(leader):
             self._cluster.network.scatter(
                 self._process.node, leader.process, leader.hear, self._job, report

@@ -150,8 +150,7 @@ def explore(seed, faults=FAULTS, workers=None, deadline=600.0):
 
 def judge(world, full_store=False):
     violations = check(world.events).violations
-    # Two copies of a job are two senders, until the older hears that it is fenced.
-    breaches = [str(each) for each in violations if each.promise != "send-rate" or not world.launch]
+    breaches = [str(each) for each in violations]
     first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
     # The store was full when the last checkpoint was due, so the job must fail.
     unsaved = full_store and any("disk is full" in str(each.error) for each in world.workers)

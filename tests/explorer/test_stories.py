@@ -17,7 +17,7 @@ from cotune.history.events import (
 from cotune.protocol.round_health import REPEAT_LIMIT
 from tests.explorer.cluster import Restless, Store
 from tests.explorer.network import CONTROLLER
-from tests.explorer.schedule import judge
+from tests.explorer.schedule import Faults, judge
 from tests.explorer.world import World
 from tests.worker.toy import toy_spec
 
@@ -243,3 +243,39 @@ def test_a_cut_is_obeyed_in_the_middle_of_a_step_and_a_raise_is_not(monkeypatch)
     begun = {later.stamp.version: earlier.at for earlier, later in reversed(list(pairwise(rounds)))}
     assert heard[2] < begun[2] - 4
     assert heard[3] == pytest.approx(begun[3], abs=0.01)
+
+
+def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypatch):
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e7, 1e5))
+    world = calm(steps=300)
+    world.at(2, world.network.cut, blocks := lambda *ends: set(ends) == {0, CONTROLLER})
+    world.at(40, world.network.heal, blocks)
+    world.at(3, Faults(world).relaunch)
+    finish(world)
+    rounds = world.of(RoundApplied)
+    first, second = ([e.at for e in rounds if e.stamp.generation == number] for number in (1, 2))
+    assert 40 < max(first) < min(second) < 45
+
+
+@pytest.mark.parametrize("killed_after", [0.5, 5])
+def test_a_divergence_that_only_workers_saw_reaches_the_next_controller(monkeypatch, killed_after):
+    seen = []
+    monkeypatch.setattr(Restless, "observe_step", lambda _, now, step: seen.append(step))
+    world = calm(steps=60)
+
+    def diverge():
+        world.poison[1, world.front[1] + 1] = 0
+
+    world.at(2, world.cluster.fail_over, 15)
+    world.at(3, diverge)
+    world.at(3.3 + killed_after, world.kill, 0, 1.0)
+    finish(world)
+    assert any(step.signals.loss != step.signals.loss for step in seen)
+
+
+def test_an_error_on_any_rank_is_saved_as_the_jobs_failure():
+    world = calm()
+    world.at(2, lambda: setattr(world.ranks[3].model, "compute", None))
+    assert world.run()
+    ending = world.cluster.entries[-1].ending
+    assert ending.outcome == "failed" and "rank 3 failed: TypeError" in ending.why

@@ -19,7 +19,8 @@ _SHOWN_ENDED = 10
 _UNBOUNDED_WIDTH = 400
 
 _ADVICE = {
-    "out-of-reach": "its lead is not connected; if it has died, launch it again or cancel it",
+    "out-of-reach": "its lead or another rank is away; if it died, launch it again or cancel it",
+    "waiting-for-copy": "it starts once an earlier launch has stopped, or has long been silent",
     "waiting-for-cap": "it starts once other jobs have made room under a link's fleet_cap",
     "ledger-behind": "its lead has seen entries that the ledger has lost; see `cotune adopt`",
 }

@@ -9,8 +9,11 @@ from cotune.control.records import KEPT_CHECKPOINTS, JobRecord
 from cotune.control.rules import Links, within_limits
 from cotune.core.configuration import Configuration, Grant, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, Manifest
+from cotune.core.jobs import JobSpec
 from cotune.protocol.messages import GenerationRequest
 from cotune.tuning.policy import Decision
+
+_GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again")
 
 
 class Author:
@@ -75,6 +78,8 @@ class Author:
         self, now: float, job: Job, request: GenerationRequest, frozen: bool
     ) -> JobRecord | None:
         spec, newest = request.spec, job.newest
+        if self._links.may_be_using_grant(job):
+            return None
         if job.opening is None:
             job.opening = self._open_generation(now, job, request)
         generation = job.generation + 1
@@ -84,7 +89,13 @@ class Author:
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
         grant = self._links.bounded(now, decision.grant, job, spec, self._jobs)
-        if newest and (job.pending or _is_same(newest, decision, grant)):
+        pending = job.pending
+        if pending and not job.holds_share and pending.grant.ceiling > self._room(job, spec):
+            # Others have taken the room that it names. Only the job's end lets it go unrun.
+            if job.live:
+                return _appended(job, "finish", pending, ending=job.ending or _GIVEN_UP)
+            pending = None
+        if newest and (pending or _is_same(newest, decision, grant)):
             configuration = replace(newest, generation=generation, effective_step=step)
             if spec.needs_evidence(newest.setting) and not newest.warrant:
                 configuration = replace(configuration, warrant="pending")
@@ -95,9 +106,13 @@ class Author:
         job.request = job.opening = job.decision = None
         job.diverged = job.unhealthy = False
         job.in_touch = False
-        job.missed_entry = 0
+        job.missed_entry, job.lapsed = 0, None
+        job.lease.renew(now)
         job.progress.announced, job.progress.heard_at = step, now
         return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
+
+    def _room(self, job: Job, spec: JobSpec) -> float:
+        return self._links.room(job, spec, self._jobs)
 
 
 def keeping(configuration: Configuration, reason: Reason) -> Decision:

@@ -84,18 +84,22 @@ class Controller:
             job.in_touch = False
             return []
         owes = job.hear(now, report)
-        if report.request:
-            if refusal := self._hear_request(job, report.request):
-                return [Send(name, job.update(refusal=refusal))]
-            owes = True
+        if report.request and (refusal := self._hear_request(job, report.request)):
+            return [Send(name, job.update(refusal=refusal))]
         work: list[Work] = []
         saved = job.saved
-        if saved.cancelled or (saved.entry and report.witnessed < saved.entry.number):
+        evicted = job.evicting = bool(job.request) and self.links.may_be_using_grant(job)
+        if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
             work.append(Send(name, job.update()))
-        if owes:
+        if owes or job.request:
             self._owing[job] = None
             work += self._write(now)
         return work
+
+    def hung_up(self, now: float, name: str, last: Report) -> None:
+        """The host of the lead that sent `last` has closed its connection, as when it exits."""
+        if job := self.jobs.get(name):
+            job.hung_up(now, last)
 
     def disconnected(self, name: str) -> None:
         """No lead of the job is connected any more."""
@@ -117,11 +121,13 @@ class Controller:
 
     def tick(self, now: float) -> list[Work]:
         """Call once every control interval."""
+        for job in self.jobs.values():
+            job.review_lease(now)
         self.tuner.plan(now)
         for job in self.jobs.values():
             if now >= job.trace_due_at and job.trace.position > job.saved_position:
                 job.must_save = True
-            if job.decision or job.must_save or job.request:
+            if job.decision or job.must_save or job.request or job.finishing:
                 self._owing[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
         return [*retries, *self._write(now)]
@@ -226,6 +232,7 @@ class Controller:
             proven=job.proven,
             pinned=job.pinned,
             cancelled=job.cancelled,
+            lapsed=job.lapsed,
             serial=self._writer.next_serial,
         )
         if job.seed:

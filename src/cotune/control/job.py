@@ -2,6 +2,7 @@
 
 from math import inf, isfinite
 
+from cotune.control.lease import Lease
 from cotune.control.progress import Progress
 from cotune.control.records import JobRecord
 from cotune.control.spoilage import Spoilage
@@ -15,6 +16,9 @@ from cotune.tuning.policy import Decision, JobView
 
 # A checkpoint is fresh enough for a risky change if going back to it would lose no more than this.
 FRESH_CHECKPOINT_S = 60.0
+# Until then, a lead that only seemed to have exited may still come back and go on.
+FORSAKEN_AFTER_S = 600.0
+EXITED = Ending("failed", "its lead exited before the job's end")
 CANCELLED = Reason("cancelled", "an operator cancelled the job")
 
 
@@ -41,10 +45,12 @@ class Job:
         self.proven = record.proven
         self.pinned = record.pinned
         self.cancelled = record.cancelled
+        self.lapsed = record.lapsed
         self.seed: Manifest | None = None
 
         # From the lead.
         self.progress = Progress(now, control_interval)
+        self.lease = Lease(now, control_interval)
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
@@ -56,6 +62,8 @@ class Job:
 
         # Owed to the ledger.
         self.request: GenerationRequest | None = None
+        # The request waits for another copy of the job to stop sending.
+        self.evicting = False
         self.opening: Decision | None = None
         self.decision: Decision | None = None
         self.manifest: Manifest | None = None
@@ -92,16 +100,21 @@ class Job:
 
     @property
     def ending(self) -> Ending | None:
-        entry = self.latest.entry
-        return entry.ending if entry else None
+        if self.live:
+            return EXITED if self.lapsed == "exited" else None
+        return self.latest.entry.ending if self.latest.entry else None
 
     @property
     def outcome(self) -> JobOutcome | None:
         if self.cancelled:
             return "cancelled"
-        if self.live or not self.number:
-            return None
-        return self.ending.outcome if self.ending else "finished"
+        if ending := self.ending:
+            return ending.outcome
+        return None if self.live or not self.number else "finished"
+
+    @property
+    def holds_share(self) -> bool:
+        return not self.lapsed and self.live
 
     @property
     def behind(self) -> bool:
@@ -120,13 +133,17 @@ class Job:
 
     @property
     def changeable(self) -> bool:
-        return self.running and self.live and not (self.pending or self.cancelled or self.behind)
+        return (
+            self.running
+            and self.holds_share
+            and not (self.pending or self.cancelled or self.behind)
+        )
 
     @property
     def granted(self) -> float:
         """The highest ceiling that the job may be obeying, or be about to."""
         newest, confirmed = self.newest, self.confirmed
-        if newest is None or not self.live:
+        if newest is None or not self.holds_share:
             return 0.0
         return max(newest.grant.ceiling, confirmed.grant.ceiling if confirmed else 0.0)
 
@@ -182,6 +199,7 @@ class Job:
             self.saved_position,
             resend,
             self.heard_of,
+            self.generation if self.request and self.evicting else 0,
             CANCELLED if saved.cancelled else refusal,
         )
 
@@ -211,12 +229,18 @@ class Job:
         if newest is None:
             return False
         self._confirm(now, newest, report.committed)
+        if report.left == newest.generation:
+            self.ended_generation = newest.generation
         if report.generation != newest.generation or not self.live:
             return self.must_save
         self.in_touch = True
         if report.announced >= self.progress.announced:
             self.progress.announced, self.progress.heard_at = report.announced, now
-        if report.phase != "running":
+        if report.phase == "running":
+            self.lease.renew(now)
+            self.must_save |= self.lapsed is not None
+            self.lapsed = None
+        else:
             self.ended_generation = newest.generation
             self.finishing = self.finishing or report.ending
         if report.missed and report.witnessed == self.number and report.taken < newest.version:
@@ -226,6 +250,24 @@ class Job:
         if manifest and manifest.generation == newest.generation and manifest.step > kept_step:
             self.manifest = manifest
         return bool(self.must_save or self.finishing or self.missed_entry or self.manifest)
+
+    def hung_up(self, now: float, last: Report) -> None:
+        """The process that sent `last` has exited."""
+        token = last.request.token if last.request else None
+        if self.request and self.request.token == token:
+            self.request = self.opening = None
+        asked_for_it = last.request and token == self.latest.token
+        if asked_for_it or self.generation in (last.generation, last.left):
+            self.in_touch = False
+            self.lease.hung_up(now)
+
+    def review_lease(self, now: float) -> None:
+        if not self.live:
+            return
+        if self.lapsed != "exited" and (lapse := self.lease.lapse(now)) not in (None, self.lapsed):
+            self.lapsed, self.must_save = lapse, True
+        if self.lapsed == "exited" and now - self.progress.heard_at > FORSAKEN_AFTER_S:
+            self.finishing = self.finishing or EXITED
 
     def _confirm(self, now: float, newest: Configuration, committed: int) -> None:
         confirmed = self.confirmed

@@ -22,6 +22,7 @@ from urllib.parse import quote, unquote
 import msgspec
 from msgspec import Struct
 
+from cotune.control.lease import Lapse
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import CotuneError
@@ -77,6 +78,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     checkpoints: tuple[Manifest, ...] = ()
     pinned: Setting | None = None
     cancelled: bool = False
+    # Why the job holds no share of its links, though it has not ended.
+    lapsed: Lapse | None = None
     # The serial of the write that saved this record.
     serial: int = 0
 

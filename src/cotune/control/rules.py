@@ -126,10 +126,19 @@ class Links:
             room = min(room, free)
         return room
 
+    def may_be_using_grant(self, job: Job) -> bool:
+        """Whether a second copy, started now, could pass the job's grant together with the first.
+
+        No two can pass a ceiling as high as the link.
+        """
+        spec = job.latest.spec
+        may_run = job.holds_share and job.ended_generation < job.generation
+        return bool(spec and may_run and job.granted < self.capacity(spec))
+
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec, jobs: Collection[Job]) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
         before = job.latest.spec
-        if job.live and before and before.pod_sizes.keys() >= spec.pod_sizes.keys():
+        if job.holds_share and before and before.pod_sizes.keys() >= spec.pod_sizes.keys():
             return True
         if max(grant.ceiling, job.granted) > self.room(job, spec, jobs) * (1 + _ROUNDING):
             return False
@@ -158,7 +167,7 @@ def jobs_on(pod: int, jobs: Iterable[Job]) -> Iterable[Job]:
     """The jobs that use a pod's link, or wait to."""
     for job in jobs:
         spec = job.latest.spec
-        if (job.live and spec and pod in spec.pod_sizes) or (
+        if (job.holds_share and spec and pod in spec.pod_sizes) or (
             job.request and pod in job.request.spec.pod_sizes
         ):
             yield job

@@ -21,6 +21,7 @@ JobState = Literal[
     "running",
     "starting",
     "waiting-for-cap",
+    "waiting-for-copy",
     "restarting",
     "out-of-reach",
     "ledger-behind",
@@ -125,7 +126,7 @@ def job_status(job: Job, now: float) -> JobStatus:
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
     return JobStatus(
         name=job.name,
-        state=_state(job),
+        state=_state(job, now),
         failure=(job.ending and job.ending.why) or None,
         workers=spec.workers if spec else 0,
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
@@ -182,20 +183,23 @@ def find_job(controller: Controller, now: float, name: str) -> Job:
     raise unknown_job(name, controller.jobs)
 
 
-def _state(job: Job) -> JobState:
+def _state(job: Job, now: float) -> JobState:
     if job.behind:
         return "ledger-behind"
     if job.cancelled:
         return "cancelled"
+    if job.request and job.evicting:
+        return "waiting-for-copy"
     if job.request:
         return "waiting-for-cap" if job.opening else "starting"
     if job.latest.entry is None:
         return "forked" if job.latest.checkpoints else "starting"
     if outcome := job.outcome:
         return outcome
-    if not job.in_touch:
-        return "out-of-reach"
-    return "running" if job.running else "restarting"
+    if job.in_touch and not job.running:
+        return "restarting"
+    silent = now - job.progress.heard_at > job.lease.silent_after_s
+    return "running" if job.running and not silent else "out-of-reach"
 
 
 def _steps(span: Span) -> Steps:

@@ -1,6 +1,6 @@
 """Holds the policy: tells it of jobs and their steps, and vets what it decides."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -12,12 +12,11 @@ from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.messages import GenerationRequest
+from cotune.tuning.grants import EqualGrants, is_stale
 from cotune.tuning.policy import Decision, JobView, Policy
 
-# A job whose lead has been away this long is left out of plans. Its grant still counts for caps.
-DORMANT_AFTER_S = 600.0
-
 _FROZEN = Reason("frozen", "tuning is frozen")
+_OBSERVED = Reason("share", "the number of jobs on its links changed")
 _CAPPED = Reason("fleet-cap", "the link's cap on the fleet must hold all of its jobs")
 
 
@@ -35,13 +34,13 @@ class Tuner:
         self.frozen = shared.frozen
         # The policy has chosen a setting, or lost a job, since its shared memory was last saved.
         self.has_lesson = False
-        self._name = fleet.policy
+        self._fleet, self._name = fleet, fleet.policy
         self._links = links
         self._jobs = jobs
         if shared.memory and shared.policy == fleet.policy:
             policy.restore_shared(now, shared.memory)
         for job in jobs.values():
-            if job.live and job.saved.spec:
+            if job.holds_share and job.saved.spec:
                 self._admit(now, job, job.saved.spec)
 
     @property
@@ -78,7 +77,7 @@ class Tuner:
             job.pinned = None  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
         step = job.checkpoint.step if job.checkpoint else 0
-        decision = self.policy.start(now, job.name, cause, step, self._views())
+        decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         if self.frozen and newest and cause != "diverged":
             return keeping(newest, _FROZEN)
         return decision
@@ -87,9 +86,9 @@ class Tuner:
         """Set each job's `decision`."""
         for job in self._jobs.values():
             job.decision = None
-            if not (job.in_touch or job.request) and now - job.progress.heard_at > DORMANT_AFTER_S:
+            if job.lapsed and not job.request:
                 self.release(now, job)
-        views = self._views()
+        views = dict(_Views(self._jobs, self.frozen))
         for decision in self.policy.plan(now, views):
             view = views.get(decision.job)
             if view is None or not view.changeable or view.spec.mode == "observe":
@@ -111,8 +110,12 @@ class Tuner:
         return decision if switches(newest, decision) else None
 
     def _overrule(self, now: float, views: Mapping[str, JobView]) -> None:
-        for name in views:
+        equal = EqualGrants(self._fleet, (view.spec for view in views.values()))
+        for name, view in views.items():
             job = self._jobs[name]
+            observed = view.changeable and view.spec.mode == "observe"
+            if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
+                job.decision = replace(keeping(view.current, _OBSERVED), grant=due)
             job.decision = job.decision or self.correction(now, job)
         for job, ceiling in self._links.cuts(self._jobs.values()).items():
             assert job.newest
@@ -123,11 +126,24 @@ class Tuner:
         self.policy.admit(now, spec, job.memory or None)
         job.admitted, job.memory = spec, None
 
-    def _views(self) -> dict[str, JobView]:
-        frozen = self.frozen
-        return {
-            name: job.view(frozen) for name, job in self._jobs.items() if job.admitted and job.live
-        }
+
+class _Views(Mapping[str, JobView]):
+    """The jobs that the policy holds. A start seldom needs more than one of thousands."""
+
+    def __init__(self, jobs: Mapping[str, Job], frozen: bool) -> None:
+        self._jobs, self._frozen = jobs, frozen
+
+    def __getitem__(self, name: str) -> JobView:
+        job = self._jobs[name]
+        if not (job.admitted and job.live):
+            raise KeyError(name)
+        return job.view(self._frozen)
+
+    def __iter__(self) -> Iterator[str]:
+        return (name for name, job in self._jobs.items() if job.admitted and job.live)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
 
 
 def _cause(job: Job, request: GenerationRequest) -> StartCause:

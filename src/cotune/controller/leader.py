@@ -79,6 +79,9 @@ class Leader:
     def report(self, job: str, report: Report) -> None:
         self._step(partial(self.controller.report, now(), job, report))
 
+    def hung_up(self, job: str, last: Report) -> None:
+        self.controller.hung_up(now(), job, last)
+
     def disconnected(self, job: str) -> None:
         self.controller.disconnected(job)
 

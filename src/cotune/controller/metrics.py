@@ -75,7 +75,7 @@ class Metrics(Collector):
 
 def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
     # Prometheus itself sets the label `job`, to the name of the scrape.
-    jobs = [job for job in fleet.jobs if job.state not in ENDED]
+    jobs = [job for job in fleet.jobs if job.state not in ENDED or job.state == "failed"]
     states = GaugeMetricFamily("cotune_job_state", "1 for a job's state", labels=["name", "state"])
     for job in jobs:
         states.add_metric([job.name, job.state], 1)

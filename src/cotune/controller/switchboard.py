@@ -7,16 +7,18 @@ from math import inf
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
 from cotune.control.admission import report_fault
 from cotune.control.work import Send
 from cotune.controller.leader import Leader, TermOver, now
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.protocol import messages
-from cotune.protocol.messages import JOB, MONITOR, Presence, Reading, Report, encode
-from cotune.transport import Channel
+from cotune.protocol.messages import JOB, MONITOR, Presence, Reading, Report, Update, encode
+from cotune.transport import Channel, ChannelClosed
 
 # A job has one lead, but a new one may call before the old one's channel has timed out.
 CHANNELS_PER_JOB = 4
@@ -45,6 +47,9 @@ class _Caller:
 
     # When each channel was last heard, the oldest channel first.
     channels: dict[Channel, float] = field(default_factory=dict)
+    # For a job: when each channel last answered a heartbeat, and its last report.
+    answered_at: dict[Channel, float] = field(default_factory=dict)
+    reports: dict[Channel, Report] = field(default_factory=dict)
     # When its share of time will have paid for all that it has sent.
     paid_up_at: float = -inf
     # For a monitor: the least seen of our clock less its clock.
@@ -91,17 +96,33 @@ class Switchboard:
         caller = self._callers.setdefault(identity, _Caller())
         open_channels = [each for each in caller.channels if not each.closed]
         if identity != messages.OPERATOR and len(open_channels) >= CHANNELS_PER_JOB:
+            caller.reports.pop(open_channels[0], None)  # It is not the lead that hangs up.
             open_channels[0].abort()
         caller.channels[channel], caller.clock_offset = now(), inf
         channel.send(self._presence())
         try:
             await self._listen(channel, caller)
+        except ChannelClosed:
+            self._note_hang_up(channel, caller)
         except (BadMessage, msgspec.DecodeError) as error:
             self._note_bad_message(identity, error)
         finally:
             del caller.channels[channel]
+            caller.answered_at.pop(channel, None)
+            caller.reports.pop(channel, None)
             if self.leader and identity.startswith(JOB) and not caller.channels:
                 self.leader.disconnected(identity.removeprefix(JOB))
+
+    def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
+        """A lead that had stopped hearing us hangs up too, and may well be training still."""
+        last = caller.reports.pop(channel, None)
+        heard_us = now() - caller.answered_at.get(channel, -inf) < 2 * messages.HEARTBEAT_S
+        if self.leader and last and heard_us:
+            called_again = (
+                other.generation == last.generation for other in caller.reports.values()
+            )
+            if not any(called_again):
+                self.leader.hung_up(channel.identity.removeprefix(JOB), last)
 
     async def _listen(self, channel: Channel, caller: _Caller) -> None:
         identity = channel.identity
@@ -111,7 +132,7 @@ class Switchboard:
             if len(data) > MAX_MESSAGE_BYTES:
                 raise BadMessage(f"a message of {len(data)} bytes is over {MAX_MESSAGE_BYTES}")
             if identity.startswith(JOB):
-                self._from_lead(identity.removeprefix(JOB), data)
+                self._from_lead(channel, caller, data)
             elif identity.startswith(MONITOR):
                 self._from_monitor(identity, caller, data)
             else:
@@ -122,11 +143,16 @@ class Switchboard:
             if (wait := caller.paid_up_at - began - _BURST_S / _TIME_SHARE) > 0:
                 await asyncio.sleep(wait)
 
-    def _from_lead(self, job: str, data: bytes) -> None:
-        report = _FROM_LEAD.decode(data)
-        if isinstance(report, Report) and self.leader:
+    def _from_lead(self, channel: Channel, caller: _Caller, data: bytes) -> None:
+        job, report = channel.identity.removeprefix(JOB), _FROM_LEAD.decode(data)
+        if isinstance(report, Presence):
+            caller.answered_at[channel] = now()
+        elif self.leader:
             if fault := report_fault(job, report):
-                raise BadMessage(f"a report is refused, as {fault}")
+                why = f"a report is refused, as {fault}"
+                channel.send(encode(Update(refusal=Reason("refused", why))))
+                raise BadMessage(why)
+            caller.reports[channel] = replace(report, measurements=(), checkpoint=None)
             self.leader.report(job, report)
 
     def _from_monitor(self, identity: str, caller: _Caller, data: bytes) -> None:

@@ -10,6 +10,7 @@ Beside that, call `connected` whenever a controller replica takes the lead, `rec
 sends, and `tick` about once a control interval. Each call returns the work to do, in order.
 """
 
+from collections.abc import Sequence
 from math import inf, isfinite
 from typing import Literal, TypeAlias
 
@@ -22,6 +23,7 @@ from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.protocol.backlog import Backlog
 from cotune.protocol.messages import (
+    KEEPALIVE_S,
     LEDGER_BEHIND,
     MAX_TEXT,
     REPORT_GAP,
@@ -74,7 +76,7 @@ class Lead:
     def __init__(self, control_interval: float) -> None:
         self._interval = control_interval
         self._backlog = Backlog()
-        self._reported_at = -inf
+        self._reported_at = self._kept_alive_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
         self._ending: Ending | None = None
         self._stopped = False
@@ -83,7 +85,9 @@ class Lead:
         self._request: GenerationRequest | None = None
         # The newest entry seen. Its number never decreases.
         self._entry: Entry | None = None
-        self._generation = 0
+        self._generation = self._left = 0
+        # Of all the requests that it has made.
+        self._tokens: set[int | None] = set()
         # The newest step whose configuration is final, and that configuration.
         self._announced = 0
         self._in_force: Configuration | None = None
@@ -138,10 +142,17 @@ class Lead:
         `token` is random, and `after` is the newest generation that any rank has been in.
         """
         self._leave_generation()
-        self._spec = spec
+        self._spec, self._left = spec, max(self._left, after)
+        self._tokens.add(token)
         known = self._entry.configuration.generation if self._entry else 0
         self._request = GenerationRequest(max(known, after), token, spec, cause)
         return self._report(now)
+
+    def inherit(self, setbacks: Sequence[Measurement]) -> None:
+        """Steps that went wrong under a lead that may have died before a controller heard."""
+        if setbacks and setbacks[-1].generation > max(self._generation, self._left):
+            self._backlog.unsent.extend(setbacks)
+            self._left, self._committed_version = setbacks[-1].generation, setbacks[-1].version
 
     def end_generation(self, now: float) -> list[Work]:
         """A worker was lost. This also withdraws a request that has not been answered."""
@@ -203,12 +214,17 @@ class Lead:
         self._backlog.rewind()
         return self._report(now)
 
-    def tick(self, now: float) -> list[Work]:
-        """Repeats whatever has gone unanswered."""
+    def tick(self, now: float, whole: bool = True) -> list[Work]:
+        """Repeats whatever has gone unanswered. `whole`: no rank is known to be away."""
         waiting = self._request or self._missed or self._phase == "finished"
         unsent = self._backlog.unsent or self._snapshots.published
         if (waiting or unsent) and now - self._reported_at >= self._interval:
             return self._report(now)
+        quiet_s = now - max(self._reported_at, self._kept_alive_at)
+        if whole and self._phase == "running" and quiet_s >= KEEPALIVE_S and not unsent:
+            # It must not hold back the report of the step under way.
+            self._kept_alive_at = now
+            return self._report(self._reported_at)
         return []
 
     def receive(self, now: float, update: Update) -> list[Work]:
@@ -219,6 +235,9 @@ class Lead:
             return [*self._alarm(Reason(LEDGER_BEHIND, contradiction)), testimony]
         if refusal := update.refusal:
             return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
+        if self._phase == "running" and update.evicted == self._generation:
+            text = "another lead has begun to start this job, and takes its place"
+            return self.end_generation(now) + self._stop(Reason("fenced", text))
         self._backlog.forget(update.saved)
         work: list[Work] = []
         entry, known = update.entry, self._entry
@@ -254,6 +273,9 @@ class Lead:
             work.append(Acknowledged(entry.checkpoint))
             self._snapshots.published = None
         generation = entry.configuration.generation
+        unwanted = self._phase == "between" and not (self._request and self._request.token == token)
+        if unwanted and token in self._tokens:
+            self._left = max(self._left, generation)
         if self._request:
             if token == self._request.token:
                 work.append(self._begin(now, entry))
@@ -300,7 +322,7 @@ class Lead:
         return Begin(configuration, entry.checkpoint)
 
     def _leave_generation(self) -> None:
-        self._phase = "between"
+        self._phase, self._left = "between", max(self._left, self._generation)
         self._request = None
         self._missed = False
 
@@ -327,6 +349,7 @@ class Lead:
                     generation=self._generation,
                     announced=self._announced,
                     phase=self._phase,
+                    left=self._left,
                     ending=self._ending,
                     taken=self._taken.version if self._taken else 0,
                     committed=self._committed_version,

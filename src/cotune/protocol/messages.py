@@ -20,6 +20,8 @@ ORIGIN: Position = (0, 0)
 
 # A lead reports each step at once, but no more often than this share of the control interval.
 REPORT_GAP = 0.25
+# And at least this often while all its ranks are there, which renews the job's lease.
+KEEPALIVE_S = 5.0
 MEASUREMENTS_PER_REPORT = 500
 LEDGER_BEHIND = "ledger-behind"
 # The characters in any text that a job sends.
@@ -51,6 +53,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     generation: int = 0
     announced: int = 0
     phase: Literal["running", "between", "finished"] = "running"
+    # The newest generation that it knows to be over, as a rank has left it or none ever began it.
+    left: int = 0
     # With the phase "finished".
     ending: Ending | None = None
     # The newest version that it has taken, and the newest under which it has committed a round.
@@ -83,6 +87,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     resend: bool = False
     # The highest `witnessed` that this controller has heard. Above `entry`, it has lost entries.
     heard_of: int = 0
+    # Another lead waits to start the job, so the lead of this generation must stop, and say so.
+    evicted: int = 0
     # The job may not run. With the code LEDGER_BEHIND, another leader may yet let it.
     refusal: Reason | None = None
 

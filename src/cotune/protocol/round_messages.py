@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.entries import Manifest, Shard
-from cotune.core.measurements import Transfer
+from cotune.core.measurements import Measurement, Transfer
 from cotune.core.tickets import Address
 
 
@@ -101,6 +101,8 @@ class Present(Message, frozen=True):
     pod: int
     ports: Ports
     last_generation: int
+    # What went wrong there, for a lead that has started since. The last is the newest.
+    setbacks: tuple[Measurement, ...] = ()
 
 
 class Uploaded(Message, frozen=True):
@@ -149,6 +151,12 @@ class RollCall(Message, frozen=True):
     why: str
 
 
+class Setback(Message, frozen=True):
+    """The newest steps in a row without a finite loss. All keep them, as the lead may die."""
+
+    steps: tuple[Measurement, ...]
+
+
 class Start(Message, frozen=True):
     """Every rank has answered `call`: restore `checkpoint`, and train."""
 
@@ -162,4 +170,4 @@ class Start(Message, frozen=True):
     checkpoint_source: Address | None
 
 
-FromLead = RollCall | Start | Finished | Stop | Ping
+FromLead = RollCall | Setback | Start | Finished | Stop | Ping

@@ -8,7 +8,16 @@ worker is never slower than restarting with it. A worker is lost when a new proc
 from collections.abc import Sequence
 
 from cotune.core.jobs import StartCause
-from cotune.protocol.round_messages import Finished, FromLead, Hello, Present, RollCall, Start, Stop
+from cotune.protocol.round_messages import (
+    Finished,
+    FromLead,
+    Hello,
+    Present,
+    RollCall,
+    Setback,
+    Start,
+    Stop,
+)
 
 # (rank, message). Mail for a rank that is not connected may be dropped: see `Roster.hello`.
 Mail = list[tuple[int, FromLead]]
@@ -110,6 +119,9 @@ class Roster:
             return []
         self.ending = ending
         return self._to_all(ending)
+
+    def share(self, setback: Setback) -> Mail:
+        return self._to_all(setback)
 
     def _to_all(self, message: FromLead) -> Mail:
         return [(rank, message) for rank in self._processes]

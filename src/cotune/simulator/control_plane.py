@@ -39,6 +39,7 @@ class ControlPlane:
         self._new_policy = new_policy
         self._random = random.Random(f"{fleet.seed}/controllers")
         self._clients: dict[str, Client] = {}
+        self._last_reports: dict[str, Report] = {}
         self._replicas = Nodes(world.scenario.controllers)
         # Replicas with an old or empty disk, and what it holds. They have no vote until caught up.
         self._behind: dict[int, dict[str, bytes]] = {}
@@ -62,12 +63,16 @@ class ControlPlane:
         if self.controller:
             client.connected()
 
-    def disconnect(self, job: str) -> None:
+    def disconnect(self, job: str, exited: bool) -> None:
+        last = self._last_reports.pop(job, None)
         if self._clients.pop(job, None) and self.controller:
+            if exited and last:
+                self.controller.hung_up(self._now, job, last)
             self.controller.disconnected(job)
 
     def report(self, job: str, report: Report) -> None:
         if self.controller and job in self._clients:
+            self._last_reports[job] = report
             self._perform(self.controller.report(self._now, job, report))
 
     def link_sample(self, sample: LinkSample) -> None:

@@ -56,7 +56,7 @@ class JobActor:
         self._faults = 0
         self._restart: Timer | None = None
         self._configuration: Configuration
-        self._step = self._digest = self._cut_version = 0
+        self._generation = self._step = self._digest = self._cut_version = 0
         self._counted_at = -math.inf
         self._setbacks = Setbacks(world, replay)
 
@@ -87,7 +87,7 @@ class JobActor:
         self._resume(lead_returned=True)
 
     def tick(self) -> None:
-        self._perform(self._lead.tick(self._clock.now))
+        self._perform(self._lead.tick(self._clock.now, whole=not self._faults))
 
     def connected(self) -> None:
         self._perform(self._lead.connected(self._clock.now))
@@ -106,7 +106,7 @@ class JobActor:
         if self.phase in (Phase.UNSUBMITTED, Phase.OVER):
             return
         if rank == 0:
-            self._control.disconnect(self.job.name)
+            self._control.disconnect(self.job.name, exited=dies)
         if dies:
             self._end_generation("lost-worker")
             if rank == 0:
@@ -134,7 +134,9 @@ class JobActor:
         if self.phase is Phase.GATHERING and not self._faults:
             self.phase = Phase.STARTING
             now, spec, token = self._clock.now, self.job.spec(), next(self._tokens)
-            self._perform(self._lead.request_generation(now, spec, self._cause, token))
+            self._perform(
+                self._lead.request_generation(now, spec, self._cause, token, self._generation)
+            )
 
     def _end_generation(self, cause: StartCause) -> None:
         if self.phase is Phase.TRAINING:
@@ -164,13 +166,14 @@ class JobActor:
                     if self.phase is not Phase.OVER:
                         self.give_up(reason.text)
                     self.stopped = True
-                    self._control.disconnect(self.job.name)
+                    self._control.disconnect(self.job.name, exited=True)
 
     def _new_lead(self) -> tuple[Lead, Health]:
         return Lead(self._interval), Health(self.job.spec().default.accumulation)
 
     def _begin(self, begin: Begin) -> None:
         configuration = self._configuration = begin.configuration
+        self._generation = configuration.generation
         self._step, self._cut_version = configuration.effective_step, 0
         self._obey(configuration.version, configuration.grant)
         ready_at = self._clock.now + (0.0 if self._cause == "first" else self.job.restart)

@@ -17,7 +17,7 @@ from cotune.history.events import CheckpointAcknowledged, RecipeDeclared
 from cotune.protocol import lead as ledger_side
 from cotune.protocol.messages import Report, Update
 from cotune.protocol.round import Sequel
-from cotune.protocol.round_health import Health
+from cotune.protocol.round_health import NON_FINITE_LIMIT, Health
 from cotune.protocol.round_messages import (
     Cut,
     Finished,
@@ -25,6 +25,7 @@ from cotune.protocol.round_messages import (
     OwnPart,
     Present,
     Ready,
+    Setback,
     Start,
     Stop,
     Uploaded,
@@ -71,6 +72,7 @@ class JobLead:
         self._restored_step = restored_step
         self._uploads = Uploads(generation, self._trainer.shards)
         self._vote: Ready | None = None
+        self._setback = Setback(())
         self._cut: Cut | None = None
         self._relay_cut: Callable[[Cut], None] | None = None
         self.on_own_part: Callable[[OwnPart], None] | None = None
@@ -141,6 +143,7 @@ class JobLead:
         measurement = _measure(self._spec.name, self._vote, setting, step_s, applied)
         self._recorder.measured(measurement)
         self._perform(self._lead.committed(self._clock(), measurement))
+        self._share_setback(measurement)
         wait = self._lead.would_repeat_setting and not applied.finished
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
@@ -149,6 +152,13 @@ class JobLead:
             if self._lead.weights_in_doubt:
                 self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
             self._uploads.expect(measurement.step)
+
+    def _share_setback(self, measurement: Measurement) -> None:
+        earlier = self._setback.steps
+        steps = (*earlier[-NON_FINITE_LIMIT:], measurement) if self._lead.weights_in_doubt else ()
+        if steps or earlier:
+            self._setback = Setback(steps)
+            self._gathering.post(self._roster.share(self._setback))
 
     def _on_divergence(self, why: str) -> None:
         if self._health.hopeless or not self._placement.ticket.controllers:
@@ -165,7 +175,11 @@ class JobLead:
         spec = self._spec_for(answers)
         token = self._randomness.getrandbits(63)
         after = max(answer.last_generation for answer in answers)
-        cause = self._roster.cause
+        setbacks = max(
+            (each.setbacks for each in answers if each.last_generation == after), key=len
+        )
+        self._lead.inherit(setbacks)
+        cause = "diverged" if len(setbacks) >= NON_FINITE_LIMIT else self._roster.cause
         self._perform(self._lead.request_generation(self._clock(), spec, cause, token, after))
 
     def _spec_for(self, answers: list[Present]) -> JobSpec:
@@ -240,7 +254,8 @@ class JobLead:
         patience = self._placement.patience
         while True:
             await asyncio.sleep(self._placement.ticket.control_interval)
-            self._perform(self._lead.tick(self._clock()))
+            whole = not self._gathering.away_longer_than(0)
+            self._perform(self._lead.tick(self._clock(), whole))
             if self._clock() - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 if self._lead.checkpoint_step >= self._last_step:
@@ -258,7 +273,7 @@ class JobLead:
             elif away := self._gathering.away_longer_than(REMINDER_S / 2):
                 _log.warning("waiting for ranks %s", away)
             elif self._roster.gathered():
-                _log.warning("waiting for a controller to let the job start")
+                _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:

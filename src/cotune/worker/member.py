@@ -15,6 +15,7 @@ from cotune.protocol.round_messages import (
     Ping,
     Present,
     RollCall,
+    Setback,
     Start,
     Stop,
     ToLead,
@@ -41,6 +42,7 @@ class Member:
         self._hello, self._lead = hello, lead
         self._channel: Channel | None = None
         self._last_generation = 0
+        self._setback = Setback(())
         # These belong to the roll call answered last.
         self._present: Present | None = None
         self._generation: Generation | None = None
@@ -99,6 +101,8 @@ class Member:
                     await self._answer(order)
                 case Start():
                     self._start(order)
+                case Setback():
+                    self._setback = order
                 case Ping():
                     self._send(order)
                 case Finished() | Stop():
@@ -109,7 +113,8 @@ class Member:
             await self._leave_generation()
             self._generation = Generation(self._context, self._lead)
             ports = self._generation.listen()
-            self._present = Present(call.call, self._placement.pod, ports, self._last_generation)
+            past = self._last_generation, self._setback.steps
+            self._present = Present(call.call, self._placement.pod, ports, *past)
         self._send(self._present)
 
     async def _leave_generation(self) -> None:
@@ -123,7 +128,7 @@ class Member:
     def _start(self, start: Start) -> None:
         assert self._generation and self._present and self._present.call == start.call
         if not self._generation.training:  # It comes again after each reconnection.
-            self._last_generation = start.configuration.generation
+            self._last_generation, self._setback = start.configuration.generation, Setback(())
             self._generation.start(as_seen_from_here(start, self._placement.lead), self._report)
 
     def _give_up(self, lead: Address) -> Finished | Stop:

@@ -44,6 +44,8 @@ def check_switches(job: JobEvidence, verdict: Verdict) -> None:
             configuration = event.entry.configuration
             named[configuration.generation, configuration.version] = event
     versions_run = {event.stamp.version for event in job.rounds.values()}
+    # One that is still pending when the job ends need not run if the job is launched again.
+    versions_run |= {each.entry.configuration.version for each in job.log if each.entry.ending}
 
     previous: RoundApplied | None = None
     for (generation, step), applied in job.rounds.items():

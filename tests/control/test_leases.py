@@ -1,0 +1,153 @@
+"""How jobs end, and what they hold of a capped link when they exit, fall silent or run twice."""
+
+import msgspec
+import pytest
+
+from cotune.control.lease import EXIT_GRACE_S, LEASE_S
+from cotune.control.status import fleet_status
+from cotune.control.work import Cancel
+from cotune.core.configuration import Grant
+from cotune.history.check import check
+from tests.control.world import FAST, SAFE, World, fleet_of
+
+CAP = 100
+
+
+@pytest.fixture
+def world():
+    return World(fleet_of(cap=CAP))
+
+
+def run(world, seconds, stepping=True):
+    for _ in range(int(seconds)):
+        world.now += 1
+        world.tick()
+        for job in world.runners:
+            job.do(job.lead.tick(world.now))
+            if job.configuration and stepping:
+                job.step(seconds=1e-3)
+        world.settle()
+
+
+def status(world, name="job"):
+    return next(job for job in fleet_status(world.controller, world.now).jobs if job.name == name)
+
+
+def cut_off(world, job):
+    """It trains on, but no message passes."""
+    world.runners.remove(job)
+
+
+@pytest.mark.parametrize("outcome", ["reached", "finished", "missed", "failed"])
+def test_an_outcome_outlasts_a_failover_frees_the_share_and_allows_another_launch(world, outcome):
+    job = world.start()
+    job.finish(outcome, "why" * 1000)
+    world.settle()
+    world.kill(job)
+    world.elect()
+    assert status(world).state == outcome
+    assert status(world).failure.startswith("why")
+    assert world.start("next").configuration.grant.ceiling == CAP
+    world.submit()
+    run(world, 5)
+    assert status(world).state == "running"
+
+
+def test_an_end_saved_without_an_outcome_reads_as_finished(world):
+    world.start().finish("missed")
+    world.settle()
+    key = "state/job/job/record"
+    record = msgspec.msgpack.decode(world.ledger[key][1:])
+    del record["entry"]["ending"]
+    world.ledger[key] = b"\x01" + msgspec.msgpack.encode(record)
+    world.elect()
+    assert status(world).state == "finished"
+
+
+def test_a_killed_job_holds_no_share_even_after_a_failover_and_ends_as_failed(world):
+    world.kill(world.start())
+    following = world.submit("next")
+    run(world, EXIT_GRACE_S + 1)
+    assert following.configuration.grant.ceiling == CAP
+    world.elect()
+    run(world, 3)
+    assert (following.configuration.grant.ceiling, status(world).state) == (CAP, "failed")
+    run(world, 600)
+    assert world.log()[-1].ending.outcome == "failed"
+    world.command(Cancel("job"))
+    assert status(world).state == "cancelled"
+
+
+def test_a_lead_whose_connection_was_only_reset_loses_nothing(world):
+    job = world.start()
+    world.controller.hung_up(world.now, "job", job.last_report)
+    job.do(job.lead.connected(world.now))
+    run(world, 2 * LEASE_S, stepping=False)
+    assert (status(world).state, world.kinds()) == ("running", ["generation"])
+
+
+def test_a_silent_job_keeps_its_share_for_a_lease_and_is_made_room_for_when_it_returns(world):
+    job = world.start()
+    cut_off(world, job)
+    following = world.submit("next")
+    run(world, 20)
+    assert status(world).state == "out-of-reach"
+    run(world, LEASE_S - 22)
+    assert not following.configuration
+    run(world, 4)
+    assert following.configuration
+    world.runners.append(job)
+    run(world, 6)
+    assert [each.configuration.grant.ceiling for each in (job, following)] == [50, 50]
+    assert world.kinds() == ["generation", "change"]
+
+
+def test_a_job_that_has_lost_a_rank_does_not_renew_its_lease(world):
+    job = world.start()
+    job.lead.tick = lambda now, tick=job.lead.tick: tick(now, whole=False)
+    following = world.submit("next")
+    run(world, LEASE_S + 3, stepping=False)
+    assert following.configuration
+
+
+def test_a_job_that_died_before_its_first_round_runs_again_beside_the_one_that_took_its_room(world):
+    job = world.submit()
+    world.settle()
+    world.kill(job)
+    following = world.submit("next")
+    run(world, 5)
+    again = world.submit()
+    run(world, 8)
+    assert [each.configuration.grant.ceiling for each in (again, following)] == [50, 50]
+    assert not check(world.history).violations
+
+
+def test_a_second_copy_starts_only_once_the_first_has_stopped(world):
+    first = world.start()
+    cut_off(world, first)
+    second = world.submit()
+    run(world, LEASE_S - 10)
+    assert not second.configuration and status(world).state == "waiting-for-copy"
+    world.runners.append(first)
+    run(world, 2)
+    assert first.stopped == "fenced" and second.configuration
+
+
+@pytest.mark.parametrize(("cap", "survivor"), [(CAP, 1), (None, 0)])
+def test_a_restart_does_not_wait_if_a_worker_survives_or_no_two_could_pass_the_grant(cap, survivor):
+    world = World(fleet_of(cap=cap))
+    cut_off(world, world.start())
+    again = world.submit(after=survivor)
+    world.settle()
+    assert again.configuration.generation == 2
+
+
+def test_an_observed_job_gets_its_share_back_when_others_leave(world):
+    other = world.start("other")
+    job = world.submit(mode="observe")
+    world.wish(job, FAST, Grant(10, 1))
+    run(world, 8)
+    assert job.configuration.grant.ceiling == 50
+    other.finish()
+    run(world, 4)
+    assert (job.configuration.setting, job.configuration.grant.ceiling) == (SAFE, CAP)
