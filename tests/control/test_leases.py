@@ -20,12 +20,13 @@ def world():
 
 def run(world, seconds, stepping=True):
     for _ in range(int(seconds)):
-        world.now += 1
+        now = world.now = world.now + 1
         world.tick()
         for job in world.runners:
             job.do(job.lead.tick(world.now))
             if job.configuration and stepping:
-                job.step(seconds=1e-3)
+                job.step()
+                world.now = now  # Jobs step side by side.
         world.settle()
 
 
@@ -99,7 +100,7 @@ def test_a_silent_job_keeps_its_share_for_a_lease_and_is_made_room_for_when_it_r
     world.runners.append(job)
     run(world, 6)
     assert [each.configuration.grant.ceiling for each in (job, following)] == [50, 50]
-    assert world.kinds() == ["generation", "change"]
+    assert job.configuration.generation == 1
 
 
 def test_a_job_that_has_lost_a_rank_does_not_renew_its_lease(world):

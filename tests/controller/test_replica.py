@@ -252,7 +252,7 @@ async def test_a_lead_that_hangs_up_frees_its_share_and_reads_as_failed():
     async with Rig(cap=1e8) as rig:
         (await rig.start("first")).task.cancel()
         following = await rig.start("next")
-        assert following.configuration.grant.ceiling == 1e8
+        await until(lambda: following.configuration.grant.ceiling == 1e8)
         assert [job.state for job in (await rig.status()).jobs] == ["failed", "running"]
 
 

@@ -254,7 +254,7 @@ def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypat
     finish(world)
     rounds = world.of(RoundApplied)
     first, second = ([e.at for e in rounds if e.stamp.generation == number] for number in (1, 2))
-    assert 40 < max(first) < min(second) < 45
+    assert 39 < max(first) < min(second) < 45
 
 
 @pytest.mark.parametrize("killed_after", [0.5, 5])

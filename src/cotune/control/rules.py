@@ -142,7 +142,8 @@ class Links:
             return True
         if max(grant.ceiling, job.granted) > self.room(job, spec, jobs) * (1 + _ROUNDING):
             return False
-        asked = job.opening.grant.ceiling if job.opening else grant.ceiling
+        is_pending = job.pending and job.pending.grant == grant  # So it can be no higher.
+        asked = job.opening.grant.ceiling if job.opening and not is_pending else grant.ceiling
         shares = [self._share(pod, jobs) for pod in self.caps.keys() & spec.pod_sizes.keys()]
         return not shares or grant.ceiling >= _STARTING_ROOM * min(asked, *shares)
 
