@@ -138,7 +138,10 @@ class LiveJob:
 
 class Rig:
     def __init__(self, policy="untuned", cap=None):
-        links = (LinkSpec(0, 1e9, fleet_cap=cap), LinkSpec(1, 1e9, monitored=False))
+        links = (
+            LinkSpec(0, 1e9, fleet_cap=cap, monitored=not cap),
+            LinkSpec(1, 1e9, monitored=False),
+        )
         self.fleet = FleetSpec(links, INTERVAL, policy)
         addresses = free_addresses(4)
         self.replicas, self.web = tuple(addresses[:2]), addresses[2:]

@@ -27,13 +27,13 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
     """Why a job cannot be admitted as it describes itself."""
     if spec.name != job:
         return f"the key of job {job!r} cannot start job {spec.name[:MAX_TEXT]!r}"
+    if any(setting.accumulation > MAX_ACCUMULATION for setting in (spec.default, *spec.offered)):
+        return f"accumulation and max_accumulation are at most {MAX_ACCUMULATION:,}"
     if not 0 < len(spec.offered) <= MAX_OFFERED or len(spec.wire_bits) > _MAX_RUNGS:
         return f"a job offers 1 to {MAX_OFFERED} settings, on at most {_MAX_RUNGS} rungs"
     if len(spec.harmless) > len(spec.offered) or not 0 < (spec.length or 1) < _MAX_COUNT:
         return "a job's harmless settings, or its schedule's length, are out of range"
     for setting in (spec.default, *spec.offered):
-        if setting.accumulation > MAX_ACCUMULATION:
-            return f"accumulation and max_accumulation are at most {MAX_ACCUMULATION:,}"
         if not _is_setting(setting):
             return f"{setting} is not a setting"
     if not spec.pod_sizes or min(spec.pod_sizes.values()) < 1:
