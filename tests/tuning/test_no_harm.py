@@ -155,6 +155,7 @@ def test_the_tuner_asks_for_no_checkpoint():
 def test_a_job_tells_how_long_its_schedule_is():
     assert not declared(target_loss=1).finite
     assert declared(scheduler=True).length is None
+    assert declared(accumulation=3, epochs=2).length == 2 * 34
     assert declared(accumulation=3, epochs=2, max_samples=100).length == 9
 
 

@@ -77,6 +77,15 @@ class Batches(Generic[Batch]):
         self._batches: Iterator[Batch] = iter(())
 
     @property
+    def per_epoch(self) -> int | None:
+        """The micro-batches that a worker takes in an epoch, if the loader tells."""
+        try:
+            batches = len(self._loader)
+        except (TypeError, NotImplementedError):
+            return None
+        return -(-batches // self._workers) if self._dealt else batches
+
+    @property
     def more(self) -> bool:
         return bool(self._ahead) or self._read()
 

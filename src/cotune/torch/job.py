@@ -126,7 +126,7 @@ class Job(Generic[Batch]):
             default=limits.default,
             harmless=limits.harmless(finite),
             finite=finite,
-            length=limits.length(max_samples, epochs, None),
+            length=limits.length(max_samples, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
             own_codecs=True,
