@@ -59,7 +59,7 @@ def test_jobs_spread_over_machines_finish_through_every_kind_of_fault(namespaces
     results = json.loads(subprocess.check_output([sys.executable, __file__, tmp_path, *run]))
     assert [job["reached"] for job in results["jobs"]] == [True, True]
     assert results["violations"] == []
-    assert len(results["promises_checked"]) == 5
+    assert len(results["promises_checked"]) == 6
     for machine in "012":
         assert any((tmp_path / machine).glob("worker-*")) == (machine != "0")
     events = read_history(tmp_path / "0")
