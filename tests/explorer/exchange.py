@@ -132,6 +132,9 @@ class Exchange:
 
     abort = commit
 
+    def scale_residuals(self, share):
+        pass
+
     def close(self):
         self.closed = True
         self.abort()

@@ -75,6 +75,7 @@ class Generation:
 
         commit = self._as_commit(verdict)
         applied = await self._trainer.apply(commit)
+        rounds.exchange.scale_residuals(applied.residual_share)
         self._digest, self.finished = applied.digest, applied.finished
         self._context.recorder.record(
             RoundApplied,

@@ -1,0 +1,42 @@
+"""Two pods that train through the real exchange, at rungs that lose part of each gradient."""
+
+import os
+
+import numpy as np
+import torch
+from torch import nn
+
+from cotune.torch import Job
+from tests.pytorch.launching import Launcher
+
+STEPS, SPIKE = 12, 6
+
+
+def train(bits):
+    """Each pod's gradient is a known matrix, which is zero outside a mask."""
+    random = torch.Generator().manual_seed(0)
+    mask = torch.rand(200, 300, generator=random) < 0.9
+    mask[0] = False
+    gradients = torch.randn(2 * STEPS, 200, 300, generator=random) * mask
+    gradients[2 * SPIKE : 2 * SPIKE + 2] *= 1000
+    model = nn.Linear(300, 200, bias=False)
+    nn.init.zeros_(model.weight)
+    optimizer = torch.optim.Adam(model.parameters())
+    own = list(gradients[int(os.environ["RANK"]) :: 2])
+    job = Job(model, optimizer, own, sharded=True, epochs=1, max_grad_norm=200, pin=(bits, 1))
+    norms, given = [], []
+    optimizer.register_step_pre_hook(lambda *_: given.append(float(model.weight.grad.norm())))
+    for step in job.steps():
+        for batch in step:
+            step.backward((model.weight * batch).sum(), count=1)
+        norms.append(step.commit().grad_norm)
+    exact = gradients.view(STEPS, 2, -1).mean(dim=1).norm(dim=1)
+    return np.divide(norms, exact.numpy()), given, model.weight.detach().numpy(), mask.numpy()
+
+
+def test_masked_weights_stay_put_and_clipping_goes_by_the_true_norm(tmp_path):
+    (ratios, given, weights, mask), other = Launcher(tmp_path, "cotune").run(train, 0.25)
+    assert weights.tobytes() == other[2].tobytes()
+    assert np.array_equal(weights != 0, mask)
+    np.testing.assert_allclose(ratios, 1, rtol=0.08)
+    assert max(given) < 200
