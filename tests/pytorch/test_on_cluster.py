@@ -19,22 +19,7 @@ from cotune.history.files import read_history
 from cotune.torch import Job
 from tests.pytorch import restarting
 from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import Line, classifier, line_job, plain_pytorch, weights
-
-
-@pytest.fixture(scope="module")
-def cotune(tmp_path_factory):
-    environment = {**os.environ, "COTUNE_CLUSTER": str(tmp_path_factory.mktemp("cluster"))}
-
-    def run(*arguments):
-        command = [sys.executable, "-m", "cotune", *map(str, arguments)]
-        subprocess.run(command, env=environment, check=True)
-
-    try:
-        run("up", "--detach")
-        yield run
-    finally:
-        run("down")
+from tests.pytorch.toys import Line, classifier, line_job, plain_pytorch, points, weights
 
 
 def launcher(cotune, folder, job):
@@ -44,7 +29,8 @@ def launcher(cotune, folder, job):
 
 def resume_export(folder):
     model = classifier(seed=5)
-    job = Job(model, torch.optim.AdamW(model.parameters()), [], epochs=1, resume=folder)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+    job = Job(model, optimizer, points(), epochs=1, resume=folder)
     return list(job.steps()), weights(model)
 
 

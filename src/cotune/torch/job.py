@@ -28,7 +28,9 @@ from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, is_finite, require_mode, require_positive
 from cotune.torch.loss_scale import LossScale
+from cotune.torch.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.plain import Alone, OnDDP
+from cotune.torch.recipe import Recipe
 from cotune.torch.schedule import Scaling, Schedule
 from cotune.torch.state import Stateful, TrainingState
 from cotune.torch.step import Step
@@ -91,7 +93,9 @@ class Job(Generic[Batch]):
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
         self._placement = launch.placement(checkpoint_every)
-        batch_size = getattr(loader, "batch_size", None)
+        batch_size = getattr(loader, "batch_size", None) or getattr(
+            getattr(loader, "batch_sampler", None), "batch_size", None
+        )
         global_micro_batch = batch_size and batch_size * self.workers
         finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples)
         limits = Limits(
@@ -101,10 +105,11 @@ class Job(Generic[Batch]):
         rungs = sorted({setting.bits for setting in offered}, reverse=True)
 
         gradients = Gradients(model, optimizer)
-        schedule = Schedule(optimizer, lr, scheduler, lr_scaling)
+        own_batch = accumulation * (global_micro_batch or self.workers)
+        schedule = Schedule(optimizer, lr, scheduler, lr_scaling, own_batch, bool(batch_size))
         loss_scale = LossScale(scaler)
-        saved: dict[str, Stateful | None] = {"model": model, "optimizer": optimizer}
-        saved |= {"scheduler": scheduler, "scaler": loss_scale.scaler}
+        saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
+        saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
         self._learner = Learner(
             rank=self.rank,
@@ -117,7 +122,14 @@ class Job(Generic[Batch]):
             buffers=Buffers(model),
             loss_scale=loss_scale,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
-            state=TrainingState(parts, state or {}, list(model.parameters()), self.rank),
+            state=TrainingState(
+                parts,
+                state or {},
+                list(model.parameters()),
+                self.rank,
+                Recipe(schedule, loader, self.rank, self.workers, sharded),
+                PassingBuffers(model),
+            ),
             goal=Goal(target_loss if stop_at_target else None, max_samples, epochs),
         )
         self._spec = JobSpec(
@@ -147,6 +159,9 @@ class Job(Generic[Batch]):
         with ExitStack() as stack:
             engine = stack.enter_context(closing(self._engine(stack)))
             while (setting := engine.next_step()) is not None:
+                learner = self._learner
+                max_samples, progress = learner.goal.max_samples, learner.state.progress
+                setting = learner.updater.within(max_samples, progress, setting)
                 step = Step(self._learner, engine, setting, self._on_commit)
                 if self._learner.state.progress.finished:
                     step.commit()  # Launched again after its end: an empty round ends it.
@@ -162,7 +177,7 @@ class Job(Generic[Batch]):
         self._learner.stop_requested = True
 
     def export(self, folder: str | Path) -> None:
-        """Write all training state, for `resume`. Call it between steps, on any one rank."""
+        """Write all training state, for `resume`. Call it between steps, on every rank."""
         self._learner.state.export(Path(folder))
 
     def _engine(self, stack: ExitStack) -> Engine:

@@ -168,7 +168,7 @@ class Learner(Generic[Batch]):
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
             codec_errors=self._statistics.codec_errors(result.step) if self.rank == 0 else (),
-            learning_rate=result.lr * result.lr_factor,
+            learning_rate=None if math.isnan(result.lr) else result.lr * result.lr_factor,
         )
 
     def _forget_statistics(self) -> None:

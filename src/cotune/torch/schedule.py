@@ -1,14 +1,16 @@
 """The learning rate: the owner's schedule, which counts data, times a factor for the batch size."""
 
 import math
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Literal, TypeAlias, get_args
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.lr_scheduler import LRScheduler, OneCycleLR
 
 from cotune.core.errors import CotuneError, InputError
 
@@ -23,6 +25,9 @@ class Schedule:
     lr: Callable[[int], float] | None
     scheduler: LRScheduler | None
     scaling: Scaling
+    # A step at the owner's accumulation: in samples, or in micro-batches if their size is unknown.
+    own_batch: int
+    batch_is_in_samples: bool
     _position: int | None = None
 
     def __post_init__(self) -> None:
@@ -32,7 +37,10 @@ class Schedule:
             raise InputError(
                 "lr must be a function of the samples seen; set a constant in the optimizer"
             )
-        if self.lr is not None and len({float(g["lr"]) for g in self.optimizer.param_groups}) > 1:
+        groups = self.optimizer.param_groups
+        if self.lr is not None and any(group.get("lr") is None for group in groups):
+            raise InputError("lr cannot be set, as the optimizer chooses its own rate")
+        if self.lr is not None and len({float(group["lr"]) for group in groups}) > 1:
             raise InputError(
                 "lr would give all parameter groups one rate; pass a scheduler instead"
             )
@@ -40,6 +48,9 @@ class Schedule:
             raise InputError(f"lr_scaling must be a function or one of {', '.join(get_args(Rule))}")
         if self.scaling == "auto":
             self.scaling = "gain" if isinstance(self.optimizer, torch.optim.SGD) else "sqrt"
+        if self.scheduler is not None:
+            options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
+            self._as_written = deepcopy((self.scheduler.state_dict(), options))
 
     def factor(self, ratio: float, noise_scale: float | None) -> float:
         """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""
@@ -62,22 +73,41 @@ class Schedule:
         """
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
-        groups = self.optimizer.param_groups
-        bases = [self.lr(samples_seen) if self.lr else group["lr"] for group in groups]
-        for group, base in zip(groups, bases, strict=True):
+        # An optimizer that chooses its own rate has None.
+        groups = [group for group in self.optimizer.param_groups if group.get("lr") is not None]
+        if self.lr is not None:
+            for group in groups:
+                group["lr"] = self.lr(samples_seen)
+        bases = [group["lr"] for group in groups]
+        scaled = list(zip(groups, bases, strict=True)) if factor != 1 else []
+        for group, base in scaled:
             group["lr"] = base * factor
         try:
-            yield float(bases[0])
+            yield float(bases[0]) if bases else math.nan
         finally:
-            for group, base in zip(groups, bases, strict=True):
+            for group, base in scaled:
                 group["lr"] = base
 
-    def advance(self, before: float, after: float) -> None:
+    def advance(self, before: float, after: float, is_rescaled: bool = False) -> None:
         """Steps the scheduler once for each of the owner's own batches that has now passed."""
         if self.scheduler is not None:
-            for _ in range(_whole(after) - _whole(before)):
+            steps = _whole(after) - _whole(before)
+            if is_rescaled and isinstance(self.scheduler, OneCycleLR):
+                # Other workers pad an epoch otherwise, and a step past its end is an error.
+                steps = min(steps, self.scheduler.total_steps - self.scheduler.last_epoch)
+            for _ in range(steps):
                 self.scheduler.step()
             self.note_position()
+
+    def replay(self, batches: float) -> None:
+        """Drops a checkpoint's schedule for the script's own, as it stands after `batches`."""
+        assert self.scheduler is not None
+        state, groups = deepcopy(self._as_written)
+        self.scheduler.load_state_dict(state)
+        for group, options in zip(self.optimizer.param_groups, groups, strict=True):
+            group.update(options)
+        with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
+            self.advance(0, batches, is_rescaled=True)
 
     def note_position(self) -> None:
         self._position = getattr(self.scheduler, "last_epoch", None)

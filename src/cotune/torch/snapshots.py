@@ -22,6 +22,8 @@ from cotune.torch.trees import as_tensor, flatten, rebuild
 FORMAT = 2
 HEADER = "header"
 OWN = "own/"
+# Ranks that make different shards agree on these tensors. All others go with the header.
+SPREAD = ("parts.model.", "parts.optimizer.")
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
@@ -30,9 +32,11 @@ def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
     sizes = [0] * shards
     mine: dict[str, Tensor] = {}
     for name, tensor in tensors.items():
-        lightest = sizes.index(min(sizes))
-        sizes[lightest] += tensor.nbytes
-        if lightest == shard:
+        place = 0
+        if name.startswith(SPREAD):
+            place = sizes.index(min(sizes))
+            sizes[place] += tensor.nbytes
+        if place == shard:
             # A copy, as safetensors refuses tied weights.
             mine[name] = tensor.detach().clone(memory_format=torch.contiguous_format)
     if shard == 0:

@@ -12,6 +12,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from cotune.core.errors import InputError
 from cotune.torch import snapshots
+from cotune.torch.recipe import Recipe
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 # Every rank sends its own part to the lead, in one message and outside any grant.
@@ -33,9 +34,12 @@ class Progress(msgspec.Struct):
     epoch: int = 0
     # How much of this epoch's order is done, as `Batches` counts it.
     position: int = 0
-    # These two count applied steps only: the sum of the counts, and the owner's own batches.
+    # These count applied steps only: samples, the sum of the counts, and the schedule's batches.
+    samples: int = 0
     samples_seen: int = 0
     batches_seen: float = 0.0
+    # The batch for which the schedule was written, as in `Schedule.own_batch`. 0: the present one.
+    schedule_batch: int = 0
     # A moving sum of the loss, and of the weights in it.
     loss_sum: float = 0.0
     loss_weight: float = 0.0
@@ -59,6 +63,8 @@ class TrainingState:
         extra: Mapping[str, Stateful],
         weights: Sequence[Tensor],
         rank: int,
+        recipe: Recipe,
+        buffers: Stateful,
     ) -> None:
         if clash := extra.keys() & RESERVED:
             raise InputError(
@@ -68,6 +74,7 @@ class TrainingState:
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
+        self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
     def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
@@ -82,6 +89,7 @@ class TrainingState:
             if len(packed) <= room:
                 copies[name], room = packed, room - len(packed)
         own = {name: part.state_dict() for name, part in self.own.items()}
+        own["recipe"] = self._recipe.state_dict()
         return snapshots.pack({"own": own, "digests": digests, "copies": copies})
 
     def pack(self) -> tuple[bytes, bytes]:
@@ -99,13 +107,25 @@ class TrainingState:
         parts = {**self._parts, **self._extra}
         if missing := parts.keys() - saved.keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
+        schedule = self._recipe.schedule
+        other_batch = progress.schedule_batch not in (0, schedule.own_batch)
         by_rank = {rank: part for (step, rank), part in own_parts.items() if step == progress.step}
         own = self._take_own_part(by_rank, saved)
+        _load("model", parts.pop("model"), saved)
+        refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
-            try:
-                part.load_state_dict(saved[name])
-            except (RuntimeError, ValueError) as error:
-                raise InputError(f"the checkpoint does not fit the {name}: {error}") from None
+            _load(name, part, saved)
+        self._buffers.load_state_dict(tree.get("buffers", {}))
+        if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.
+            in_batches = round(progress.batches_seen * schedule.own_batch)
+            is_sized = schedule.batch_is_in_samples
+            progress.samples = min(progress.samples_seen, in_batches if is_sized else 2**63)
+        if refitted:
+            progress.batches_seen *= progress.schedule_batch / schedule.own_batch
+            if schedule.batch_is_in_samples:  # An epoch's short last batch was counted as whole.
+                progress.batches_seen = progress.samples / schedule.own_batch
+            progress.schedule_batch = schedule.own_batch
+            schedule.replay(progress.batches_seen)
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
@@ -120,7 +140,8 @@ class TrainingState:
         parts = {
             name: part.state_dict() for name, part in (*self._parts.items(), *self._extra.items())
         }
-        return {"progress": msgspec.to_builtins(self.progress), "parts": parts}
+        progress = msgspec.to_builtins(self.progress)
+        return {"progress": progress, "parts": parts, "buffers": self._buffers.state_dict()}
 
     def _take_own_part(self, by_rank: Mapping[int, bytes], saved: dict[str, Any]) -> Any:
         """Puts this rank's copies of `extra` into `saved`, and returns the states of `own`."""
@@ -139,3 +160,10 @@ class TrainingState:
                     f"{OWN_EXTRA_BYTES:,} bytes; leave it out of state to resume without it"
                 )
         return mine["own"]
+
+
+def _load(name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
+    try:
+        part.load_state_dict(saved[name])
+    except (RuntimeError, ValueError, KeyError) as error:
+        raise InputError(f"the checkpoint does not fit the {name}: {error}") from None

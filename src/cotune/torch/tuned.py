@@ -13,7 +13,6 @@ from typing import Any, TypeVar
 from torch import Tensor
 
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.errors import CotuneError
 from cotune.core.gradients import StandIn
 from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
@@ -153,7 +152,7 @@ class Tuned:
             assert isinstance(request, _Call)
             try:
                 request.answer.set_result(request.work())
-            except CotuneError as error:  # It comes back as the end, once the others have heard.
+            except Exception as error:  # It comes back as the end, once the others have heard.
                 request.answer.set_exception(error)
 
     def backward(self, loss: Tensor, last: bool) -> None:

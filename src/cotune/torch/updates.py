@@ -80,7 +80,7 @@ class Updater:
         factor = self.schedule.factor(skipped.setting.accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
             self._lookahead.step(skipped.setting.bits)
-        self._record(progress, tally)
+        self._record(progress, tally, skipped.setting.accumulation)
         return replace(
             skipped,
             outcome="applied",
@@ -91,15 +91,37 @@ class Updater:
             lr_factor=factor,
         )
 
-    def _record(self, progress: Progress, tally: Tally) -> None:
+    def _record(self, progress: Progress, tally: Tally, accumulation: int) -> None:
         each = tally.micro_batches / self.workers
-        before = progress.batches_seen
-        progress.batches_seen += each / self.own_accumulation
-        self.schedule.advance(before, progress.batches_seen)
+        self._advance_schedule(progress, tally, accumulation if tally.more else each)
+        progress.samples += round(tally.samples)
         progress.samples_seen += round(tally.count)
         kept = LOSS_DECAY**each
         progress.loss_sum = kept * progress.loss_sum + (1 - kept) * tally.loss / tally.count
         progress.loss_weight = kept * progress.loss_weight + (1 - kept)
+
+    def _advance_schedule(self, progress: Progress, tally: Tally, accumulation: float) -> None:
+        """It counts in the batch that it was written for, whatever a resume has made of that."""
+        progress.schedule_batch = progress.schedule_batch or self.schedule.own_batch
+        scale = self.schedule.own_batch / progress.schedule_batch
+        batches = accumulation / self.own_accumulation * scale
+        if scale != 1 and self.schedule.batch_is_in_samples:
+            batches = tally.samples / progress.schedule_batch
+        before = progress.batches_seen
+        progress.batches_seen += batches
+        if not tally.more:  # In a plain loop, an epoch's short last step is a step.
+            progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
+        self.schedule.advance(before, progress.batches_seen, is_rescaled=scale != 1)
+
+    def within(self, max_samples: int | None, progress: Progress, setting: Setting) -> Setting:
+        """Cuts the last step short, to end where the owner's own batches would."""
+        batch = self.schedule.own_batch if self.schedule.batch_is_in_samples else None
+        if batch is None and progress.batches_seen:
+            batch = round(progress.samples / progress.batches_seen)
+        if not max_samples or not batch:
+            return setting
+        left = max(1, math.ceil((max_samples - progress.samples) / batch))
+        return Setting(setting.bits, min(setting.accumulation, left * self.own_accumulation))
 
 
 @dataclass(frozen=True)
@@ -118,6 +140,6 @@ class Goal:
     def met(self, progress: Progress) -> bool:
         return (
             self.reached_target(progress)
-            or progress.samples_seen >= (self.max_samples or math.inf)
+            or progress.samples >= (self.max_samples or math.inf)
             or progress.epoch >= (self.epochs or math.inf)
         )

@@ -1,0 +1,144 @@
+"""What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
+
+import inspect
+from collections.abc import Iterator, Mapping
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor
+from torch.utils.data import DataLoader, Dataset, Subset
+
+from cotune.core.errors import InputError
+from cotune.torch.schedule import Schedule
+
+# These say which parameters, and by what code; not what becomes of them.
+_NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
+# A scheduler's functions are in no state dict, so they are known by their values at these steps.
+_PROBES = (0, *(3**power for power in range(13)))
+# Data is known by this many values from each of its arrays, and items of each of its lists.
+_VALUES, _ITEMS, _DEPTH = 256, 8, 4
+
+Facts = dict[str, str]
+
+
+class Recipe:
+    def __init__(
+        self, schedule: Schedule, loader: object, rank: int, workers: int, sharded: bool | None
+    ) -> None:
+        self.schedule = schedule
+        self._place = rank, workers
+        data = loader.dataset if isinstance(loader, DataLoader) else loader
+        self._data = _describe_data(data)
+        self._data_is_whole = data is not loader and hasattr(data, "__len__") and not sharded
+        self._functions = dict(_functions("the scheduler", schedule.scheduler))
+        self._opening = self._facts()
+
+    def state_dict(self) -> dict[str, Any]:
+        facts = {"opening": self._opening, "latest": self._facts()}
+        return {"place": self._place, "data": self._data, **facts}
+
+    def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
+        """Refuses another recipe. True if the script has fitted its schedule to another batch."""
+        opening, latest = saved["opening"], saved["latest"]
+        # A script that makes a second Job from the same optimizer brings the latest values.
+        changes = {
+            name: f"{name} was {opening[name]}, and is now {value}"
+            for name, value in self._opening.items()
+            if name in opening and value not in (opening[name], latest.get(name))
+        }
+        refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
+        refused = [change for name, change in changes.items() if name not in refitted]
+        if saved["data"] != self._data and (self._data_is_whole or saved["place"] == self._place):
+            refused.append(f"the dataset was {saved['data']}, and is now {self._data}")
+        if refused:
+            raise InputError(
+                f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
+                "the weights from an export, and train under a new job name"
+            )
+        if not refitted:
+            self._opening = opening
+        return bool(refitted)
+
+    def _facts(self) -> Facts:
+        optimizer, scheduler = self.schedule.optimizer, self.schedule.scheduler
+        facts = {"the optimizer": type(optimizer).__name__}
+        facts["the scheduler"] = type(scheduler).__name__ if scheduler else "none"
+        for number, group in enumerate(optimizer.param_groups):
+            options = {name: value for name, value in group.items() if name not in _NOT_RECIPE}
+            options["lr"] = options.pop("initial_lr", group.get("lr"))
+            if self.schedule.lr:
+                del options["lr"]
+            options["dtype"] = sorted({str(parameter.dtype) for parameter in group["params"]})
+            facts |= _leaves(f"parameter group {number}", options)
+        if scheduler:
+            facts |= _leaves("the scheduler", scheduler.state_dict())
+        return facts | self._functions
+
+
+def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:
+    if isinstance(value, Mapping) and all(isinstance(key, str) for key in value):
+        for key, item in value.items():
+            yield from _leaves(f"{name}'s {key}", item)
+    elif isinstance(value, list | tuple) and any(isinstance(item, Mapping) for item in value):
+        for number, item in enumerate(value):
+            yield from _leaves(f"{name} {number}", item)
+    else:
+        yield name, _text(value)
+
+
+def _text(value: object) -> str:
+    match value:
+        case Tensor() | np.ndarray() | np.generic():
+            return _text(value.tolist())
+        case float() | int() if not isinstance(value, bool):
+            return f"{value:.12g}"  # Machines may differ in the last digits.
+        case list() | tuple():
+            return f"[{', '.join(map(_text, value))}]"
+        case set() | frozenset():
+            return _text(sorted(map(_text, value)))
+        case Mapping():
+            return _text(list(value.items()))
+    return str(value)
+
+
+def _functions(name: str, scheduler: object) -> Iterator[tuple[str, str]]:
+    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
+        yield from _functions(f"{name}'s part {number}", inner)
+    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        if inspect.isfunction(function) or isinstance(function, partial):
+            for step in _PROBES:
+                try:
+                    yield f"{name}'s function {number} at step {step}", _text(function(step))
+                except Exception:  # It need not be defined past the schedule's end.
+                    break
+
+
+def _describe_data(data: Any) -> str:
+    """Reads no sample, as that may be slow, random, or move the dataset's own generator."""
+    try:
+        size = f"{len(data):,} items"
+    except (TypeError, NotImplementedError):
+        size = "a stream"
+    return f"{size} with hash {xxhash.xxh32_hexdigest(b''.join(_contents(data, _DEPTH)))}"
+
+
+def _contents(value: object, depth: int) -> Iterator[bytes]:
+    """Numbers alone: text may be paths, which differ between machines."""
+    match value:
+        case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
+            rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
+            yield _text(rows[:: 1 + len(rows) // _VALUES]).encode()
+        case np.ndarray() if value.dtype.kind in "biuf":
+            yield value.flat[:: 1 + value.size // _VALUES].tobytes()
+        case Subset():  # A script may split at random, and by rank.
+            yield from _contents(value.dataset, depth)
+        case Dataset() | Mapping() if depth:
+            for item in islice((value if isinstance(value, Mapping) else vars(value)).values(), 64):
+                yield from _contents(item, depth - 1)
+        case list() | tuple() if depth:
+            for item in value[:: 1 + len(value) // _ITEMS]:
+                yield from _contents(item, depth - 1)

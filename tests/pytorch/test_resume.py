@@ -1,0 +1,244 @@
+"""A resume equals an unbroken run, or is refused by name."""
+
+from collections import defaultdict, deque
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn, optim
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, OneCycleLR
+from torch.utils.data import DataLoader, TensorDataset
+
+from cotune.core.errors import InputError
+from cotune.torch import Job, snapshots
+from cotune.torch.state import OWN_EXTRA_BYTES
+from tests.pytorch.launching import Launcher
+from tests.pytorch.scripts import Convolution, OwnRate, Versioned
+from tests.pytorch.toys import Line, classifier, points, train, weights
+
+
+def stop_after(job, step):
+    return lambda result: result.step + 1 == step and job.stop()
+
+
+def test_state_comes_back_with_its_types():
+    state = {
+        "array": np.arange(6, dtype=np.uint32).reshape(2, 3),
+        "scalar": np.float32(0.1),
+        "recent": deque([1, 2], maxlen=2),
+        "counts": defaultdict(int, {(1, "a"): 2}),
+        "raw": [b"", b"bytes"],
+        "a.b": torch.ones(1),
+        "a": {"b": torch.zeros(1)},
+    }
+    assert repr(snapshots.unpack([snapshots.pack(state)])[0]) == repr(state)
+    turned = torch.rand(2, 3, 4).permute(2, 0, 1)
+    back = snapshots.unpack([snapshots.pack({"turned": turned})])[0]["turned"]
+    assert back.equal(turned) and back.stride() == turned.stride()
+
+
+def test_ranks_whose_own_state_differs_in_size_make_shards_that_fit():
+    model = classifier().state_dict()
+    states = [{"parts": {"notes": [torch.ones(900)] * rank, "model": model}} for rank in (1, 0)]
+    shards = [snapshots.pack(state, shard, 2) for shard, state in enumerate(states)]
+    torch.testing.assert_close(snapshots.unpack(shards)[0], states[0])
+
+
+class MasterWeights(optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 1e-3})
+
+    @torch.no_grad()
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            master = self.state[weight].setdefault("master", weight.float())
+            weight.copy_(master.sub_(self.param_groups[0]["lr"] * weight.grad))
+
+
+class Growing(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("means", torch.zeros(0))
+        self.register_buffer("calls", torch.zeros(()), persistent=False)
+
+    def forward(self, x):
+        self.calls += 1
+        self.means = torch.cat([self.means, x.detach().mean()[None]])
+        return x + self.means.mean() * self.calls
+
+
+class Half(nn.Linear):
+    def forward(self, x):
+        return super().forward(x.bfloat16()).float()
+
+
+@pytest.mark.parametrize(
+    ("layer", "optimizer"),
+    [
+        (Convolution, lambda p: optim.AdamW(p, 0.01, fused=True)),
+        (lambda: Versioned(8, 8), optim.SGD),
+        (lambda: Half(8, 8).bfloat16(), MasterWeights),
+        (nn.Identity, OwnRate),
+        (Growing, optim.SGD),
+    ],
+    ids=["layout", "versions", "master weights", "no rate", "buffers"],
+)
+def test_a_resume_equals_an_unbroken_run(tmp_path, layer, optimizer):
+    def run(stop_at=None, resume=None):
+        torch.manual_seed(0)
+        model = nn.Sequential(
+            layer(), Half(8, 3).bfloat16() if optimizer is MasterWeights else nn.Linear(8, 3)
+        )
+        job = Job(model, optimizer(model.parameters()), points(), epochs=1, resume=resume)
+        train(job, model, stop_after(job, stop_at))
+        job.export(tmp_path)
+        return weights(model)
+
+    whole, _ = run(), run(stop_at=10)
+    assert (run(resume=tmp_path) == whole).all()
+
+
+class Holder:
+    def __init__(self, size):
+        self.values = torch.zeros(size)
+
+    def state_dict(self):
+        return {"values": self.values}
+
+    def load_state_dict(self, state):
+        self.values = state["values"]
+
+
+def hold(size, by_rank, epochs, export=None, exporters=(), resume=None):
+    model, held = classifier(), Holder(size)
+    optimizer = optim.SGD(model.parameters())
+    job = Job(model, optimizer, points(8), epochs=epochs, state={"held": held}, resume=resume)
+    train(job, model, lambda _: held.values.add_(1 + by_rank * job.rank))
+    if job.rank in exporters:
+        job.export(export)
+    return held.values[0].item()
+
+
+def test_each_rank_gets_its_own_state_back_and_a_new_rank_the_lowest(tmp_path):
+    folder = tmp_path / "export"
+    assert Launcher(tmp_path, "ddp").run(hold, 3, True, 1, folder, (0, 1)) == [1, 2]
+    assert Launcher(tmp_path, "ddp", 3).run(hold, 3, True, 2, None, (), folder) == [2, 4, 4]
+
+
+def test_large_state_is_saved_once_and_refused_if_it_differs_by_rank(issue_ticket, tmp_path):
+    def resumed(by_rank):
+        pair = Launcher(tmp_path, "cotune")
+        issue_ticket(f"large-{by_rank}", pair.environment["COTUNE_TICKET"])
+        return [pair.run(hold, OWN_EXTRA_BYTES, by_rank, epochs) for epochs in (1, 2)][-1]
+
+    assert resumed(False) == [2, 2]
+    with pytest.raises(RuntimeError, match="'held' differs by rank"):
+        resumed(True)
+
+
+def recipe(kind=optim.AdamW, lr=0.01, decay=0.1, period=9, floor=0, samples=40, shift=0, **options):
+    model = classifier()
+    optimizer = kind(model.parameters(), lr, weight_decay=decay)
+    scheduler = CosineAnnealingLR(optimizer, period)
+    if floor:
+        scheduler = LambdaLR(optimizer, lambda step: max(floor, 1 - step / 9))
+    inputs, labels = points(samples).dataset.tensors
+    loader = DataLoader(TensorDataset(inputs + shift, labels), 4)
+    return model, Job(model, optimizer, loader, scheduler=scheduler, **{"epochs": 1, **options})
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "words"),
+    [
+        ({}, {"kind": optim.RAdam}, "optimizer was AdamW, and is now RAdam"),
+        ({}, {"lr": 0.02}, "lr was 0.01, and is now 0.02"),
+        ({}, {"decay": 0}, "weight_decay was 0.1"),
+        ({}, {"period": 20}, "T_max was 9"),
+        ({}, {"floor": 0.1}, "scheduler was CosineAnnealingLR"),
+        ({"floor": 0.1}, {"floor": 0.2}, "function 0 at step 9 was 0.1"),
+        ({}, {"samples": 44}, "dataset was 40 items"),
+        ({}, {"shift": 1}, "dataset was 40 items"),
+    ],
+)
+def test_another_recipe_is_refused_even_after_the_end(tmp_path, before, after, words):
+    model, job = recipe(**before)
+    train(job, model)
+    job.export(tmp_path)
+    with pytest.raises(InputError, match=words):
+        recipe(**after, resume=tmp_path)
+    model, job = recipe(**before, epochs=2, resume=tmp_path)
+    assert len(train(job, model)) == 10
+
+
+def test_a_second_job_may_take_over_the_optimizer_of_the_first(tmp_path):
+    model = classifier()
+    optimizer = optim.SGD(model.parameters(), 0.1)
+    options = {"scheduler": CosineAnnealingLR(optimizer, 50)}
+    train(first := Job(model, optimizer, points(), epochs=1, **options), model)
+    first.export(tmp_path)
+    train(Job(model, optimizer, points(), epochs=2, resume=tmp_path, **options), model)
+    assert optimizer.param_groups[0]["lr"] == pytest.approx(0)
+
+
+SCHEDULES = {
+    "fixed": lambda optimizer, steps: CosineAnnealingLR(optimizer, 48),
+    "fitted": CosineAnnealingLR,
+    "function": lambda optimizer, steps: LambdaLR(optimizer, lambda step: 1 - step / steps),
+    "one cycle": lambda optimizer, steps: OneCycleLR(optimizer, 1, 48),
+}
+
+
+def rates(folder, batch, epochs, resumed):
+    """For each schedule, the rate by the samples seen."""
+    dist.init_process_group("gloo")
+    found = {}
+    for name, schedule in SCHEDULES.items():
+        model = classifier()
+        optimizer = optim.SGD(model.parameters(), 1)
+        steps = 4 * 96 // (batch * dist.get_world_size())
+        loader = DataLoader(points(96).dataset, batch)
+        options = {
+            "scheduler": schedule(optimizer, steps),
+            "resume": folder / name if resumed else None,
+        }
+        job = Job(model, optimizer, loader, epochs=epochs, max_grad_norm=0.1, **options)
+        results = train(job, model)
+        size = batch * job.workers
+        found[name] = {result.samples_seen - size: result.lr for result in results}
+        if not resumed:
+            job.export(folder / name)
+    return found
+
+
+@pytest.mark.parametrize(("workers", "batch"), [(4, 4), (1, 4), (2, 8)])
+def test_a_schedule_keeps_its_course_at_another_size(tmp_path, workers, batch):
+    whole = Launcher(tmp_path, "ddp").run(rates, tmp_path / "whole", 4, 4, False)[0]
+    Launcher(tmp_path, "ddp").run(rates, tmp_path, 4, 1, False)
+    resumed = Launcher(tmp_path, "ddp", workers).run(rates, tmp_path, batch, 4, True)[0]
+    for name in SCHEDULES:
+        both = [samples for samples in resumed[name] if samples in whole[name]]
+        assert len(both) >= 18
+        assert [resumed[name][at] for at in both] == pytest.approx([whole[name][at] for at in both])
+
+
+@pytest.mark.parametrize("accumulation", [1, 4])
+def test_max_samples_counts_samples_and_no_step_overshoots_it(accumulation):
+    model = Line()
+    optimizer = optim.SGD(model.parameters())
+    scheduler = OneCycleLR(optimizer, 0.1, 10)
+    loader = DataLoader(torch.ones(200, 50), 6)
+    job = Job(model, optimizer, loader, scheduler=scheduler, max_samples=60, pin=(32, accumulation))
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=batch.numel())
+        result = step.commit()
+    assert (result.samples_seen, scheduler.last_epoch) == (60 * 50, 10)
+
+
+def test_an_epochs_short_last_step_is_a_whole_step_of_the_schedule():
+    model = classifier()
+    optimizer = optim.SGD(model.parameters())
+    scheduler = CosineAnnealingLR(optimizer, 21)
+    train(Job(model, optimizer, points(), accumulation=4, epochs=3, scheduler=scheduler), model)
+    assert scheduler.last_epoch == 21
