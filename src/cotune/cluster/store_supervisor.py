@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import shutil
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +58,8 @@ class StoreSupervisor:
         # For each block that healing could not bring here, its shard.
         self._missing: list[str] = []
         self._found_damage = False
+        # Why the last try at healing broke off.
+        self._setback = ""
         self._layout_copy = self._disk / "layout"
         self._layout = _applied_layout(self._layout_copy)
         self._serving: Garage | None = None
@@ -152,7 +154,7 @@ class StoreSupervisor:
         """Returns early if there is a layout to borrow."""
         while not self._caught_up:
             await asyncio.sleep(_POLL_S)
-            with contextlib.suppress(GarageError):
+            with self._healing():
                 if not self._layout:
                     if any(layouts := await self._layouts()):
                         return
@@ -187,7 +189,7 @@ class StoreSupervisor:
         while True:
             in_step &= (nodes := self._connected)
             if nodes - in_step and len(nodes) >= _QUORUM:
-                with contextlib.suppress(GarageError):
+                with self._healing():
                     ids = [self._ids[number] for number in nodes]
                     self._missing = await heal(garage, self._blocks, ids)
                     self._healed_with |= nodes
@@ -197,6 +199,14 @@ class StoreSupervisor:
                 audited_at = clock()
                 pause = min(2 * pause, _AUDIT_S) if self._is_damaged else _RETRY_S
             await asyncio.sleep(_POLL_S)
+
+    @contextlib.contextmanager
+    def _healing(self) -> Iterator[None]:
+        try:
+            yield
+            self._setback = ""
+        except GarageError as error:
+            self._setback = f"; its last try failed: {error}"
 
     @property
     def _is_damaged(self) -> bool:
@@ -257,14 +267,15 @@ class StoreSupervisor:
             return NodeReport(state="serving", detail=detail, **fields)
         if self._serving:
             detail = names and f"admits no new job, since {names} may know of one that it forgot"
-            detail = detail or ("" if fields["healed"] else "still comparing with the others")
+            if not (detail or fields["healed"]):
+                detail = f"still comparing with the others{self._setback}"
             return NodeReport(state="serving", detail=detail, **fields)
         if self._failure:
             return NodeReport(state="failing", detail=self._failure, **fields)
         if not self._caught_up and (len(self._connected) < _QUORUM or not self._layout):
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
-        return NodeReport(state="starting", detail="catching up", **fields)
+        return NodeReport(state="starting", detail=f"catching up{self._setback}", **fields)
 
 
 def _applied_layout(file: Path) -> bytes:
