@@ -1,5 +1,6 @@
 import copy
 import math
+import random
 from dataclasses import replace
 
 import pytest
@@ -7,7 +8,7 @@ import torch
 
 from cotune.core.configuration import Setting
 from cotune.workloads import schedules
-from cotune.workloads.catalogue import WORKLOADS
+from cotune.workloads.catalogue import KINDS, SET_ASIDE, WORKLOADS
 from cotune.workloads.emulation import EmulatedJob
 from cotune.workloads.optimizers import Lion, MuonWithAdamW
 from cotune.workloads.workload import Unavailable
@@ -32,6 +33,11 @@ def test_a_sample_is_the_same_in_any_batch_and_a_step_learns_from_it(name):
     job.step()
     moved = (torch.nn.utils.parameters_to_vector(trained) - before).abs().max()
     assert 0 < moved.item() < math.inf
+
+
+def test_those_set_aside_are_the_stated_draw():
+    draws = random.Random(0)
+    assert {draws.choice(kind[1:]).name for kind in KINDS.values() if kind[1:]} == SET_ASIDE
 
 
 def test_one_cycle_is_pytorchs():

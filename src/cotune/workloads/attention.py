@@ -112,8 +112,8 @@ LION_LM = _language_model(
     warm_up_steps=100,
     budget=2000,
     schedule=schedules.linear,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=2.0,
+    final_loss=1.796,
     **next_bytes(32),
 )
 VIT = Workload(
@@ -125,7 +125,7 @@ VIT = Workload(
     learning_rate=1e-3,
     budget=500,
     schedule=schedules.cosine,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=2.9,
+    final_loss=2.427,
     **glyphs.characters(held_out=512, warp=0.1),
 )

@@ -3,19 +3,23 @@
 from pkgutil import resolve_name
 
 from cotune.core.errors import InputError
-from cotune.workloads import attention, convolutional, hub, recurrent, tables
+from cotune.workloads import attention, convolutional, dense, hub, recurrent, tables
 from cotune.workloads.workload import Workload
 
 # The corpus, by kind. docs/corpus.md describes each.
 KINDS = {
-    "transformer": (attention.MUON_LM,),
-    "recurrent": (recurrent.LSTM_LM,),
-    "convolutional": (convolutional.RESNET,),
-    "embedding": (tables.RATINGS,),
-    "pretrained": (hub.MINILM_LINES,),
-    "adapters": (hub.GPT2_LORA,),
+    "transformer": (attention.MUON_LM, attention.LION_LM, attention.VIT),
+    "recurrent": (recurrent.LSTM_LM, recurrent.LSTM_WORDS, recurrent.GRU_WAVES),
+    "convolutional": (convolutional.RESNET, convolutional.DENOISER, convolutional.CONV_LM),
+    "embedding": (tables.RATINGS, tables.CLICKS, tables.SKIP_GRAM),
+    "pretrained": (hub.MINILM_LINES, hub.T5_NAMES, hub.RESNET18_TUNE),
+    "adapters": (hub.GPT2_LORA, hub.SMOL_LORA, hub.DINO_LORA),
+    "dense": (dense.STUDENT,),
 }
 CORPUS = {workload.name: workload for kind in KINDS.values() for workload in kind}
+# For final figures only: until then, run nothing but their exact recipes. Before any run at a lossy
+# setting, `random.Random(0).choice` drew one of each kind from all but the kind's first.
+SET_ASIDE = frozenset(["vit", "gru-waves", "denoiser", "skip-gram", "resnet18-tune", "dino-lora"])
 # The codecs and the tuner were designed on these, so they never count as unseen.
 TUNED_ON = {
     workload.name: workload

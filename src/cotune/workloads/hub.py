@@ -158,11 +158,11 @@ T5_NAMES = Workload(
     optimizer=torch.optim.Adafactor,
     loss=_name_loss,
     batch_size=16,
-    learning_rate=1e-2,
+    learning_rate=3.3e-3,
     warm_up_steps=10,
     budget=200,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=4.1,
+    final_loss=3.608,
     **tabled(_names, samples=3200, held_out=192),
 )
 RESNET18_TUNE = Workload(
@@ -171,12 +171,12 @@ RESNET18_TUNE = Workload(
     optimizer=partial(sgd, weight_decay=1e-4),
     loss=partial(_image_loss, side=glyphs.SIDE),
     batch_size=64,
-    learning_rate=0.02,
+    learning_rate=6.6e-3,
     max_grad_norm=None,
     budget=250,
     schedule=schedules.cosine,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=2.0,
+    final_loss=1.373,
     **glyphs.characters(held_out=512),
 )
 GPT2_LORA = Workload(
@@ -203,8 +203,8 @@ SMOL_LORA = Workload(
     warm_up_steps=10,
     budget=200,
     schedule=schedules.cosine,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=5.8,
+    final_loss=5.327,
     **tabled(lambda: _windows(SMOL, _some_source()), samples=2000, held_out=32),
 )
 DINO_LORA = Workload(
@@ -213,10 +213,10 @@ DINO_LORA = Workload(
     optimizer=adamw,
     loss=partial(_image_loss, side=56),
     batch_size=16,
-    learning_rate=1e-3,
+    learning_rate=3.3e-4,
     budget=400,
     schedule=schedules.stable_then_decay,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=3.4,
+    final_loss=2.522,
     **glyphs.characters(held_out=256, warp=0.1),
 )

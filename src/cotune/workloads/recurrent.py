@@ -63,8 +63,8 @@ LSTM_WORDS = Workload(
     max_grad_norm=0.25,
     budget=800,
     schedule=schedules.linear,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=3.6,
+    final_loss=3.343,
     **tabled(lambda: next_tokens(words(VOCABULARY), 16), samples=40_000, held_out=256),
 )
 GRU_WAVES = Workload(
@@ -75,11 +75,11 @@ GRU_WAVES = Workload(
     optimizer=adam,
     loss=squared_error,
     batch_size=256,
-    learning_rate=5e-3,
+    learning_rate=4.5e-2,
     budget=300,
     schedule=schedules.one_cycle,
     warm_up_steps=0,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=0.045,
+    final_loss=0.0366,
     **tabled(_waves, samples=WAVES - 1024, held_out=1024),
 )

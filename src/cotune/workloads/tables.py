@@ -108,8 +108,8 @@ CLICKS = Workload(
     learning_rate=0.03,
     max_grad_norm=None,
     budget=3000,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=0.55,
+    final_loss=0.5008,
     **tabled(_clicks, samples=CLICK_ROWS - 16_384, held_out=16_384),
 )
 SKIP_GRAM = Workload(
@@ -121,7 +121,7 @@ SKIP_GRAM = Workload(
     learning_rate=3e-3,
     max_grad_norm=None,
     budget=1200,
-    target_loss=0.0,
-    final_loss=0.0,
+    target_loss=0.635,
+    final_loss=0.6155,
     **tabled(_word_pairs, samples=1_000_000, held_out=16_384),
 )
