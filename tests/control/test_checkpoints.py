@@ -150,7 +150,7 @@ def test_by_default_an_old_job_shrinks_but_keeps_its_last_checkpoint(world, monk
     assert not check(world.history).violations
 
 
-def test_a_forgotten_name_is_free_only_once_its_objects_are_deleted():
+def test_a_forgotten_jobs_objects_are_deleted_and_its_name_never_starts_afresh():
     world = World(replace(fleet_of(), ended_jobs_kept=1))
     for name in ("old", "newer"):
         job = world.start(name)
@@ -171,5 +171,6 @@ def test_a_forgotten_name_is_free_only_once_its_objects_are_deleted():
     world.controller.emptied("old")
     again.do(again.lead.tick(world.now + 1))
     world.settle()
-    assert again.configuration.generation == 1
+    assert (again.configuration, again.stopped) == (None, "refused")
+    world.start("newest")
     assert collections_by_a_new_leader() == []

@@ -48,7 +48,7 @@ class Controller:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
         self._author = Author(self.links, self.jobs, self.tuner.open_generation)
-        self._retention = Retention(stored, shared.uncollected, fleet.ended_jobs_kept)
+        self._retention = Retention(stored, shared, fleet.ended_jobs_kept)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
@@ -193,7 +193,7 @@ class Controller:
         repeated = job.request and job.request.token == request.token
         if repeated or job.name in self._retention.uncollected:
             return None
-        fault = spec_fault(job.name, request.spec, self.links.specs)
+        fault = spec_fault(job.name, request.spec, self.links.specs) or self._retention.refusal(job)
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
@@ -213,8 +213,7 @@ class Controller:
             self._retention.expire(self.jobs, self._owing, batch)
         periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
         if periodic or self.tuner.has_lesson or self._fleet_commands or batch.collections:
-            uncollected = tuple(self._retention.uncollected)
-            batch.put_fleet(replace(self.tuner.fleet_record(), uncollected=uncollected))
+            batch.put_fleet(self._retention.noted_in(self.tuner.fleet_record()))
             batch.commands += self._fleet_commands
             self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
         if not batch.put:

@@ -54,6 +54,8 @@ class FleetRecord(Struct, frozen=True):
     memory: bytes = b""
     # Jobs that are forgotten, but may still have objects in the store.
     uncollected: tuple[str, ...] = ()
+    # Hashes of the names that were forgotten last.
+    forgotten: tuple[int, ...] = ()
 
 
 class Memory(Struct, frozen=True):

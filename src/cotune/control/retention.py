@@ -4,27 +4,30 @@ The latest stay whole. An older one is archived: one record, with its last check
 operator has set `ended_jobs_kept` is any forgotten, and that checkpoint deleted.
 """
 
-from collections.abc import Container, Iterable, Mapping
+from collections import deque
+from collections.abc import Container, Mapping
 from itertools import islice
 from math import inf
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from cotune.control import records
 from cotune.control.batch import Batch
 from cotune.control.job import Job
-from cotune.control.records import JobRecord
+from cotune.control.records import FleetRecord, JobRecord
 from cotune.control.work import Collect
 
 WHOLE_ENDED_JOBS = 50
 # Forgetting pauses at this many, until the store has caught up.
 _MAX_UNCOLLECTED = 200
 _RETRY_S = 30.0
+_FORGOTTEN_NAMES = 4096
 
 
 class Retention:
     def __init__(
-        self, stored: Mapping[str, bytes], uncollected: Iterable[str], most_kept: int | None
+        self, stored: Mapping[str, bytes], fleet: FleetRecord, most_kept: int | None
     ) -> None:
         self._most_kept = most_kept
         names = filter(None, map(records.job_of_archive, stored))
@@ -35,8 +38,18 @@ class Retention:
             self.archive = {name: self.archive[name] for name in by_age}
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
         # its checkpoints would be deleted with the old ones.
-        self.uncollected = list(uncollected)
+        self.uncollected = list(fleet.uncollected)
+        self.forgotten = deque(fleet.forgotten, _FORGOTTEN_NAMES)
         self._retry_at = -inf
+
+    def refusal(self, job: Job) -> str | None:
+        """A launch that expects to resume must not start afresh."""
+        if job.latest == JobRecord() and xxh3_64_intdigest(job.name.encode()) in self.forgotten:
+            return "its checkpoints were deleted under ended_jobs_kept; take a new name"
+        return None
+
+    def noted_in(self, fleet: FleetRecord) -> FleetRecord:
+        return replace(fleet, uncollected=tuple(self.uncollected), forgotten=tuple(self.forgotten))
 
     def revive(self, name: str, now: float, control_interval: float) -> Job | None:
         if name not in self.archive:
@@ -62,6 +75,7 @@ class Retention:
             for name in list(islice(self.archive, max(0, min(surplus, room)))):
                 del self.archive[name]
                 self.uncollected.append(name)
+                self.forgotten.append(xxh3_64_intdigest(name.encode()))
                 batch.forget(name)
 
     def retries(self, now: float) -> list[Collect]:
