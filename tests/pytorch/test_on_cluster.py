@@ -9,6 +9,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
 from torch.utils.data import DataLoader
 
@@ -55,6 +56,8 @@ def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, tmp_path):
     steps_left, exported = resume_export(tmp_path / "export")
     assert steps_left == []
     assert (exported == first["weights"]).all()
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / "export" / "model.safetensors"))
+    assert (weights(model) == exported).all()
 
 
 SAMPLES = 200

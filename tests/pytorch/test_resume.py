@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
 import torch.distributed as dist
 from torch import nn, optim
@@ -14,7 +15,7 @@ from cotune.core.errors import InputError
 from cotune.torch import Job, snapshots
 from cotune.torch.state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
-from tests.pytorch.scripts import Convolution, OwnRate, Versioned
+from tests.pytorch.scripts import Convolution, OwnRate, Twice, Versioned
 from tests.pytorch.toys import Line, classifier, points, train, weights
 
 
@@ -97,6 +98,17 @@ def test_a_resume_equals_an_unbroken_run(tmp_path, layer, optimizer):
 
     whole, _ = run(), run(stop_at=10)
     assert (run(resume=tmp_path) == whole).all()
+
+
+def test_plain_pytorch_loads_an_exports_model(tmp_path):
+    def build():
+        return nn.Sequential(Convolution(), Twice(), nn.BatchNorm1d(8), Half(8, 3).bfloat16())
+
+    model, other = build(), build()
+    train(job := Job(model, optim.SGD(model.parameters()), points(), epochs=1), model)
+    job.export(tmp_path)
+    other.load_state_dict(safetensors.torch.load_file(tmp_path / "model.safetensors"))
+    torch.testing.assert_close(other.state_dict(), model.state_dict(), rtol=0, atol=0)
 
 
 class Holder:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.checkpoints.store import Store
+from cotune.checkpoints.weights import MODEL_FILE, model_file
 from cotune.cluster.admin import issue_ticket
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, S3Key
@@ -114,6 +115,8 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
             whole.mkdir()
             for index, shard in enumerate(manifest.shards):
                 (whole / f"{index}.shard").write_bytes(await store.get(shard))
+            if model := model_file(path.read_bytes() for path in whole.iterdir()):
+                (whole / MODEL_FILE).write_bytes(model)
             whole.rename(destination)
     except ConnectionError:
         raise

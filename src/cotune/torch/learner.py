@@ -133,7 +133,8 @@ class Learner(Generic[Batch]):
             self.buffers.adopt(offer.buffers)
         else:
             self.buffers.undo()
-        self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
+        if tally.count > 0:
+            self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
 
         if not progress.finished:
             self.batches.adopt(offer.next_opening)

@@ -16,6 +16,7 @@ import torch
 from safetensors import SafetensorError
 from torch import Tensor
 
+from cotune.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, model_file
 from cotune.core.errors import InputError
 from cotune.torch.trees import as_tensor, flatten, rebuild
 
@@ -23,7 +24,7 @@ FORMAT = 2
 HEADER = "header"
 OWN = "own/"
 # Ranks that make different shards agree on these tensors. All others go with the header.
-SPREAD = ("parts.model.", "parts.optimizer.")
+SPREAD = (MODEL_PREFIX, "parts.optimizer.")
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
@@ -87,7 +88,12 @@ def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) 
         raise InputError(f"{folder} holds a checkpoint in several shards; choose another folder")
     own_file = folder / f"rank-{rank}-step-{step}.shard"
     partial = folder / f"{rank}-{os.getpid()}.partial"
-    for path, content in (own_file, own), (folder / "0.shard", shared):
+    model = model_file([shared]) or b""
+    for path, content in (
+        (own_file, own),
+        (folder / "0.shard", shared),
+        (folder / MODEL_FILE, model),
+    ):
         with partial.open("wb") as file:
             file.write(content)
             file.flush()
