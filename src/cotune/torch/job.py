@@ -1,5 +1,7 @@
 """A training job: the one class that a script builds."""
 
+import logging
+import math
 import os
 import time
 import warnings
@@ -15,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.codecs.ladder import wire_bits
 from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
@@ -37,6 +40,8 @@ from cotune.torch.step import Step
 from cotune.torch.support import refuse_unsupported
 from cotune.torch.tuned import Tuned
 from cotune.torch.updates import Goal, StepResult, Updater
+
+_log = logging.getLogger(__name__)
 
 
 class Job(Generic[Batch]):
@@ -130,7 +135,7 @@ class Job(Generic[Batch]):
                 Recipe(schedule, loader, self.rank, self.workers, sharded),
                 PassingBuffers(model),
             ),
-            goal=Goal(target_loss if stop_at_target else None, max_samples, epochs),
+            goal=Goal(target_loss, max_samples, epochs, stop_at_target),
         )
         self._spec = JobSpec(
             name=self._placement.ticket.job if self._placement else "",
@@ -148,6 +153,8 @@ class Job(Generic[Batch]):
             mode=mode,
         )
         self._started = False
+        # None until `steps` has ended.
+        self.outcome: JobOutcome | None = None
         if folder := resume or launch.path("COTUNE_RESUME"):
             self._learner.restore(snapshots.read_folder(Path(folder)))
 
@@ -156,6 +163,19 @@ class Job(Generic[Batch]):
         if self._started:
             raise CotuneError("job.steps() covers every epoch, and runs once; pass epochs=N")
         self._started = True
+        try:
+            yield from self._steps()
+        except BaseException:
+            self.outcome = "failed"
+            raise
+        target, progress = self._spec.target_loss, self._learner.state.progress
+        self.outcome = outcome_of(target, self._learner.reached_target)
+        if self.outcome == "missed" and self.rank == 0:
+            loss = progress.loss_sum / (progress.loss_weight or math.nan)
+            words = "the job missed its target of %g: its loss is %.4g after %d steps"
+            _log.warning(words, target, loss, progress.step)
+
+    def _steps(self) -> Iterator[Step[Batch]]:
         with ExitStack() as stack:
             engine = stack.enter_context(closing(self._engine(stack)))
             while (setting := engine.next_step()) is not None:
@@ -175,6 +195,7 @@ class Job(Generic[Batch]):
         if reached_target and not self._learner.stop_requested:
             self._note_target_reached()
         self._learner.stop_requested = True
+        self._learner.claims_target |= reached_target
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
@@ -193,7 +214,8 @@ class Job(Generic[Batch]):
         return Tuned(learner, self._placement, self._spec)
 
     def _on_commit(self, result: StepResult) -> None:
-        reached = self._learner.goal.reached_target(self._learner.state.progress)
+        goal = self._learner.goal
+        reached = goal.stops_at_target and goal.reached_target(self._learner.state.progress)
         if self.rank == 0 and result.applied and reached:
             self._note_target_reached()
 

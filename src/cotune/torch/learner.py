@@ -55,11 +55,18 @@ class Learner(Generic[Batch]):
     state: TrainingState
     goal: Goal
     stop_requested: bool = False
+    # This rank's script says that the target is reached; and, as of the last step, any rank's.
+    claims_target: bool = False
+    _target_claimed: bool = False
     _statistics: Statistics = field(init=False)
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
         self._forget_statistics()
+
+    @property
+    def reached_target(self) -> bool:
+        return self._target_claimed or self.goal.reached_target(self.state.progress)
 
     def restore(self, shards: Sequence[bytes]) -> None:
         self.state.load(shards)
@@ -68,7 +75,7 @@ class Learner(Generic[Batch]):
         if self.rank == 0 and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from the checkpoint of step %d", news, progress.step)
-        self.stop_requested = False
+        self.stop_requested = self.claims_target = self._target_claimed = False
         self.updater.reset()
         self._forget_statistics()
 
@@ -103,6 +110,7 @@ class Learner(Generic[Batch]):
             samples=samples,
             more=more,
             stop=self.stop_requested,
+            reached=self.claims_target,
             fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
             sketch=self._statistics.sketch(count * finite, self.state.progress.step + 1),
             norm_sketch=norm_sketch(self.gradients.local, bits, self.state.progress.step + 1),
@@ -139,6 +147,7 @@ class Learner(Generic[Batch]):
         if not progress.finished:
             self.batches.adopt(offer.next_opening)
             progress.pass_data(self.batches.span(setting.accumulation), epoch_ends=not tally.more)
+        self._target_claimed = bool(tally.reached)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         return result, self._signals(result, tally)
 

@@ -8,7 +8,7 @@ from cotune.collective.norms import sketch_length
 from cotune.collective.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
-SCALARS = 6
+SCALARS = 7
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
@@ -23,6 +23,8 @@ class Tally:
     # How many workers have data left in this epoch, and how many want the job to end.
     more: float
     stop: float
+    # How many say that the job has reached its target.
+    reached: float
     # From `spread`.
     fingerprint: Floats
     sketch: Floats
@@ -31,8 +33,9 @@ class Tally:
     used: Floats
 
     def pack(self) -> Floats:
-        scalars = self.count, self.loss, self.micro_batches, self.samples, self.more, self.stop
-        parts = scalars, self.fingerprint, self.sketch, self.norm_sketch, self.used
+        sums = self.count, self.loss, self.micro_batches, self.samples
+        votes = self.more, self.stop, self.reached
+        parts = sums, votes, self.fingerprint, self.sketch, self.norm_sketch, self.used
         return np.concatenate(parts, dtype=np.float32)
 
     @classmethod

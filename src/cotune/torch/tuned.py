@@ -176,7 +176,8 @@ class Tuned:
         result, signals = self._learner.apply(request.commit, setting)
         state = self._learner.state
         share = self._learner.updater.clipping.take_residual_share()
-        applied = Applied(signals, state.digest(), state.progress.finished, residual_share=share)
+        finished, reached = state.progress.finished, self._learner.reached_target
+        applied = Applied(signals, state.digest(), finished, reached=reached, residual_share=share)
         request.answer.set_result(applied)
         return result
 

@@ -131,6 +131,7 @@ class Goal:
     target_loss: float | None
     max_samples: int | None
     epochs: int | None
+    stops_at_target: bool
 
     def reached_target(self, progress: Progress) -> bool:
         if self.target_loss is None or progress.loss_weight < SETTLED_LOSS_WEIGHT:
@@ -139,7 +140,7 @@ class Goal:
 
     def met(self, progress: Progress) -> bool:
         return (
-            self.reached_target(progress)
+            (self.stops_at_target and self.reached_target(progress))
             or progress.samples >= (self.max_samples or math.inf)
             or progress.epoch >= (self.epochs or math.inf)
         )

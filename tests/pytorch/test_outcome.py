@@ -1,0 +1,33 @@
+"""A script and the operator are told alike how a job ended."""
+
+import pytest
+import torch
+
+from cotune.torch import Job
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import classifier, points, train
+
+
+def outcome(claimant, options):
+    model = classifier()
+    job = Job(model, torch.optim.SGD(model.parameters()), points(), epochs=2, **options)
+    train(job, model, lambda _: job.rank == claimant and job.stop(reached_target=True))
+    return job.outcome
+
+
+@pytest.mark.parametrize(
+    ("claimant", "options", "expected"),
+    [
+        (None, {}, "finished"),
+        (None, {"target_loss": 0.01}, "missed"),
+        (None, {"target_loss": 9, "stop_at_target": False}, "reached"),
+        (1, {"target_loss": 0.01, "stop_at_target": False}, "reached"),
+    ],
+)
+def test_outcomes(cotune, issue_ticket, tmp_path, capfd, claimant, options, expected):
+    pair, name = Launcher(tmp_path, "cotune"), f"end-{len(options)}{claimant or 0}"
+    issue_ticket(name, pair.environment["COTUNE_TICKET"])
+    assert pair.run(outcome, claimant, options) == [expected] * 2
+    capfd.readouterr()
+    cotune("status")
+    assert any(name in line and expected in line for line in capfd.readouterr().out.splitlines())
