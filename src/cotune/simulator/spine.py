@@ -2,7 +2,9 @@
 
 import math
 import random
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from operator import attrgetter
 from typing import Literal, TypeAlias
 
 from cotune.protocol.pacing import insistence
@@ -22,6 +24,11 @@ YIELD_DELAY_S = 0.1
 REWEIGH_UNTIL = 0.3
 # Real senders never split a link exactly, which is what lets equal jobs fall into taking turns.
 WEIGHT_NOISE = 0.2
+# With more flows than this, to share the links anew at each start and end would take time that grows
+# with their square. So flows then start and end on beats: this many to a transfer, or more.
+CROWD = 512
+BEATS_PER_TRANSFER = 100
+BEATS_PER_INTERVAL = 4
 
 
 def round_hops(pods: Iterable[int]) -> list[Hop]:
@@ -47,7 +54,10 @@ class Spine:
     def __init__(self, scenario: Scenario, clock: Clock) -> None:
         self._network = scenario.network
         self._clock = clock
-        self._flows: list[Flow] = []
+        self._flows: dict[Flow, None] = {}
+        self._longest_beat_s = scenario.control_interval / BEATS_PER_INTERVAL
+        # While a beat lasts: what the fleet sends over each link.
+        self._beat_rates: dict[Link, float] = {}
         self._random = random.Random(f"{scenario.seed}/spine")
         self._counted_at = 0.0
         self._next_change: Timer | None = None
@@ -74,14 +84,11 @@ class Spine:
         if not elapsed:
             return
         self._counted_at = self._clock.now
-        for flow in self._flows:
-            flow.left -= flow.rate * elapsed
-            if flow.rate == flow.ceiling:
-                flow.capped_s += elapsed
+        beat_rates = self._beat_rates
+        if not beat_rates:
+            self._advance(elapsed)
         for link in self._links:
-            fleet = 0.0
-            for flow in link.flows:
-                fleet += flow.rate
+            fleet = beat_rates[link] if beat_rates else _fleet_rate(link)
             offered, room = link.load * link.capacity, link.capacity - fleet
             link.fleet_bytes += fleet * elapsed
             link.tenants_offered += offered * elapsed
@@ -90,16 +97,18 @@ class Spine:
     def add(self, flow: Flow) -> None:
         """Like `remove`, to be called between `count` and `reshare`."""
         flow.luck = 1 + WEIGHT_NOISE * (2 * self._random.random() - 1)
-        self._flows.append(flow)
+        self._flows[flow] = None
         for channel in flow.route:
             channel.flows.append(flow)
 
     def remove(self, flow: Flow) -> None:
-        self._flows.remove(flow)
+        del self._flows[flow]
         for channel in flow.route:
             channel.flows.remove(flow)
 
     def reshare(self) -> None:
+        if self._beat_rates:
+            return
         for flow in self._flows:
             flow.weight = flow.priority * flow.luck * insistence(flow.left / flow.size)
         share(self._links)
@@ -110,10 +119,35 @@ class Spine:
         self._clock.cancel(self._next_change)
         if first is None:
             self._next_change = None
+        elif len(self._flows) > CROWD:
+            self._begin_beat()
         elif first.left > REWEIGH_UNTIL * first.size and len(self._flows) > 1:
             self._next_change = self._clock.at(self._clock.now + soonest / 2, self._reweigh)
         else:
             self._next_change = self._clock.at(self._clock.now + soonest, first.done)
+
+    def _advance(self, elapsed: float) -> None:
+        for flow in self._flows:
+            flow.left -= flow.rate * elapsed
+            if flow.rate == flow.ceiling:
+                flow.capped_s += elapsed
+
+    def _begin_beat(self) -> None:
+        self._beat_rates = {link: _fleet_rate(link) for link in self._links}
+        mean_rate = sum([flow.rate for flow in self._flows]) / len(self._flows)
+        shortest_s = min([flow.size for flow in self._flows]) / mean_rate
+        beat_s = min(shortest_s / BEATS_PER_TRANSFER, self._longest_beat_s)
+        self._next_change = self._clock.after(beat_s, self._end_beat, beat_s)
+
+    def _end_beat(self, beat_s: float) -> None:
+        self.count()
+        self._advance(beat_s)
+        _pass_on_surplus(self._flows, beat_s)
+        for flow in [flow for flow in self._flows if flow.left <= 0]:
+            if flow in self._flows:
+                flow.done()
+        self._beat_rates = {}
+        self.reshare()
 
     def _reweigh(self) -> None:
         self.count()
@@ -137,6 +171,31 @@ class Spine:
         link.free = max(1 - link.load, 0.0) * link.capacity
         link.most = link.free if self._network.protect_tenants else link.capacity
         self.reshare()
+
+
+def _fleet_rate(link: Link) -> float:
+    rate = 0.0
+    for flow in link.flows:
+        rate += flow.rate
+    return rate
+
+
+def _pass_on_surplus(flows: Iterable[Flow], beat_s: float) -> None:
+    """What a flow had no use for after its end goes to the most insistent others on its route."""
+    surplus: dict[Sequence[Channel], float] = defaultdict(float)
+    for flow in flows:
+        if flow.left < 0:
+            surplus[tuple(flow.route)] -= flow.left
+            flow.left = 0.0
+    for flow in sorted(flows, key=attrgetter("weight"), reverse=True) if surplus else ():
+        if (route := tuple(flow.route)) in surplus:
+            taken = min(surplus[route], flow.left, max(flow.ceiling - flow.rate, 0.0) * beat_s)
+            flow.left -= taken
+            surplus[route] -= taken
+            if not surplus[route]:
+                del surplus[route]
+                if not surplus:
+                    return
 
 
 def free_capacity(network: Network, load: float) -> float:
