@@ -1,15 +1,15 @@
 """Chooses a job's next entry from all that is owed to the ledger."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from cotune.control.job import Job
+from cotune.control.links import Links
 from cotune.control.records import KEPT_CHECKPOINTS, JobRecord
-from cotune.control.rules import Links, within_limits
+from cotune.control.rules import within_limits
 from cotune.core.configuration import Configuration, Grant, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, Manifest
-from cotune.core.jobs import JobSpec
 from cotune.protocol.messages import GenerationRequest
 from cotune.tuning.policy import Decision
 
@@ -22,11 +22,9 @@ class Author:
     def __init__(
         self,
         links: Links,
-        jobs: Mapping[str, Job],
         open_generation: Callable[[float, Job, GenerationRequest], Decision],
     ) -> None:
         self._links = links
-        self._jobs = jobs.values()
         self._open_generation = open_generation
 
     def next_record(self, now: float, job: Job, write_s: float, frozen: bool) -> JobRecord | None:
@@ -65,7 +63,7 @@ class Author:
         spec, newest = job.latest.spec, job.newest
         assert spec and newest
         decision = within_limits(now, decision, job, spec, frozen)
-        grant = self._links.bounded(now, decision.grant, job, spec, self._jobs)
+        grant = self._links.bounded(now, decision.grant, job, spec)
         if _is_same(newest, decision, grant):
             return None
         # A pending version outlives its generation, and would lead the next into this setting.
@@ -88,9 +86,9 @@ class Author:
         if spec.mode == "observe":
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
-        grant = self._links.bounded(now, decision.grant, job, spec, self._jobs)
+        grant = self._links.bounded(now, decision.grant, job, spec)
         pending = job.pending
-        if pending and not job.holds_share and pending.grant.ceiling > self._room(job, spec):
+        if pending and not job.holds_share and pending.grant.ceiling > self._links.room(job, spec):
             # Others have taken the room that it names. Only the job's end lets it go unrun.
             if job.live:
                 return _appended(job, "finish", pending, ending=job.ending or _GIVEN_UP)
@@ -101,7 +99,7 @@ class Author:
                 configuration = replace(configuration, warrant="pending")
         else:
             configuration = _version(job, generation, step, decision, grant)
-        if not self._links.lets_start(configuration.grant, job, spec, self._jobs):
+        if not self._links.lets_start(configuration.grant, job, spec):
             return None
         job.request = job.opening = job.decision = None
         job.diverged = job.unhealthy = False
@@ -110,9 +108,6 @@ class Author:
         job.lease.renew(now)
         job.progress.announced, job.progress.heard_at = step, now
         return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
-
-    def _room(self, job: Job, spec: JobSpec) -> float:
-        return self._links.room(job, spec, self._jobs)
 
 
 def keeping(configuration: Configuration, reason: Reason) -> Decision:

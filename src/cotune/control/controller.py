@@ -15,9 +15,9 @@ from cotune.control.author import Author, switches
 from cotune.control.batch import Batch
 from cotune.control.commands import apply_command, unknown_job
 from cotune.control.job import Job
+from cotune.control.links import Links
 from cotune.control.records import FleetRecord, JobRecord
 from cotune.control.retention import WHOLE_ENDED_JOBS, Retention
-from cotune.control.rules import Links
 from cotune.control.shelf import load_jobs
 from cotune.control.tuner import Tuner
 from cotune.control.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
@@ -43,11 +43,12 @@ class Controller:
         self.fleet = fleet
         self.links = Links(fleet)
         self.jobs = load_jobs(stored, now, fleet.control_interval, fleet.policy)
+        self.links.recount(self.jobs.values())
         shared = FleetRecord()
         if records.FLEET in stored:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
-        self._author = Author(self.links, self.jobs, self.tuner.open_generation)
+        self._author = Author(self.links, self.tuner.open_generation)
         self._retention = Retention(stored, shared, fleet.ended_jobs_kept)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
@@ -84,7 +85,9 @@ class Controller:
             job.in_touch = False
             return []
         owes = job.hear(now, report)
-        if report.request and (refusal := self._hear_request(job, report.request)):
+        refusal = report.request and self._hear_request(job, report.request)
+        self.links.count(job)
+        if refusal:
             return [Send(name, job.update(refusal=refusal))]
         work: list[Work] = []
         saved = job.saved
@@ -123,6 +126,7 @@ class Controller:
         """Call once every control interval."""
         for job in self.jobs.values():
             job.review_lease(now)
+        self.links.recount(self.jobs.values())
         self.tuner.plan(now)
         for job in self.jobs.values():
             if now >= job.trace_due_at and job.trace.position > job.saved_position:
@@ -237,6 +241,7 @@ class Controller:
         if job.seed:
             record, job.seed = replace(record, checkpoints=(job.seed,)), None
         before, job.latest, job.must_save = job.newest, record, False
+        self.links.count(job)
         if not job.live and not job.request:
             self.tuner.release(now, job)
         batch.put_job(job)

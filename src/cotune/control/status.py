@@ -9,7 +9,7 @@ from msgspec import Struct
 from cotune.control.commands import unknown_job
 from cotune.control.controller import Controller
 from cotune.control.job import Job
-from cotune.control.rules import jobs_on
+from cotune.control.links import is_on
 from cotune.control.trace import Span
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
@@ -229,7 +229,7 @@ def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
         pod=pod,
         capacity=link.capacity,
         fleet_cap=link.fleet_cap,
-        granted=sum(job.granted for job in jobs_on(pod, controller.jobs.values())),
+        granted=sum(job.granted for job in controller.jobs.values() if is_on(pod, job)),
         monitor="none" if not link.monitored else "stale" if links.is_stale(now, pod) else "fresh",
         load=load,
         fleet_load=fleet_load,

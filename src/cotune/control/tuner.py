@@ -6,8 +6,9 @@ from msgspec.structs import replace
 
 from cotune.control.author import keeping, switches
 from cotune.control.job import Job
+from cotune.control.links import Links, lowered
 from cotune.control.records import FleetRecord, Memory
-from cotune.control.rules import Links, lowered, within_limits
+from cotune.control.rules import within_limits
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -117,7 +118,7 @@ class Tuner:
             if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
                 job.decision = replace(keeping(view.current, _OBSERVED), grant=due)
             job.decision = job.decision or self.correction(now, job)
-        for job, ceiling in self._links.cuts(self._jobs.values()).items():
+        for job, ceiling in self._links.cuts().items():
             assert job.newest
             decision = job.decision or keeping(job.newest, _CAPPED)
             job.decision = replace(decision, grant=lowered(decision.grant, ceiling))

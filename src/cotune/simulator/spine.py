@@ -24,7 +24,7 @@ YIELD_DELAY_S = 0.1
 REWEIGH_UNTIL = 0.3
 # Real senders never split a link exactly, which is what lets equal jobs fall into taking turns.
 WEIGHT_NOISE = 0.2
-# With more flows than this, to share the links anew at each start and end would take time that grows
+# With more flows than this, sharing the links anew at each start and end would take time that grows
 # with their square. So flows then start and end on beats: this many to a transfer, or more.
 CROWD = 512
 BEATS_PER_TRANSFER = 100
