@@ -167,6 +167,14 @@ def test_the_command_exits_1_and_names_the_first_breach(tmp_path):
     assert "step 8 of generation 2 ran under version 3" in result.output
 
 
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_history_in_which_no_job_ran_does_not_pass(tmp_path, kept):
+    HistoryWriter(tmp_path, "run").write_all([ev.RunEnded(1.0)][:kept])
+    result = CliRunner().invoke(app, ["check", str(tmp_path)])
+    assert result.exit_code != 0
+    assert "nothing to check" in result.output + str(result.exception)
+
+
 def test_a_damaged_history_is_refused_by_file_and_line(tmp_path):
     (tmp_path / "run.jsonl").write_text('{"event": "RunEnded", "at": 1}\nnonsense\n')
     with pytest.raises(InputError, match=r"run\.jsonl, line 2"):

@@ -13,7 +13,7 @@ from cotune.history.results import results
 from cotune.protocol.lead import Lead
 from cotune.protocol.round_health import REPEAT_LIMIT
 from cotune.scenario.loading import load
-from cotune.simulator import hindsight
+from cotune.simulator import hindsight, spine
 from cotune.simulator.comparison import POLICIES, run_policy
 from cotune.simulator.simulation import simulate
 from tests.scenario.samples import JOB, background, fault, sample, write
@@ -219,3 +219,14 @@ def test_compare_runs_every_policy_and_draws_a_plot(tmp_path, monkeypatch):
     assert list(policies) == list(POLICIES)
     assert policies["best-fixed"]["geomean_s"] < policies["untuned"]["geomean_s"] / 3
     assert (tmp_path / "all" / "comparison.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.mark.parametrize("network", ["", 'fleet_cap = "4 Gb/s"'])
+def test_a_crowd_simulated_in_beats_ends_when_it_would_have(tmp_path, monkeypatch, network):
+    scenario = sample(tmp_path, network=network, job="count = 8", rest=background((0, 0.3)))
+    exact = results(simulate(scenario, "fixed:4:2"))
+    monkeypatch.setattr(spine, "CROWD", 2)
+    beaten = run_policy(scenario, "fixed:4:2")
+    assert not beaten.violations
+    assert beaten.geomean_s != exact.geomean_s
+    assert beaten.geomean_s == pytest.approx(exact.geomean_s, rel=0.03)

@@ -242,7 +242,8 @@ class Job:
             self.lapsed = None
         else:
             self.ended_generation = newest.generation
-            self.finishing = self.finishing or report.ending
+            if report.phase == "finished":
+                self.finishing = self.finishing or report.ending or Ending("finished")
         if report.missed and report.witnessed == self.number and report.taken < newest.version:
             self.missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint

@@ -1,0 +1,24 @@
+# Who holds a share of a capped link
+
+A job that had exited kept its share of `fleet_cap` for ever, so the next job never started. And a job launched
+again while its first lead was cut off from the controllers sent beside it: 1.73 times the grant for 38 s (live).
+
+A controller cannot tell a dead machine from one that is cut off. So of these three, one must give: a cut-off job
+keeps its rate; a job restarts after any failure with no operator; two copies never pass one grant. The options were
+weighed by reasoning, and only the last was built.
+
+| option | gives up |
+| --- | --- |
+| a short lease, after which the job slows itself to its floor | the third promise. A long outage of the controllers would slow every job on a capped link, to as little as `min_share` |
+| hold the share until the exit is proved | restarts: a lost machine needs an operator |
+| the controller dials the lead's port | nothing is learned from a dead machine, and jobs would name addresses for the controller to call |
+| **free the share on evidence at once, and on silence after 120 s** | two copies overlap if the first is cut off for longer than that |
+
+Evidence is a lead's own word, a worker that has left the old generation, or a connection closed by a lead that was
+still answering heartbeats. A lead that has stopped hearing the controller hangs up too, so that proves nothing.
+
+## What went wrong on the way
+
+- Freeing a share can strand a pending version whose ceiling others have since taken. It may not be skipped, and
+  may never fit. The job is now ended first, since a version pending at a job's end need not run.
+- The random schedules found the opposite too: a pending ceiling below the room that a start waits for never started.
