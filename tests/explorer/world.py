@@ -21,6 +21,7 @@ from tests.worker.toy import JOB, Toy, toy_spec
 
 INTERVAL_S = 0.5
 PATIENCE_S = 60.0
+CAPACITY = 1e8
 STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
 TICKET = Ticket(
     job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
@@ -96,7 +97,7 @@ class World:
         self.random = random.Random(seed)
         self.loop = VirtualLoop()
         self.network = Network(self.loop, self.random)
-        links = tuple(LinkSpec(pod, 1e8, monitored=False) for pod in sorted(set(pods)))
+        links = tuple(LinkSpec(pod, CAPACITY, monitored=False) for pod in sorted(set(pods)))
         fleet = FleetSpec(links, INTERVAL_S, "restless")
         self.events = [RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))]
         self.cluster = Cluster(self.network, fleet, self.events.append)
@@ -159,8 +160,10 @@ class World:
         return [event for event in self.events if isinstance(event, kind)]
 
     def _count_bytes(self):
-        for exchange in self.exchanges.values():
-            self._sent[self.pods[exchange.rank]] += exchange.sending_rate * INTERVAL_S / 2
+        for pod in self._sent:
+            senders = (each for each in self.exchanges.values() if self.pods[each.rank] == pod)
+            rate = sum(each.sending_rate for each in senders)
+            self._sent[pod] += min(rate, CAPACITY) * INTERVAL_S / 2
         self.events += [SpineCounted(self.loop.time(), JOB, *count) for count in self._sent.items()]
 
     def _stand_ins(self):

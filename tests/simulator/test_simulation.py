@@ -226,6 +226,7 @@ def test_a_crowd_simulated_in_beats_ends_when_it_would_have(tmp_path, monkeypatc
     scenario = sample(tmp_path, network=network, job="count = 8", rest=background((0, 0.3)))
     exact = results(simulate(scenario, "fixed:4:2"))
     monkeypatch.setattr(spine, "CROWD", 2)
+    monkeypatch.setattr(spine, "FEW_FLOWS", 2)
     beaten = run_policy(scenario, "fixed:4:2")
     assert not beaten.violations
     assert beaten.geomean_s != exact.geomean_s

@@ -103,13 +103,14 @@ def _steps(job: Job, since: float) -> Iterator[StepPoint]:
 
 def _job(job: Job, newest_first: list[StepPoint], origin: float, now: float) -> JobContent:
     assert job.saved.spec
+    is_running = job_status(job, now).state == "running"
     steps = [point._replace(at=point.at - origin) for point in reversed(newest_first)]
     return JobContent(
         name=job.name,
         workers=job.saved.spec.workers,
         began=steps[0].at - steps[0].seconds if steps else 0.0,
         ended=max(0.0, (now if job.live else job.progress.heard_at) - origin),
-        state="running" if job.live else "ended",
+        state="ended" if job.outcome else "running" if is_running else "unfinished",
         target_loss=job.saved.spec.target_loss,
         restarts=job.generation - 1,
         steps=steps,

@@ -24,10 +24,11 @@ YIELD_DELAY_S = 0.1
 REWEIGH_UNTIL = 0.3
 # Real senders never split a link exactly, which is what lets equal jobs fall into taking turns.
 WEIGHT_NOISE = 0.2
-# With more flows than this, sharing the links anew at each start and end would take time that grows
-# with their square. So flows then start and end on beats: this many to a transfer, or more.
+# Sharing the links anew at each start and end takes time that grows with the square of the flows.
+# So with a crowd of jobs, more than a few flows start and end on beats: this many to a transfer.
 CROWD = 512
-BEATS_PER_TRANSFER = 100
+FEW_FLOWS = 64
+BEATS_PER_TRANSFER = 30
 BEATS_PER_INTERVAL = 4
 
 
@@ -55,6 +56,7 @@ class Spine:
         self._network = scenario.network
         self._clock = clock
         self._flows: dict[Flow, None] = {}
+        self._crowded = len(scenario.jobs) > CROWD
         self._longest_beat_s = scenario.control_interval / BEATS_PER_INTERVAL
         # While a beat lasts: what the fleet sends over each link.
         self._beat_rates: dict[Link, float] = {}
@@ -119,7 +121,7 @@ class Spine:
         self._clock.cancel(self._next_change)
         if first is None:
             self._next_change = None
-        elif len(self._flows) > CROWD:
+        elif self._crowded and len(self._flows) > FEW_FLOWS:
             self._begin_beat()
         elif first.left > REWEIGH_UNTIL * first.size and len(self._flows) > 1:
             self._next_change = self._clock.at(self._clock.now + soonest / 2, self._reweigh)
