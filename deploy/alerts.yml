@@ -54,6 +54,41 @@ groups:
         annotations:
           summary: No checkpoint of {{ $labels.name }} has been acknowledged for half an hour or more.
 
+      - alert: CotuneNodeDown
+        expr: max by (node) (cotune_node_serving) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} does not serve."
+
+      - alert: CotuneStoreDown
+        expr: sum(max by (node) (cotune_node_serving{node=~"store:.*"})) < 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Fewer than two store nodes serve, so no checkpoint can be saved.
+
+      - alert: CotuneStoreNotHealed
+        expr: max by (node) (cotune_store_missing_blocks) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} cannot finish healing, and lacks {{ $value }} blocks."
+
+      - alert: CotuneStoreHealingSlow
+        expr: max by (node) (cotune_store_healed) == 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has not been level with both other store nodes for an hour."
+
+      - alert: CotuneStoreFilling
+        expr: min by (node) (predict_linear(cotune_store_free_bytes[2h], 2 * 3600)) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: At this rate, the disk of {{ $labels.node }} is full within two hours.
+
       - alert: CotuneMonitorStale
         expr: max by (pod) (cotune_link_monitor_stale) == 1
         for: 1m

@@ -7,6 +7,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from cotune.cluster.metrics import NodeMetrics
 from cotune.control import records
 from cotune.control.work import Cancel, Freeze, Pin
 from cotune.controller import leader, switchboard
@@ -239,6 +240,7 @@ async def test_every_metric_that_an_alert_reads_is_served():
         await until(lambda: has_current(rig))
         _, text = await get(rig, "/metrics")
     served = set(re.findall(r"^(?:# TYPE )?(\w+)", text, re.MULTILINE))
+    served |= {family.name for family in NodeMetrics(cluster=None).collect()}
     assert set(re.findall(r"\b(?:cotune|process)_\w+", rules)) <= served
     assert r'cotune_job_bits{name="odd \"name\"\\"} 32.0' in text
 
