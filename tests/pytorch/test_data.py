@@ -123,13 +123,26 @@ def test_going_back_offers_the_same_samples_again():
     assert [batches.take() for _ in range(SAMPLES) if batches.more] == rest
 
 
-class Unrepeatable:
+def test_an_epoch_that_the_first_release_began_goes_on_in_its_order():
+    batches = Batches(DataLoader(range(40), 4, shuffle=True, collate_fn=list), 0, 1, None, None)
+    batches.load_state_dict(None)
+    assert batches.seek(1, 3) == 12
+    assert [batches.take()[0] for _ in range(2) if batches.more] == [
+        [14, 33, 32, 17],
+        [19, 10, 29, 4],
+    ]
+
+
+class Unrepeatable(IterableDataset):
     def __iter__(self):
         return iter(random.SystemRandom().sample(range(SAMPLES), SAMPLES))
 
 
-def test_an_order_that_cannot_be_repeated_is_refused():
-    batches = Batches(DataLoader(range(SAMPLES), 8, sampler=Unrepeatable()), 0, 1, None, None)
+@pytest.mark.parametrize(
+    "data", [DataLoader(range(SAMPLES), 8, sampler=Unrepeatable()), DataLoader(Unrepeatable(), 8)]
+)
+def test_an_order_that_cannot_be_repeated_is_refused(data):
+    batches = Batches(data, 0, 1, None, None)
     batches.seek(0, 0)
     assert batches.more and batches.take()
     batches.load_state_dict(batches.state_dict())

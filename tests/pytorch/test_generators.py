@@ -48,6 +48,18 @@ class EagerBatches:
         return iter([batch.tolist() for batch in torch.randperm(SAMPLES).split(4)])
 
 
+class Carrying:
+    """Counts the epochs itself, and shuffles in place."""
+
+    def __init__(self):
+        self.epochs, self.order = 0, list(range(SAMPLES))
+
+    def __iter__(self):
+        self.epochs += 1
+        random.Random(self.epochs).shuffle(self.order)
+        return iter(self.order)
+
+
 class LazyBatches:
     def __iter__(self):
         return (random.sample(range(SAMPLES), 4) for _ in range(6))
@@ -63,6 +75,7 @@ LOADERS = {
     "processes": lambda: DataLoader(Augmented(), 4, shuffle=True, **PROCESSES),
     "lasting processes": lambda: DataLoader(Augmented(), 4, shuffle=True, **LASTING),
     "eager batches": lambda: DataLoader(Augmented(), batch_sampler=EagerBatches(), **PROCESSES),
+    "carrying": lambda: DataLoader(Augmented(), 4, sampler=Carrying()),
     "lazy batches": lambda: DataLoader(Augmented(), batch_sampler=LazyBatches()),
     "stream": lambda: DataLoader(Stream(), 4),
     "stream in processes": lambda: DataLoader(Stream(), 4, **PROCESSES),

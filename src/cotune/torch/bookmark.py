@@ -5,6 +5,7 @@ import zlib
 import msgspec
 
 from cotune.core.errors import InputError
+from cotune.torch.attributes import Changes
 from cotune.torch.generators import Generators, States, mix
 from cotune.torch.loading import Processes
 from cotune.torch.order import MOST_JUMPS, Draws
@@ -15,6 +16,9 @@ class Layout(msgspec.Struct, frozen=True):
     workers: int
     # None if the loader does not say; a position then counts batches, and else samples.
     batch_size: int | None
+
+    def same_place(self, other: "Layout") -> bool:
+        return (self.rank, self.workers) == (other.rank, other.workers)
 
 
 class Bookmark(msgspec.Struct):
@@ -27,6 +31,9 @@ class Bookmark(msgspec.Struct):
     # Where batches are dealt: the states from which all ranks draw the next epoch's order.
     next_opening: States
     processes: Processes
+    # Now, and when the epoch under way began.
+    attributes: Changes
+    attributes_at_opening: Changes
 
     def pack(self) -> bytes:
         return zlib.compress(msgspec.msgpack.encode(self), level=1)

@@ -12,6 +12,8 @@ from cotune.torch.contents import raw
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024
+# For a tensor's type, shape and hash.
+ENTRY_BYTES = 40
 
 
 class Value(msgspec.Struct, frozen=True, array_like=True):
@@ -100,7 +102,7 @@ class Buffers:
         }
 
     def _fit(self, values: Mapping[str, Value]) -> dict[str, Value]:
-        room, fitted = self.room, {}
+        room, fitted = self.room - sum(len(name) + ENTRY_BYTES for name in values), {}
         for name, value in sorted(values.items(), key=lambda item: len(item[1].data or b"")):
             room -= len(value.data or b"")
             fitted[name] = value if room >= 0 else value.without_data()

@@ -3,6 +3,7 @@
 import io
 import pickle
 from collections.abc import Mapping
+from dataclasses import fields, is_dataclass
 from types import FunctionType
 
 import torch
@@ -26,13 +27,14 @@ def digest(value: object) -> int | None:
 
 
 def rows(batch: object) -> int | None:
-    """The length of the first tensor or array in a batch."""
-    if shape := getattr(batch, "shape", None):
-        return int(shape[0])
-    held = batch.values() if isinstance(batch, Mapping) else batch
-    if not isinstance(batch, Mapping | list | tuple):
-        held = getattr(batch, "__dict__", {}).values()
-    return next((found for found in map(rows, held) if found is not None), None)  # type: ignore[call-overload]
+    """The length of its first array, or of its first list of plain values."""
+    if is_dataclass(batch):
+        batch = [getattr(batch, field.name) for field in fields(batch)]
+    elif isinstance(batch, Mapping):
+        batch = list(batch.values())
+    if isinstance(batch, list | tuple):
+        return next(filter(None, map(rows, batch)), len(batch))
+    return next(iter(getattr(batch, "shape", ())), None)
 
 
 class _Writer(pickle.Pickler):

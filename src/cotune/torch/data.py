@@ -1,7 +1,8 @@
 """The script's loader, read as its own loop would read it, and made resumable."""
 
+import math
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
@@ -9,18 +10,16 @@ from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, Itera
 
 from cotune.core.errors import InputError
 from cotune.torch import contents
+from cotune.torch.attributes import Attributes, Changes
 from cotune.torch.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
 from cotune.torch.generators import Generators, States, mix, parts_of
 from cotune.torch.loading import Loading, Processes
 from cotune.torch.order import Draws, Order
+from cotune.torch.sameness import digest_dataset
 
 Batch = TypeVar("Batch")
 
-SAMPLES_COMPARED = 16
-SAY_IF_SHARDED = (
-    "pass sharded=True if each holds its own part, or sharded=False if they hold the same samples "
-    "in the same order and only augment them apart"
-)
+OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
 
 
 class Batches(Generic[Batch]):
@@ -57,7 +56,12 @@ class Batches(Generic[Batch]):
             self._generators.restore(Generators({}).from_seed(seed % 2**32))
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
-        self._interleaved = any(isinstance(part, DistributedSampler) for part in parts.values())
+        dataset = self._loader.dataset if self._indexed else None
+        self._attributes = Attributes([p for p in _epoch_parts(loader) if p is not dataset])
+        self._at_opening: Changes = {}
+
+        samplers = (part for path, part in parts.items() if path.startswith(OF_SAMPLERS))
+        self._interleaved = any(isinstance(part, DistributedSampler) for part in samplers)
         self._sharded = self._interleaved or not self._indexed if sharded is None else sharded
         self._dealt = not self._sharded and workers > 1
         self._guessed = sharded is None
@@ -88,6 +92,14 @@ class Batches(Generic[Batch]):
     @property
     def more(self) -> bool:
         return bool(self._ahead) or self._read()
+
+    @property
+    def per_epoch(self) -> int | None:
+        """How many micro-batches a worker takes in an epoch, if the loader says."""
+        try:
+            return math.ceil(len(self._loader) / (1 if self._sharded else self._workers))
+        except (TypeError, NotImplementedError):
+            return None
 
     def take(self) -> tuple[Batch, int]:
         """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
@@ -124,22 +136,36 @@ class Batches(Generic[Batch]):
     def state_dict(self) -> Mapping[str, Any]:
         if self._loaded is not None:
             return self._loaded
-        processes = self._loading.processes if self._loading else Processes()
-        states, opening = self._generators.capture(), self._next_opening
-        mark = Bookmark(self._layout, self._origins, states, self._draws, opening, processes)
+        mark = Bookmark(
+            self._layout,
+            self._origins,
+            self._generators.capture(),
+            self._draws,
+            self._next_opening,
+            self._loading.processes if self._loading else Processes(),
+            self._attributes.changes(),
+            self._at_opening,
+        )
         return {"bookmark": mark.pack()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded = state or {"bookmark": None}
 
     def _take_up(self, saved: bytes | None, epoch: int, position: int) -> int:
+        has_run = self._epoch is not None
         self._loaded = self._epoch = self._data_digest = None
         if saved is None:
             return self._take_up_format_1(epoch, position)
         mark = Bookmark.unpack(saved)
         apart = set()
+        attributes = mark.attributes_at_opening if position else mark.attributes
         if mark.layout.rank != self._rank:
             apart = mark.lend(self._generators, self._origins, self._rank)
+        if self._sharded and not mark.layout.same_place(
+            self._layout
+        ):  # Its lists name its own part.
+            attributes = {key: value for key, value in attributes.items() if isinstance(value, int)}
+        self._attributes.restore(attributes, undo_others=has_run)
         if position:
             assert mark.draws
             self._fit(mark.layout, mark.draws, apart)
@@ -164,7 +190,7 @@ class Batches(Generic[Batch]):
         """Refuses to go on in mid-epoch unless the samples that are done can be told."""
         now = self._layout
         rebatched = then.batch_size != now.batch_size
-        can_rebatch = self._indexed and then.batch_size and now.batch_size and not draws.jumps
+        can_rebatch = self._indexed and then.batch_size and now.batch_size and not draws.is_lazy
         if rebatched and not can_rebatch:
             raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
         if self._sharded and not (self._interleaved and self._indexed):
@@ -181,7 +207,7 @@ class Batches(Generic[Batch]):
         self._epoch, self._batches = epoch, iter(())
         self._ahead.clear()
         self._unfed.clear()
-        before = self._generators.capture()
+        before, self._at_opening = self._generators.capture(), self._attributes.changes()
         for part in _epoch_parts(self._loader):
             if hasattr(part, "set_epoch"):
                 part.set_epoch(epoch)
@@ -205,6 +231,8 @@ class Batches(Generic[Batch]):
             self._mine = self._deal(self._mine)
         if self._indexed and self._loading:
             self._batches = self._loading.indexed(self._feed())
+        else:
+            self._read()
 
     def _order(self, draws: Draws, epoch: int, resumed: bool) -> Order:
         """Draws from the generators just as `iter(loader)` does."""
@@ -223,16 +251,18 @@ class Batches(Generic[Batch]):
             return iter(sampler) if seeding and loader.num_workers else indices
 
         before = loading.seeder.get_state() if loading else None
-        order = Order(self._generators, draws, start, of_indices=self._indexed, replaying=resumed)
+        # Hashing all of a stream would cost too much, and another order shows at once.
+        checked = math.inf if self._indexed else 0 if isinstance(loader, Sequence) else 1
+        order = Order(self._generators, draws, start, checked=checked, replaying=resumed)
         if self._indexed and loading and loading.draws_seed(epoch) and not resumed:
             assert before is not None
             if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
                 loading.begin_epoch(loading.draw_seed())
         return order
 
-    def _skip(self, order: Iterator[Any], done: int) -> Iterator[Any]:
+    def _skip(self, order: Order, done: int) -> Iterator[Any]:
         size = self._layout.batch_size or 1
-        deque(islice(order, done // size), maxlen=0)
+        order.skip(done // size)
         if not done % size:
             return order
         rest = chain(next(order, [])[done % size :], chain.from_iterable(order))
@@ -243,29 +273,11 @@ class Batches(Generic[Batch]):
         first: list[Any] = next(hands, [])
         if self._indexed:
             if self._guessed and self._data_digest is None:
-                self._data_digest = self._digest_data(first)
-            self.fingerprint = mix(contents.digest(first), self._data_digest)
+                self._data_digest = digest_dataset(self._loader, first, self._generators)
+            # A sampler's own generator, if the script seeds it by rank, is meant to differ.
+            own = [origin for name, origin in self._origins.items() if name.startswith(OF_SAMPLERS)]
+            self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
         return (hand[self._rank] for hand in chain([first], hands) if self._rank < len(hand))
-
-    def _digest_data(self, hand: list[Any]) -> int:
-        dataset = self._loader.dataset
-        keys = hand if self._loader.batch_sampler is None else chain.from_iterable(hand)
-        keys = list(islice(keys, SAMPLES_COMPARED))
-        size = len(dataset) if isinstance(dataset, Sized) else 0
-        if type(self._loader.sampler).__module__.startswith("torch.") and self._covers(size):
-            keys += range(size - 1, -1, -(size // SAMPLES_COMPARED + 1))
-        with self._generators.seeded(0):
-            found = contents.digest([dataset[key] for key in keys])
-        if found is None:
-            raise InputError(f"the workers' samples cannot be compared: {SAY_IF_SHARDED}")
-        # A sampler's own generator, if the script seeds it by rank, is meant to differ.
-        own = ("loader.generator", "loader.sampler.", "loader.batch_sampler.")
-        return mix(size, found, [o for name, o in self._origins.items() if name.startswith(own)])
-
-    def _covers(self, size: int) -> bool:
-        """Whether any index below `size` may be drawn, and so can be loaded."""
-        source = getattr(self._loader.sampler, "data_source", None)
-        return source is self._loader.dataset and self._layout.batch_size is not None and size > 0
 
     def _read(self) -> bool:
         found = list(islice(self._mine, 1))

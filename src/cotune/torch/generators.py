@@ -79,7 +79,8 @@ def mix(*parts: object) -> int:
 
 def _held(part: object) -> list[tuple[object, object]]:
     if isinstance(part, dict):
-        return list(part.items()) if len(part) <= LONGEST else []
+        named = part.items() if len(part) <= LONGEST else ()
+        return [(key, item) for key, item in named if isinstance(key, str | int)]
     if isinstance(part, list | tuple):
         return list(enumerate(part)) if len(part) <= LONGEST else []
     if isinstance(part, type | ModuleType):

@@ -15,10 +15,11 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
 from cotune.torch.buffers import Buffers, Value, refuse_differing
-from cotune.torch.data import SAY_IF_SHARDED, Batch, Batches
+from cotune.torch.data import Batch, Batches
 from cotune.torch.generators import States, mix
 from cotune.torch.gradients import Gradients, norm
 from cotune.torch.loss_scale import LossScale
+from cotune.torch.sameness import SAY_IF_SHARDED
 from cotune.torch.state import TrainingState
 from cotune.torch.statistics import Statistics
 from cotune.torch.tally import Tally, spread

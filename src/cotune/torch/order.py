@@ -1,6 +1,7 @@
 """An epoch's order: drawn from the script's own generators, in a way that can be replayed."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -26,14 +27,19 @@ class Draws(msgspec.Struct):
     jumps: dict[int, States] = msgspec.field(default_factory=dict)
     drawn_from: set[str] = msgspec.field(default_factory=set)
     reads: int = 0
-    # Of the indices in those reads. None if a replay will not read them in the same way.
+    # Of what those reads gave. None if a replay will not read in the same way.
     digest: int | None = 0
+
+    @property
+    def is_lazy(self) -> bool:
+        """Whether it drew between the script's own draws, so that other batches would differ."""
+        return max(self.jumps, default=0) > 1
 
 
 class Order(Iterator[Any]):
     """Replays the reads in `draws` without moving the script's generators, and then adds to them.
 
-    `replaying` extends the replay for as long as it is set.
+    `replaying` extends the replay while it is set. The first `checked` items must come as they did.
     """
 
     def __init__(
@@ -42,11 +48,11 @@ class Order(Iterator[Any]):
         draws: Draws,
         opener: Callable[[], Iterator[Any]],
         *,
-        of_indices: bool,
+        checked: float,
         replaying: bool,
     ) -> None:
         self.replaying = replaying
-        self._generators, self._draws, self._of_indices = generators, draws, of_indices
+        self._generators, self._draws, self._checked = generators, draws, checked
         self._left = dict(draws.opening)
         self._reads = self._digest = 0
         self._ended = False
@@ -54,20 +60,33 @@ class Order(Iterator[Any]):
         self._note(None)
 
     def __next__(self) -> Any:
-        if not self._ended:
-            item = self._read(lambda: next(self._source, _END))
-            self._ended = item is _END
-            self._note(None if self._ended or not self._of_indices else item)
-        if self._ended:
+        item = _END if self._ended else self._read(lambda: self._advance(1))
+        if item is _END:
             raise StopIteration
         return item
 
+    def skip(self, items: int) -> None:
+        """While replaying. It swaps the generators only where they jumped."""
+        end = self._reads + items
+        while self._reads < end and not self._ended:
+            stop = min([end, *(read for read in self._draws.jumps if read > self._reads)])
+            self._read(partial(self._advance, stop - self._reads))
+
+    def _advance(self, items: int) -> Any:
+        for _ in range(items):
+            item = next(self._source, _END)
+            self._ended = item is _END
+            self._note(item if self._reads <= self._checked and not self._ended else None)
+            if self._ended:
+                break
+        return item
+
     def _read(self, read: Callable[[], T]) -> T:
-        draws, own = self._draws, self._generators.capture()
-        live = not self.replaying and self._reads >= draws.reads
+        draws, number, own = self._draws, self._reads, self._generators.capture()
+        live = not self.replaying and number >= draws.reads
         if live and sum(map(len, draws.jumps.values())) >= MOST_JUMPS:
             self._stop_sharing(own)
-        left = self._left = own | self._left | draws.jumps.get(self._reads, {})
+        left = self._left = own | self._left | draws.jumps.get(number, {})
         lent = {name: left[name] for name in own if name in draws.private or not live}
         lent = {name: state for name, state in lent.items() if state != own[name]}
         self._generators.restore(lent)
@@ -77,7 +96,7 @@ class Order(Iterator[Any]):
         for name in own:
             if after[name] != before[name]:
                 if before[name] != left[name]:
-                    draws.jumps.setdefault(self._reads, {})[name] = before[name]
+                    draws.jumps.setdefault(number, {})[name] = before[name]
                 left[name] = after[name]
                 draws.drawn_from.add(name)
         return result
@@ -89,18 +108,18 @@ class Order(Iterator[Any]):
             draws.private |= moved
             draws.jumps[self._reads] = self._generators.branches({n: own[n] for n in moved}, -1)
 
-    def _note(self, indices: object) -> None:
+    def _note(self, item: object) -> None:
         draws = self._draws
         self._reads += 1
-        if indices is not None:
-            self._digest = mix(self._digest, digest(indices))
+        if item is not None:
+            self._digest = mix(self._digest, digest(item))
         if self._reads > draws.reads:
             draws.reads, draws.digest = self._reads, self._digest
         elif draws.digest not in (None, self._digest) and (
-            self._reads == draws.reads or self._ended
+            self._reads in (draws.reads, self._checked + 1) or self._ended
         ):
             raise InputError(
-                "the sampler does not repeat the order of the checkpoint's epoch, so the job "
-                "cannot resume in the middle of it; give it the same batches, and let its order "
-                "follow set_epoch or a generator"
+                "the loader does not repeat the order of the checkpoint's epoch, so the job "
+                "cannot resume in the middle of it; let the order follow set_epoch or a "
+                "generator, and keep the batches as they were"
             )
