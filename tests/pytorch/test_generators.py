@@ -136,6 +136,20 @@ def test_the_seed_option_stands_for_the_scripts_seeds():
     assert job_loop("shuffled", 0, True, seed=5) == own_loop("shuffled", 5, True)
 
 
+def test_generators_in_modules_and_in_state_are_resumed(tmp_path):
+    def draws(resume):
+        model, own = Line(), np.random.RandomState(1)
+        model.generator = random.Random(2)
+        optimizer = torch.optim.SGD(model.parameters())
+        job = Job(model, optimizer, [1] * 4, epochs=1, state={"own": own}, resume=resume)
+        for step in job.steps():
+            yield [(own.normal(), model.generator.gauss()) for _ in step]
+            if step.commit().step == 1:
+                job.export(tmp_path)
+
+    assert list(draws(None))[1:] == list(draws(tmp_path))
+
+
 def on_two_ranks(folder):
     dist.init_process_group("gloo")
     rank = dist.get_rank()

@@ -93,14 +93,6 @@ class Batches(Generic[Batch]):
     def more(self) -> bool:
         return bool(self._ahead) or self._read()
 
-    @property
-    def per_epoch(self) -> int | None:
-        """How many micro-batches a worker takes in an epoch, if the loader says."""
-        try:
-            return math.ceil(len(self._loader) / (1 if self._sharded else self._workers))
-        except (TypeError, NotImplementedError):
-            return None
-
     def take(self) -> tuple[Batch, int]:
         """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
         item = self._ahead.popleft()

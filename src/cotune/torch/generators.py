@@ -14,7 +14,8 @@ import xxhash
 # By generator: a global one's name, or the path of attributes that leads to it.
 States: TypeAlias = dict[str, bytes]
 
-KINDS = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
+Generator: TypeAlias = torch.Generator | random.Random | np.random.RandomState | np.random.Generator
+
 # Enough for a transform in a list, in a dataset, in a few wrappers.
 DEEPEST = 8
 # Longer collections are data.
@@ -31,7 +32,7 @@ class Generators:
             "torch": torch.default_generator,
         }
         for path, part in parts.items():
-            has_state = isinstance(part, KINDS) and not isinstance(part, random.SystemRandom)
+            has_state = isinstance(part, Generator) and not isinstance(part, random.SystemRandom)
             if has_state and part is not torch.default_generator:
                 self._all[path] = part
 

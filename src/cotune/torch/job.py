@@ -26,6 +26,7 @@ from cotune.torch import snapshots
 from cotune.torch.buffers import Buffers
 from cotune.torch.data import Batch, Batches
 from cotune.torch.engine import Engine
+from cotune.torch.generators import Generator
 from cotune.torch.gradients import Gradients
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
@@ -83,7 +84,7 @@ class Job(Generic[Batch]):
         # Data and checkpoints.
         seed: int | None = None,
         sharded: bool | None = None,
-        state: Mapping[str, Stateful] | None = None,
+        state: Mapping[str, Stateful | Generator] | None = None,
         checkpoint_every: float = 600.0,
         resume: str | Path | None = None,
     ) -> None:
@@ -116,20 +117,22 @@ class Job(Generic[Batch]):
         saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
         saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
+        given = (state or {}).items()
+        extra = {name: part for name, part in given if not isinstance(part, Generator)}
+        generators = {name: part for name, part in given if name not in extra}
+        holders = generators, optimizer, *model.modules()
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
             rungs=rungs if self._placement else (),
-            batches=Batches(
-                loader, self.rank, self.workers, seed, sharded, (optimizer, *model.modules())
-            ),
+            batches=Batches(loader, self.rank, self.workers, seed, sharded, holders),
             gradients=gradients,
             buffers=Buffers(model),
             loss_scale=loss_scale,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
             state=TrainingState(
                 parts,
-                state or {},
+                extra,
                 list(model.parameters()),
                 self.rank,
                 Recipe(schedule, loader, self.rank, self.workers, sharded),
