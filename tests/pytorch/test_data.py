@@ -18,11 +18,11 @@ from torch.utils.data import (
     WeightedRandomSampler,
 )
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Job
 from cotune.torch.data import Batches
 from tests.pytorch.launching import Launcher, agreed_port
-from tests.pytorch.toys import classifier, line_updates, points, train, weights
+from tests.pytorch.toys import classifier, line_job, line_updates, points, train, weights
 
 SAMPLES = 60
 
@@ -180,6 +180,25 @@ def test_a_damaged_or_foreign_export_is_refused(tmp_path):
     shard.write_bytes(shard.read_bytes()[:-9])
     with pytest.raises(InputError, match="damaged"):
         resumable(tmp_path, True)
+
+
+def resume_a_stream(folder):
+    dist.init_process_group("gloo")
+    for size, resume in (2, None), (2 + dist.get_rank(), folder):
+        os.environ["COTUNE_PORT"] = agreed_port()
+        _, job = line_job(DataLoader(OwnPart(0, 1), size), sharded=True, resume=resume)
+        try:
+            for step in job.steps():
+                list(step)
+                step.commit()
+                job.stop()
+        except CotuneError as error:
+            return "batch size was 2, not 3" in str(error)
+        job.export(folder)
+
+
+def test_a_refusal_on_one_rank_ends_the_job_on_all(tmp_path):
+    assert Launcher(tmp_path, "cotune").run(resume_a_stream, tmp_path / "export") == [True, True]
 
 
 @dataclass

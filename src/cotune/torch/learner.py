@@ -81,8 +81,7 @@ class Learner(Generic[Batch]):
         self._forget_statistics()
 
     def begin(self) -> None:
-        progress = self.state.progress
-        progress.position = self.batches.seek(progress.epoch, progress.position)
+        self._seek()
         self.gradients.begin()
         self.buffers.begin()
 
@@ -193,6 +192,11 @@ class Learner(Generic[Batch]):
         offer = _Offer.unpack(packed)
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
+        self._seek()  # A refusal here ends the job; in a step it looks like a lost worker.
+
+    def _seek(self) -> None:
+        progress = self.state.progress
+        progress.position = self.batches.seek(progress.epoch, progress.position)
 
     def offer_weights(self) -> None:
         if self.rank == 0:
