@@ -226,7 +226,7 @@ def train_on_own_half(kind, sharded):
     loader = DataLoader(mine, 5, sampler=sampler, collate_fn=lambda samples: [1] * len(samples))
     try:
         return line_updates(loader, {"sharded": sharded})[-1][0].samples_seen
-    except InputError as error:
+    except CotuneError as error:  # A rank may hear of the other's refusal before it gets there.
         return "pass sharded=True" in str(error) and "refused"
 
 
