@@ -42,6 +42,14 @@ codec's harm, and rungs of 2 bits and below can need fewer steps than fp32. We l
 bits and above, where a job must train exactly as its owner wrote it. Stock DDP has no such thing,
 so it is part of our lead over DDP, and docs/ddp.md says how large a part.
 
+## Bounds
+
+The lead used to be added after the optimizer's step, and so went past any clamp or projection in it.
+Now the last lead is taken back and the optimizer steps at `1 + lead` times its rate. That is the same
+point wherever an update is proportional to the rate, and the optimizer has the last word. Of an
+optimizer that is not PyTorch's we cannot know that, so it gets no lead. Allowing only unchanged stock
+optimizers would have been simpler, but would take the lead from any script with a step hook.
+
 ## Hiding the whole exchange behind the next step
 
 If a lead makes up for delay, it might pay for applying each gradient one step late. It does not.

@@ -101,6 +101,21 @@ at accumulation 1, going through 0.125, 0.0625, 0.125 and 0.25 bits every 40 ste
 
 Dropping costs about 4 steps a change, so neighbouring low-rank rungs keep the residual alone.
 
+## The 1-bit rung
+
+It needed more batches than 0.5 bits. Its unbiased scale leaves an error of 0.57 of the energy, which
+feedback builds up to a residual of 1.33; the scale of least error, 2/pi of that one, leaves 0.36 and
+0.57. Batches to the target at accumulation 1, one seed, with clipping still by the decoded norm:
+
+| | `deep-lm` | `wide-lm` | `glyphs` |
+| --- | --- | --- | --- |
+| 0.5 bits, as recorded | 505 | 314 | 974 |
+| 1 bit, unbiased, as recorded | 593 | 385 | 992 |
+| **1 bit, least error** | 509 | 332 | 906 |
+| low rank at 1 bit | 496 | 312 | |
+
+Low rank saves 3 to 6% more, which is near the noise, but its whole runs took 21 to 29% longer.
+
 ## Not tried
 
 Sending only one factor a step, and a thin unbiased remainder beside the factors. The first gives up
