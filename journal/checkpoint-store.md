@@ -31,6 +31,9 @@ the third disk's loss took the checkpoint. Garage's `src/block/manager.rs` shows
 | the controller checks before it records the manifest | it would wait for disks, and a fork needs the same check |
 | **each supervisor hashes and syncs its own files** | jobs must reach one more port, and we depend on how Garage names its files, which a test pins |
 
+The proof replaces the read-back. In three alternating runs on a busy machine (`--shards 4`), uploads ran at 122 to
+212 MB/s before and 173 to 192 after; one shard alone, at 98 to 154 and 101 to 145. Any cost is within that noise.
+
 The supervisor removes a damaged file, so that Garage fetches the block again. A block that no node has is reported
 only if a whole object needs it, since an upload that was cut short leaves such blocks too.
 
