@@ -4,6 +4,7 @@ import copy
 import math
 import random
 from contextlib import nullcontext
+from itertools import islice
 
 import numpy as np
 import torch
@@ -121,6 +122,8 @@ OPTIMIZERS = {
     "fused SGD": lambda p: optim.SGD(p, 0.1, momentum=0.5, fused=True),
     "Adam": lambda p: optim.Adam(p, 0.01, eps=1e-3, amsgrad=True),
     "fused AdamW": lambda p: optim.AdamW(p, 0.01, eps=1e-3, fused=True),
+    "tensor rate": lambda p: optim.Adam(p, torch.tensor(0.01), eps=1e-3),
+    "Adagrad": lambda p: optim.Adagrad(p, 0.05, lr_decay=0.1, eps=1e-3),
     "NAdam": lambda p: optim.NAdam(p, 0.01, eps=1e-3),
     "RMSprop": lambda p: optim.RMSprop(p, 0.003, eps=1e-3, momentum=0.5),
     "ASGD": lambda p: optim.ASGD(p, 0.1, t0=2),
@@ -133,7 +136,7 @@ SCHEDULERS = {
     "cosine": schedulers.CosineAnnealingLR,
     "restarts": lambda o, steps: schedulers.CosineAnnealingWarmRestarts(o, 3, 2),
     "one cycle": lambda o, steps: schedulers.OneCycleLR(
-        o, 0.02, steps + 4, cycle_momentum=not isinstance(o, optim.ASGD)
+        o, 0.02, steps + 4, cycle_momentum=not isinstance(o, optim.ASGD | optim.Adagrad)
     ),
     "function": lambda o, steps: schedulers.LambdaLR(o, lambda step: 1 - step / steps),
     "warm-up": lambda o, steps: schedulers.SequentialLR(
@@ -156,9 +159,9 @@ class Stream(data.IterableDataset):
         return (self.samples[index] for index in range(len(self.samples)))
 
 
-def _distributed(samples, size, rank, workers, seed):
+def _distributed(samples, size, rank, workers, seed, **options):
     sampler = data.DistributedSampler(samples, workers, rank, seed=seed, drop_last=seed % 2)
-    return data.DataLoader(samples, size, sampler=sampler)
+    return data.DataLoader(samples, size, sampler=sampler, **options)
 
 
 def _own_part(samples, rank, workers):
@@ -175,6 +178,14 @@ def _weighted(samples, size, rank, workers, seed):
 LOADERS = {
     "distributed": _distributed,
     "augmented": lambda samples, *rest: _distributed(Augmented(*samples.tensors), *rest),
+    "processes": lambda samples, *rest: _distributed(
+        Augmented(*samples.tensors),
+        *rest,
+        num_workers=2,
+        persistent_workers=bool(rest[-1] // 2 % 2),
+        multiprocessing_context="fork",
+    ),
+    "dealt": lambda samples, *_: data.DataLoader(samples, 2),
     "weighted": _weighted,
     "shuffled part": lambda samples, size, rank, workers, seed: data.DataLoader(
         _own_part(samples, rank, workers), size, shuffle=True, drop_last=True
@@ -211,7 +222,7 @@ class Script:
         scheduler = "none" if optimizer == "own rate" else draw.choice(list(SCHEDULERS))
         self.epochs, self.accumulation = draw.randint(1, 3), draw.randint(1, 3)
         self.max_grad_norm = draw.choice([None, 0.5])
-        self.counts_tokens = draw.random() < 0.5
+        self.counts_tokens, self.evaluates = draw.random() < 0.5, draw.random() < 0.3
         own_seed, size = seed + rank * draw.randint(0, 1), draw.choice([4, 6])
         self.words = f"{modules}, {optimizer}, {scheduler}, {loader}, {vars(self)}"
 
@@ -223,9 +234,11 @@ class Script:
         self.optimizer = OPTIMIZERS[optimizer]([{"params": body}, {"params": [bias]}])
         self.loader = LOADERS[loader](samples, size, rank, workers, seed)
         self.sharded = True if loader in ("weighted", "shuffled part") else None
-        rows = len(samples) // workers
-        batches = rows // size if loader == "shuffled part" else math.ceil(rows / size)
-        self.steps = self.epochs * math.ceil(batches / self.accumulation)
+        self.is_dealt = loader == "dealt"
+        self.batches = math.ceil(len(samples) / workers / size)
+        if loader in ("dealt", "shuffled part"):
+            self.batches = len(self.loader) // (workers if self.is_dealt else 1)
+        self.steps = self.epochs * math.ceil(self.batches / self.accumulation)
         self.scheduler = SCHEDULERS[scheduler](self.optimizer, self.steps)
         self.scaler = torch.amp.GradScaler("cpu", 64, 2, 0.5, 3, enabled=draw.random() < 0.2)
         self.max_samples = draw.choice([None, None, draw.randint(1, self.epochs * len(samples))])
@@ -241,12 +254,17 @@ class Script:
         self.notes.losses.append(loss.item())
         return loss, len(labels) + (int(labels.sum()) if self.counts_tokens else 0)
 
+    def between_steps(self):
+        if self.evaluates:
+            with torch.no_grad():
+                self.notes.losses.append(self.model[-1](torch.randn(WIDTH)).sum().item())
+
     def outcome(self, rank):
         # DDP gives the others rank 0's buffers only at their next forward pass.
         tensors = dict(self.model.named_parameters())
         tensors |= dict(self.model.named_buffers()) if rank == 0 else {}
         numbers = {name: tensor.detach().double().numpy() for name, tensor in tensors.items()}
-        rates = [group["lr"] or 0 for group in self.optimizer.param_groups]
+        rates = [float(group["lr"] or 0) for group in self.optimizer.param_groups]
         rest = {"losses": self.notes.losses, "rates": rates, "scale": self.scaler.get_scale()}
         return copy.deepcopy(numbers | rest)
 
@@ -261,13 +279,12 @@ def train_on_stock_ddp(script):
     for epoch in range(script.epochs):
         if isinstance(getattr(script.loader, "sampler", None), data.DistributedSampler):
             script.loader.sampler.set_epoch(epoch)
-        batches = len(script.loader) if _is_sized(script.loader) else None
-        batches = batches or math.ceil(
-            len(script.loader.dataset.samples) / script.loader.batch_size
-        )
         sums = torch.zeros(2)
-        for number, batch in enumerate(script.loader, 1):
-            is_last = number % script.accumulation == 0 or number == batches
+        batches = script.loader
+        if script.is_dealt:
+            batches = islice(batches, dist.get_rank(), None, dist.get_world_size())
+        for number, batch in enumerate(batches, 1):
+            is_last = number % script.accumulation == 0 or number == script.batches
             with nullcontext() if is_last else model.no_sync():
                 loss, count = script.loss(model, batch)
                 script.scaler.scale(loss).backward()
@@ -275,14 +292,11 @@ def train_on_stock_ddp(script):
             if is_last:
                 dist.all_reduce(sums)
                 _update(script, dist.get_world_size() / sums[0].item())
+                script.between_steps()
                 samples += sums[1].item()
                 sums.zero_()
                 if samples >= (script.max_samples or math.inf):
                     return
-
-
-def _is_sized(loader):
-    return not isinstance(getattr(loader, "dataset", None), Stream)
 
 
 def _update(script, to_mean):

@@ -36,6 +36,7 @@ def train_on_cotune(script, stop_at, resume):
             step.backward(loss, count=count)
         if step.commit().step + 1 == stop_at:
             job.stop()
+        script.between_steps()
     return job
 
 

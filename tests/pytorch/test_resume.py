@@ -1,15 +1,16 @@
 """A resume equals an unbroken run, or is refused by name."""
 
+import os
 from collections import defaultdict, deque
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
 import safetensors.torch
 import torch
-import torch.distributed as dist
 from torch import nn, optim
 from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, OneCycleLR
-from torch.utils.data import DataLoader, TensorDataset
+from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import Job, snapshots
@@ -183,6 +184,25 @@ def test_another_recipe_is_refused_even_after_the_end(tmp_path, before, after, w
     assert len(train(job, model)) == 10
 
 
+@pytest.mark.parametrize(
+    ("before", "after", "same"),
+    [
+        (Subset(range(9), [0, 1, 2]), Subset(range(9), [3, 4, 5]), False),
+        (["a line", "another"], ["a line", "a third"], False),
+        (["/here/a.png", "/here/b.png"], ["/there/a.png", "/there/b.png"], True),
+    ],
+    ids=["fold", "text", "moved files"],
+)
+def test_data_of_one_length_is_told_apart(tmp_path, before, after, same):
+    def job(data, resume=None):
+        model = Line()
+        return Job(model, optim.SGD(model.parameters()), DataLoader(data), resume=resume)
+
+    job(before).export(tmp_path)
+    with nullcontext() if same else pytest.raises(InputError, match="the dataset was"):
+        job(after, tmp_path)
+
+
 def test_a_second_job_may_take_over_the_optimizer_of_the_first(tmp_path):
     model = classifier()
     optimizer = optim.SGD(model.parameters(), 0.1)
@@ -203,12 +223,11 @@ SCHEDULES = {
 
 def rates(folder, batch, epochs, resumed):
     """For each schedule, the rate by the samples seen."""
-    dist.init_process_group("gloo")
     found = {}
     for name, schedule in SCHEDULES.items():
         model = classifier()
         optimizer = optim.SGD(model.parameters(), 1)
-        steps = 4 * 96 // (batch * dist.get_world_size())
+        steps = 4 * 96 // (batch * int(os.environ["WORLD_SIZE"]))
         loader = DataLoader(points(96).dataset, batch)
         options = {
             "scheduler": schedule(optimizer, steps),

@@ -3,12 +3,16 @@
 import gc
 import math
 from contextlib import nullcontext
+from functools import cache
+from itertools import count
 from typing import Any
 
 import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed import PrefixStore, Store  # type: ignore[attr-defined]
+from torch.distributed.rendezvous import rendezvous
 from torch.nn.parallel import DistributedDataParallel
 
 from cotune.core.configuration import Setting
@@ -16,6 +20,15 @@ from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.updates import StepResult
 from cotune.worker.trainer import Commit, Contribution
+
+_job_numbers = count()
+
+
+@cache
+def _store(address: str, rank: int, workers: int) -> Store:
+    """One for all of a script's jobs, or a quick rank would meet the last job's store."""
+    store: Store = next(rendezvous(address, rank, workers))[0]
+    return store
 
 
 class Alone:
@@ -53,8 +66,11 @@ class OnDDP(Alone):
         super().__init__(learner, setting)
         self._owns_group = not dist.is_initialized()
         if self._owns_group:
-            address = launch.rendezvous
-            dist.init_process_group("gloo", address, rank=launch.rank, world_size=launch.workers)
+            store = _store(launch.rendezvous, launch.rank, launch.workers)
+            store = PrefixStore(f"cotune-{next(_job_numbers)}", store)
+            dist.init_process_group(
+                "gloo", store=store, rank=launch.rank, world_size=launch.workers
+            )
         # Wrapping gives every worker rank 0's weights.
         parameters = _Parameters(learner.gradients.parameters)
         self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)

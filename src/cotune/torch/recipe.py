@@ -10,7 +10,7 @@ import numpy as np
 import torch
 import xxhash
 from torch import Tensor
-from torch.utils.data import DataLoader, Dataset, Subset
+from torch.utils.data import DataLoader, Dataset, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.schedule import Schedule
@@ -33,7 +33,9 @@ class Recipe:
         self._place = rank, workers
         data = loader.dataset if isinstance(loader, DataLoader) else loader
         self._data = _describe_data(data)
-        self._data_is_whole = data is not loader and hasattr(data, "__len__") and not sharded
+        self._data_is_whole = data is not loader and not (
+            sharded or isinstance(data, IterableDataset)
+        )
         self._functions = dict(_functions("the scheduler", schedule.scheduler))
         self._opening = self._facts()
 
@@ -127,18 +129,20 @@ def _describe_data(data: Any) -> str:
 
 
 def _contents(value: object, depth: int) -> Iterator[bytes]:
-    """Numbers alone: text may be paths, which differ between machines."""
     match value:
         case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
             rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
             yield _text(rows[:: 1 + len(rows) // _VALUES]).encode()
         case np.ndarray() if value.dtype.kind in "biuf":
             yield value.flat[:: 1 + value.size // _VALUES].tobytes()
-        case Subset():  # A script may split at random, and by rank.
-            yield from _contents(value.dataset, depth)
+        case range():
+            yield repr(value).encode()
         case Dataset() | Mapping() if depth:
             for item in islice((value if isinstance(value, Mapping) else vars(value)).values(), 64):
                 yield from _contents(item, depth - 1)
         case list() | tuple() if depth:
             for item in value[:: 1 + len(value) // _ITEMS]:
+                if isinstance(item, str | int | float):
+                    # Of a path, only the name: its folder may differ between machines.
+                    yield _text(item).rpartition("/")[2].encode(errors="replace")
                 yield from _contents(item, depth - 1)
