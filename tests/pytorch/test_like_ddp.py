@@ -3,6 +3,7 @@
 COTUNE_TEST_SCRIPTS=0:300 runs that range of seeds in place of the usual one.
 """
 
+import multiprocessing
 import os
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,7 @@ def train_in_stages(seed, folder, rank, workers):
         job = train_on_cotune(script, stop_at, resume)
         if script.resumes_from_export:
             job.export(resume := folder / f"export-{seed}")
+        assert not multiprocessing.active_children(), "the job left its loader's processes"
         dist.barrier()
     return script.outcome(rank)
 
@@ -64,6 +66,7 @@ def differences(seeds, folder):
     rank, workers, found = dist.get_rank(), dist.get_world_size(), []
     for seed in seeds:
         train_on_stock_ddp(script := Script(seed, rank, workers))
+        del script.loader  # It ends its processes.
         try:
             ours = train_in_stages(seed, folder, rank, workers)
         except Exception:

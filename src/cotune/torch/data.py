@@ -113,6 +113,12 @@ class Batches(Generic[Batch]):
             self._open(epoch, position)
         return position
 
+    def close(self) -> None:
+        """Ends the loader's processes. Each would stall the garbage collector for seconds."""
+        self._mine = self._batches = iter(())
+        if self._loading:
+            self._loading.restart(self._loading.processes)
+
     def offer(self) -> States:
         """Dealt batches need one order, though the ranks' generators may differ."""
         if not self._dealt:

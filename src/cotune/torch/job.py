@@ -180,6 +180,7 @@ class Job(Generic[Batch]):
 
     def _steps(self) -> Iterator[Step[Batch]]:
         with ExitStack() as stack:
+            stack.callback(self._learner.batches.close)
             engine = stack.enter_context(closing(self._engine(stack)))
             while (setting := engine.next_step()) is not None:
                 learner = self._learner
