@@ -43,7 +43,11 @@ loss, and the mean root of Adam's second moment in the layers' matrices:
 | fp32 | 1.985 | 1.993 | 6.5e-5 |
 | 0.25 bits, before | 2.073 | | 1.6e-5 |
 | 0.25 bits, with zeros kept and the true norm | 1.986 | 1.988 | 6.5e-5 |
-| 1 bit, the same | 1.997 | | 7.2e-5 |
+| 0.25 bits, with zeros kept and the decoded norm | 1.988 | | 6.4e-5 |
+| 1 bit, with zeros kept and the true norm | 1.997 | | 7.2e-5 |
+
+So the harm came from noise on zeros, not from low rank or from clipping as such. Half of this model is
+a table of words. The moments suggest that its noise swelled the norm, and so clipped all else fourfold.
 
 We had expected to need factors chosen in Adam's own scaling, or an unbiased part. Neither was
 tried, as no harm was left to cure on this model. It is one model, and its loss is sensitive to the
