@@ -5,14 +5,13 @@ COTUNE_TEST_SCRIPTS=0:300 runs that range of seeds in place of the usual one.
 
 import multiprocessing
 import os
-import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import torch.distributed as dist
 
 from cotune.torch import Job
-from tests.pytorch.launching import Launcher
+from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.scripts import Script, train_on_stock_ddp
 
 SEEDS = range(*map(int, os.environ.get("COTUNE_TEST_SCRIPTS", "0:20").split(":")))
@@ -53,6 +52,7 @@ def train_in_stages(seed, folder, rank, workers):
     for name, stop_at in zip(job_names(seed), [*stops, None], strict=True):
         script = Script(seed, rank, workers)
         os.environ["COTUNE_TICKET"] = str(folder / name)
+        os.environ["COTUNE_PORT"] = agreed_port()
         job = train_on_cotune(script, stop_at, resume)
         if script.resumes_from_export:
             job.export(resume := folder / f"export-{seed}")
@@ -69,8 +69,9 @@ def differences(seeds, folder):
         del script.loader  # It ends its processes.
         try:
             ours = train_in_stages(seed, folder, rank, workers)
-        except Exception:
-            return [*found, f"seed {seed}: {script.words}: {traceback.format_exc()}"]
+        except Exception as error:
+            error.add_note(f"seed {seed}: {script.words}")
+            raise
         unequal = [
             name
             for name, value in script.outcome(rank).items()
