@@ -18,6 +18,7 @@ from torch.nn.parallel import DistributedDataParallel
 from cotune.core.configuration import Setting
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
+from cotune.torch.trees import as_tensor
 from cotune.torch.updates import StepResult
 from cotune.worker.trainer import Commit, Contribution
 
@@ -136,9 +137,14 @@ class OnDDP(Alone):
         return Commit(tally.numpy(), tuple(non_finite), offer)
 
     def _broadcast(self, data: bytes | None, source: int) -> bytes:
-        held = [data]
-        dist.broadcast_object_list(held, source, self._group)
-        return held[0] or b""
+        size = torch.tensor(len(data or b""))
+        dist.broadcast(size, source, self._group)
+        content = torch.empty(int(size), dtype=torch.uint8)
+        if self._learner.rank == source:
+            content = as_tensor(data or b"")
+        if size:
+            dist.broadcast(content, source, self._group)
+        return content.numpy().tobytes()
 
 
 class _Parameters(nn.Module):

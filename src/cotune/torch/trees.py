@@ -26,6 +26,8 @@ def flatten(value: object, tensors: dict[str, Tensor], where: str) -> Any:
             return value
         case bytes():
             return {"bytes": flatten(as_tensor(value), tensors, where)}
+        case Tensor() if value.is_complex():  # Not every safetensors can hold these.
+            return {"complex": flatten(torch.view_as_real(value.resolve_conj()), tensors, where)}
         case Tensor() if value.layout == torch.strided:
             while where in tensors:
                 where += "'"
@@ -71,6 +73,8 @@ def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
         case "strided":
             tensor = tensors[content[0]]
             return tensor.new_empty_strided(tensor.shape, content[1]).copy_(tensor)
+        case "complex":
+            return torch.view_as_complex(rebuild(content, tensors))
         case "bytes":
             return rebuild(content, tensors).numpy().tobytes()
         case "array" | "scalar":
