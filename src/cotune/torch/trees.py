@@ -26,7 +26,10 @@ def flatten(value: object, tensors: dict[str, Tensor], where: str) -> Any:
             return value
         case bytes():
             return {"bytes": flatten(as_tensor(value), tensors, where)}
-        case Tensor() if value.is_complex():  # Not every safetensors can hold these.
+        # Not every safetensors can hold these two.
+        case Tensor() if not value.numel():
+            return {"empty": [str(value.dtype).removeprefix("torch."), list(value.shape)]}
+        case Tensor() if value.is_complex():
             return {"complex": flatten(torch.view_as_real(value.resolve_conj()), tensors, where)}
         case Tensor() if value.layout == torch.strided:
             while where in tensors:
@@ -73,6 +76,8 @@ def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
         case "strided":
             tensor = tensors[content[0]]
             return tensor.new_empty_strided(tensor.shape, content[1]).copy_(tensor)
+        case "empty":
+            return torch.empty(content[1], dtype=getattr(torch, content[0]))
         case "complex":
             return torch.view_as_complex(rebuild(content, tensors))
         case "bytes":
