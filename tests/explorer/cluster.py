@@ -194,6 +194,8 @@ class Uplink:
             self._on_leader()
 
     def send(self, report):
+        if self not in self._cluster.uplinks:
+            return
         self._last_report = report
         if (leader := self._leader) and not self._loses(leader):
             self._cluster.network.scatter(

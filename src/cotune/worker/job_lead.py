@@ -37,6 +37,7 @@ from cotune.worker.context import Context
 from cotune.worker.gathering import Gathering
 from cotune.worker.meeting import host_job
 from cotune.worker.relay import source_rank
+from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, gradient_bytes
 
 # How often a job that cannot go on says what it is waiting for.
@@ -87,15 +88,26 @@ class JobLead:
         with contextlib.closing(server):
             self._tasks.start(self._keep_time())
             self._tasks.start(self._say_what_is_awaited())
-            if ticket.controllers:
-                self._tasks.start(self._uplink.run())
-            try:
-                yield server.address
-            finally:
-                if self._roster.ending:
-                    await self._gathering.see_off()
-                if isinstance(self._roster.ending, Stop):
-                    await self._record_failure(self._roster.ending.why)
+            async with self._calling_controllers():
+                try:
+                    yield server.address
+                finally:
+                    if self._roster.ending:
+                        await self._gathering.see_off()
+                    if isinstance(self._roster.ending, Stop):
+                        await self._record_failure(self._roster.ending.why)
+
+    @contextlib.asynccontextmanager
+    async def _calling_controllers(self) -> AsyncIterator[None]:
+        """It outlasts the worker's own tasks, so that the ledger can hear why they stopped."""
+        calls = Tasks()
+        calls.outcome.add_done_callback(lambda done: self._tasks.settle(done.exception()))
+        if self._placement.ticket.controllers:
+            calls.start(self._uplink.run())
+        try:
+            yield
+        finally:
+            await calls.stop()
 
     async def _record_failure(self, why: str) -> None:
         if self._lead.holds_generation:
