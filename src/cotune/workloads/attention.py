@@ -72,7 +72,7 @@ TINY_LM = _language_model(
     learning_rate=4e-3,
     budget=400,
     target_loss=2.3,
-    final_loss=None,
+    final_loss=2.136,
 )
 DEEP_LM = _language_model(
     name="deep-lm",
@@ -81,7 +81,6 @@ DEEP_LM = _language_model(
     learning_rate=1e-3,
     budget=800,
     target_loss=1.6,
-    final_loss=None,
 )
 WIDE_LM = _language_model(
     name="wide-lm",
@@ -90,7 +89,6 @@ WIDE_LM = _language_model(
     learning_rate=7e-4,
     budget=500,
     target_loss=1.7,
-    final_loss=None,
 )
 MUON_LM = _language_model(
     name="muon-lm",

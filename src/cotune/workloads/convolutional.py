@@ -99,7 +99,7 @@ GLYPHS = Workload(
     rate_scaling=_rate_scaling,
     budget=1400,
     target_loss=0.5,
-    final_loss=None,
+    final_loss=0.4868,
     **glyphs.characters(held_out=2048),
 )
 RESNET = Workload(
