@@ -24,11 +24,11 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import wire_bits
-from cotune.collective.costs import WIRE_OVERHEAD, spine_bytes
-from cotune.collective.plan import Plan
+from cotune.collective import Exchange
+from cotune.collective.core.costs import WIRE_OVERHEAD, spine_bytes
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
-from cotune.exchange import Exchange
 from cotune.testbed import sandbox
 from cotune.testbed.network import Network
 from cotune.testbed.shaping import LinkShape

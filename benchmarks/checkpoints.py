@@ -11,8 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from cotune.checkpoints import Store
 from cotune.cluster import issue_ticket
+from cotune.storage.checkpoints import Store
 from tests.cluster.rig import Rig
 
 

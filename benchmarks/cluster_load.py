@@ -19,16 +19,16 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from cotune.checkpoints import Store, StoreError
 from cotune.cluster import find_cluster, issue_ticket
-from cotune.control.records import ENTRIES, decode_entry
+from cotune.controller.core.records import ENTRIES, decode_entry
 from cotune.core.tickets import Address
 from cotune.history import events
 from cotune.history.check import check
 from cotune.history.files import HistoryWriter, read_history
-from cotune.ledger import Ledger
 from cotune.replay.process import run_workers
 from cotune.scenario.loading import load
+from cotune.storage.checkpoints import Store, StoreError
+from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement
 
 RECORDING = Path(__file__).parents[1] / "scenarios" / "recordings" / "lm.csv"

@@ -31,14 +31,14 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from cotune.cluster import Node, create_cluster, health, wait_until_ready
 from cotune.cluster.jobs import operator
-from cotune.control.records import ENTRIES
-from cotune.control.status import FleetStatus
-from cotune.control.work import Pin
+from cotune.controller.core.records import ENTRIES
+from cotune.controller.core.status import FleetStatus
+from cotune.controller.core.work import Pin
 from cotune.controller.requests import Status
 from cotune.controller.web import authorization, viewer_password
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.ledger import Ledger
+from cotune.storage.ledger import Ledger
 
 HOSTS = 2
 SAMPLE_EVERY_S = 30.0

@@ -17,11 +17,11 @@ from cotune.controller.monitor import MonitorPlan, run_monitor
 from cotune.core.entries import Ending, Manifest, Shard
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
-from cotune.protocol.lead import Alarm, Begin, Lead, Stop
-from cotune.protocol.messages import MONITOR, Report
+from cotune.core.messages import MONITOR, Report
 from cotune.scenario.cursor import Cursor, advance
 from cotune.scenario.recording_csv import read_recording
 from cotune.transport.uplink import Uplink
+from cotune.worker.core.lead import Alarm, Begin, Lead, Stop
 
 CAPACITY = 12.5e9
 GRADIENT_BYTES = 1_500_000_000

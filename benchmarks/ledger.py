@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 from cotune.core.transactions import Outcome, Transaction
-from cotune.ledger import Ledger
+from cotune.storage.ledger import Ledger
 from tests.cluster.rig import Rig, eventually
 from tests.cluster.scribe import saved_writes
 

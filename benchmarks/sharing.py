@@ -21,17 +21,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cotune.collective.costs import WIRE_OVERHEAD
-from cotune.collective.plan import Plan
+from cotune.collective import Exchange
+from cotune.collective.core.costs import WIRE_OVERHEAD
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import StandIn
 from cotune.core.tickets import Ticket
-from cotune.exchange import Exchange
-from cotune.protocol import pacing
 from cotune.testbed import sandbox
 from cotune.testbed.network import Network
 from cotune.testbed.shaping import LinkShape
 from cotune.testbed.tenants import Tenant
+from cotune.transport import pacing
 
 MIN_SHARE = 0.05
 WARM_UP_S = 2.0

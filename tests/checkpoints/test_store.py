@@ -12,16 +12,16 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from cotune.checkpoints import Store, StoreError, StoreRefused, bucket
-from cotune.checkpoints import store as store_module
 from cotune.cluster import create_cluster, issue_ticket
 from cotune.cluster.model import S3Key
 from cotune.cluster.schema import CheckpointsTable, S3Table
-from cotune.control.work import Collect
 from cotune.controller import collector
+from cotune.controller.core.work import Collect
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
+from cotune.storage.checkpoints import store as store_module
 from tests.cluster.rig import eventually
 
 DATA = bytes(range(256)) * 400

@@ -9,8 +9,8 @@ import itertools
 from collections import deque
 from typing import NamedTuple
 
-from cotune.protocol import rejoin
-from cotune.protocol.rejoin import Phase, Position, Report
+from cotune.storage import rejoin
+from cotune.storage.rejoin import Phase, Position, Report
 
 UNREAD = "unread"
 

@@ -20,7 +20,7 @@ from cotune.cluster.programs import ensure_programs
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.controller.logs import configure_logs
 from cotune.core.transactions import Outcome, Transaction
-from cotune.ledger import Ledger
+from cotune.storage.ledger import Ledger
 
 PAUSE_S = 0.02
 

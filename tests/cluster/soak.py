@@ -7,9 +7,9 @@ import signal
 import time
 from collections import Counter, defaultdict
 
-from cotune.checkpoints import Store
 from cotune.cluster import issue_ticket
-from cotune.ledger import Ledger
+from cotune.storage.checkpoints import Store
+from cotune.storage.ledger import Ledger
 from tests.cluster.rig import eventually
 from tests.cluster.scribe import lost_writes, saved_writes
 

@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from cotune.checkpoints import Store
 from cotune.cluster import create_cluster, find_cluster, issue_ticket
 from cotune.cluster.files import write_private
 from cotune.cluster.folder import check_file, new_secret
 from cotune.cluster.model import S3Key
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.storage.checkpoints import Store
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy" / "cluster.toml").read_text()
 STORES = re.compile(r"\[\[stores]]\n.*\n")

@@ -1,7 +1,7 @@
 import pytest
 
-from cotune.protocol import rejoin
-from cotune.protocol.rejoin import Join, Phase, Position, Promise, Report, Seed, Stop, Wait
+from cotune.storage import rejoin
+from cotune.storage.rejoin import Join, Phase, Position, Promise, Report, Seed, Stop, Wait
 from tests.cluster.rejoin_model import Budget, Disk, Model, Violation
 
 SMALL = {"replicas": 3, "budget": Budget(1, 1, 1), "last_epoch": 6, "slow_readers": 0}

@@ -8,7 +8,7 @@ from cotune.cluster import admin, health
 from cotune.cluster.backup import back_up, restore
 from cotune.cluster.copies import Copies
 from cotune.core.errors import CotuneError, InputError
-from cotune.ledger import Ledger, LedgerUnavailable
+from cotune.storage.ledger import Ledger, LedgerUnavailable
 from tests.cluster.rig import Rig, eventually
 from tests.cluster.scribe import lost_writes, saved_writes
 from tests.cluster.soak import soak_ledger

@@ -1,6 +1,6 @@
 import pytest
 
-from cotune.collective.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
 from cotune.core.configuration import Stamp
 
 NOW = Stamp(generation=2, step=5, attempt=1, version=3)

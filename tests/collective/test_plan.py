@@ -5,9 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cotune.codecs.chunks import split
-from cotune.collective.costs import round_cost
-from cotune.collective.duties import assign
-from cotune.collective.plan import MAX_GROUP, Plan
+from cotune.collective.core.costs import round_cost
+from cotune.collective.core.duties import assign
+from cotune.collective.core.plan import MAX_GROUP, Plan
 from cotune.core.gradients import StandIn
 
 LARGE = 1_500_000_000

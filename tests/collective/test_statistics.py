@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cotune.collective.statistics import NoiseScale, NoiseSketch
+from cotune.collective.core.statistics import NoiseScale, NoiseSketch
 
 SIZE = 2000
 

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.control import records, retention
-from cotune.control.work import Cancel, Collect, Seed
+from cotune.controller.core import records, retention
+from cotune.controller.core.work import Cancel, Collect, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
-from cotune.protocol.lead import Acknowledged, Begin
+from cotune.worker.core.lead import Acknowledged, Begin
 from tests.control.world import BAD, FAST, SAFE, World, fleet_of
 
 NEVER = 1e9

@@ -2,10 +2,10 @@
 
 import pytest
 
-from cotune.control.controller import SAVE_EVERY_S, Controller
-from cotune.control.shelf import TRACE_PARTS
-from cotune.control.trace import MAX_SPANS, RECENT_STEPS
-from cotune.protocol.lead import Lead
+from cotune.controller.core.controller import SAVE_EVERY_S, Controller
+from cotune.controller.core.shelf import TRACE_PARTS
+from cotune.controller.core.trace import MAX_SPANS, RECENT_STEPS
+from cotune.worker.core.lead import Lead
 from tests.control.world import BAD, FAST, World, fleet_of
 
 NAN = float("nan")

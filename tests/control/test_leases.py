@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from cotune.control.lease import EXIT_GRACE_S, LEASE_S
-from cotune.control.status import fleet_status
-from cotune.control.work import Cancel
+from cotune.controller.core.lease import EXIT_GRACE_S, LEASE_S
+from cotune.controller.core.status import fleet_status
+from cotune.controller.core.work import Cancel
 from cotune.core.configuration import Grant
 from cotune.history.check import check
 from tests.control.world import FAST, SAFE, World, fleet_of

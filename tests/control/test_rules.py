@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.control.admission import report_fault
-from cotune.control.work import Cancel, Freeze, Pin
+from cotune.controller.core.admission import report_fault
+from cotune.controller.core.work import Cancel, Freeze, Pin
 from cotune.core.configuration import Grant, Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import LinkSample
-from cotune.protocol.messages import GenerationRequest, Report
+from cotune.core.messages import GenerationRequest, Report
 from tests.control.world import BAD, CAPACITY, FAST, FASTER, SAFE, World, fleet_of, spec_of
 
 SLOW = Grant(10, 1)

@@ -4,12 +4,12 @@ import random
 
 import pytest
 
-from cotune.control.lease import LEASE_S
-from cotune.control.work import Freeze, Pin
+from cotune.controller.core.lease import LEASE_S
+from cotune.controller.core.work import Freeze, Pin
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.history.check import check
-from cotune.protocol.lead import Alarm
+from cotune.worker.core.lead import Alarm
 from tests.control.world import FAST, FASTER, SAFE, World, fleet_of
 
 CAP = 100.0

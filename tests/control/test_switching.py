@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.control.work import Adopt, Cancel, StepDown
+from cotune.controller.core.work import Adopt, Cancel, StepDown
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
+from cotune.core.messages import Update
 from cotune.core.transactions import Outcome
-from cotune.protocol.lead import Alarm, Begin, Cut
-from cotune.protocol.messages import Update
+from cotune.worker.core.lead import Alarm, Begin, Cut
 from tests.control.world import BAD, FAST, FASTER, SAFE, World
 
 NAN = float("nan")

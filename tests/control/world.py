@@ -4,18 +4,18 @@ from itertools import count
 
 import msgspec
 
-from cotune.control import records
-from cotune.control.controller import Controller
-from cotune.control.work import Collect, Done, Send, StepDown
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Done, Send, StepDown
 from cotune.core.configuration import Grant, Reason, Setting, Stamp
 from cotune.core.entries import Ending, Manifest, Shard
 from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
+from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history import events
-from cotune.protocol.lead import Acknowledged, Begin, Lead, Stop
-from cotune.protocol.messages import Report
 from cotune.tuning.policy import Assessment, Decision
+from cotune.worker.core.lead import Acknowledged, Begin, Lead, Stop
 
 SAFE, FAST, FASTER, BAD = Setting(32, 1), Setting(8, 1), Setting(4, 2), Setting(1, 1)
 CAPACITY = 1000.0

@@ -7,17 +7,17 @@ import socket
 import time
 from unittest import mock
 
-from cotune.control.status import FleetStatus
 from cotune.controller import replica
 from cotune.controller.client import Operator
+from cotune.controller.core.status import FleetStatus
 from cotune.controller.requests import Status
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
+from cotune.core.messages import JOB, OPERATOR, Report
 from cotune.core.tickets import Address, Ticket, derive_key
 from cotune.core.transactions import Outcome
-from cotune.protocol.lead import Begin, Lead, Stop
-from cotune.protocol.messages import JOB, OPERATOR, Report
 from cotune.transport.uplink import Uplink
+from cotune.worker.core.lead import Begin, Lead, Stop
 from tests.control.world import spec_of
 
 SECRET = b"the cluster's secret"

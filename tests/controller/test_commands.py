@@ -11,7 +11,6 @@ import aiohttp
 import pytest
 from typer.testing import CliRunner
 
-from cotune.checkpoints.store import Store
 from cotune.cli.main import app
 from cotune.cli.operate import parse_steps
 from cotune.cluster import create_cluster, issue_ticket, wait_until_ready
@@ -20,6 +19,7 @@ from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import read_ticket
+from cotune.storage.checkpoints.store import Store
 from tests.control.world import FAST, SAFE
 from tests.controller.rig import LiveJob, synchronous, until
 

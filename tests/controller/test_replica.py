@@ -8,16 +8,16 @@ import aiohttp
 import pytest
 
 from cotune.cluster.metrics import NodeMetrics
-from cotune.control import records
-from cotune.control.work import Cancel, Freeze, Pin
 from cotune.controller import leader, switchboard
 from cotune.controller.client import NoLeader
+from cotune.controller.core import records
+from cotune.controller.core.work import Cancel, Freeze, Pin
 from cotune.controller.web import MAX_CONNECTIONS, authorization, viewer_password
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
+from cotune.core.messages import JOB, MONITOR, Reading, Report, encode
 from cotune.core.tickets import derive_key
-from cotune.protocol.messages import JOB, MONITOR, Reading, Report, encode
 from cotune.transport import ChannelClosed, Refused, connect
 from cotune.transport.uplink import Uplink
 from cotune.tuning.fixed import FixedPolicy

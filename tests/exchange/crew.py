@@ -6,10 +6,10 @@ from math import inf, prod
 
 import numpy as np
 
-from cotune.collective.plan import Plan
+from cotune.collective import Exchange
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
-from cotune.exchange import Exchange
 
 TICKET = Ticket(job="job", key=b"k" * 32)
 OPEN = Grant(ceiling=inf, floor=0.0)

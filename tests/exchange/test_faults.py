@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from cotune.collective.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Address
 from cotune.transport import mesh, tcp

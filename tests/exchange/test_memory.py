@@ -1,6 +1,6 @@
 import numpy as np
 
-from cotune.exchange.memory import Pool
+from cotune.collective.memory import Pool
 
 SIZE = 1 << 20
 

@@ -3,8 +3,8 @@ import asyncio
 import numpy as np
 import pytest
 
-from cotune.collective import plan
-from cotune.collective.costs import round_cost
+from cotune.collective.core import plan
+from cotune.collective.core.costs import round_cost
 from cotune.core.configuration import Stamp
 from cotune.core.gradients import StandIn
 from tests.exchange.crew import crew
@@ -24,7 +24,7 @@ LAYOUTS = {
 def many_chunks_and_gateways(monkeypatch):
     from cotune.codecs.chunks import split
 
-    monkeypatch.setattr("cotune.exchange.exchange.split", lambda shapes: split(shapes, 1000))
+    monkeypatch.setattr("cotune.collective.exchange.split", lambda shapes: split(shapes, 1000))
     monkeypatch.setattr(plan, "BYTES_PER_GATEWAY", 50_000)
 
 

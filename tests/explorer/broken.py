@@ -5,12 +5,12 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from cotune.collective.inbox import Inbox, Ruling
-from cotune.control.controller import Controller
-from cotune.control.job import Job
-from cotune.control.work import Send
-from cotune.protocol.lead import Acknowledged, Lead
-from cotune.protocol.round import Round
+from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.job import Job
+from cotune.controller.core.work import Send
+from cotune.worker.core.lead import Acknowledged, Lead
+from cotune.worker.core.round import Round
 from cotune.worker.rounds import Rounds
 
 
@@ -114,11 +114,11 @@ def two_versions_pending():
 
 
 def missed_step_guessed():
-    return mock.patch("cotune.protocol.lead.Lead", Hasty)
+    return mock.patch("cotune.worker.core.lead.Lead", Hasty)
 
 
 def acknowledged_early():
-    return mock.patch("cotune.protocol.lead.Lead", Boastful)
+    return mock.patch("cotune.worker.core.lead.Lead", Boastful)
 
 
 def older_checkpoint_restored():
@@ -127,7 +127,7 @@ def older_checkpoint_restored():
 
 
 def published_at_once():
-    return mock.patch("cotune.protocol.lead.HEALTHY_STEPS", -1)
+    return mock.patch("cotune.worker.core.lead.HEALTHY_STEPS", -1)
 
 
 def cuts_ignored():

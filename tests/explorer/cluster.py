@@ -3,15 +3,15 @@
 import asyncio
 from collections import Counter
 
-from cotune.checkpoints import StoreError
-from cotune.control import records
-from cotune.control.controller import Controller
-from cotune.control.work import Collect, Send, StepDown
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Send, StepDown
 from cotune.core.configuration import Grant, Reason
 from cotune.core.entries import Shard
 from cotune.core.tickets import Address
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
+from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision
 from cotune.worker import relay

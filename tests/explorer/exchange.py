@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from cotune.collective.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
 from cotune.core.tickets import Address
 from tests.explorer.loop import CURRENT
 

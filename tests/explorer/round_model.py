@@ -3,8 +3,8 @@
 from typing import NamedTuple
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
-from cotune.protocol.round import Round, Send, Sequel
-from cotune.protocol.round_messages import Committed, Cut, Ready
+from cotune.worker.core.round import Round, Send, Sequel
+from cotune.worker.core.round_messages import Committed, Cut, Ready
 from tests.explorer.exhaustive import Catalogue
 
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from cotune.core.errors import CotuneError
 from cotune.history.check import check
 from cotune.history.events import RoundAborted, RoundApplied
-from cotune.protocol.lead import HEALTHY_STEPS
+from cotune.worker.core.lead import HEALTHY_STEPS
 from tests.explorer.network import CONTROLLER, STORE
 from tests.explorer.world import World
 

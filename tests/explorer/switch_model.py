@@ -9,19 +9,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cotune.control import records
-from cotune.control.controller import Controller
-from cotune.control.work import Send
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Send
 from cotune.core.configuration import Grant, Reason, Stamp
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
+from cotune.core.messages import Report, Update
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.check import check
 from cotune.history.events import EntrySaved, RoundApplied
-from cotune.protocol.lead import Begin, Lead
-from cotune.protocol.messages import Report, Update
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision
+from cotune.worker.core.lead import Begin, Lead
 from tests.explorer.exhaustive import Catalogue
 from tests.worker.toy import JOB, toy_spec
 

@@ -5,7 +5,6 @@ from itertools import pairwise
 
 import pytest
 
-from cotune.checkpoints import StoreRefused
 from cotune.core.configuration import Grant
 from cotune.history.events import (
     CheckpointAcknowledged,
@@ -14,7 +13,8 @@ from cotune.history.events import (
     RoundAborted,
     RoundApplied,
 )
-from cotune.protocol.round_health import REPEAT_LIMIT
+from cotune.storage.checkpoints import StoreRefused
+from cotune.worker.core.round_health import REPEAT_LIMIT
 from tests.explorer.cluster import Restless, Store
 from tests.explorer.network import CONTROLLER
 from tests.explorer.schedule import Faults, judge

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.protocol.pacing import BUCKET_DEPTH_S, TokenBucket, YieldingWindow
+from cotune.transport.pacing import BUCKET_DEPTH_S, TokenBucket, YieldingWindow
 
 CAPACITY, BUFFER_S, BASE_RTT, SEGMENT = 12.5e6, 0.01, 1e-4, 1448
 

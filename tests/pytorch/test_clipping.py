@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cotune.codecs.ladder import RUNGS
-from cotune.collective.norms import norm_sketch
+from cotune.collective.core.norms import norm_sketch
 from cotune.torch.clipping import Clipping
 from cotune.workloads.emulation import EmulatedSpine
 

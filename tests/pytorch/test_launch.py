@@ -9,10 +9,10 @@ from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket
-from cotune.protocol.round_messages import Start
 from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
+from cotune.worker.core.round_messages import Start
 from cotune.worker.meeting import as_seen_from_here
 from tests.pytorch.launching import Launcher
 

@@ -10,8 +10,8 @@ import pytest
 from typer.testing import CliRunner
 
 from cotune.cli.main import app
-from cotune.report.content import Content
-from cotune.report.page import render
+from cotune.history.report.content import Content
+from cotune.history.report.page import render
 from cotune.simulator.comparison import run_policy
 from tests.scenario.samples import JOB, background, fault, sample
 

@@ -6,16 +6,16 @@ import pytest
 from typer.testing import CliRunner
 
 from cotune.cli.main import app
-from cotune.collective.costs import WIRE_OVERHEAD
+from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.core.errors import InputError
 from cotune.history import events as ev
 from cotune.history.results import results
-from cotune.protocol.lead import Lead
-from cotune.protocol.round_health import REPEAT_LIMIT
 from cotune.scenario.loading import load
 from cotune.simulator import hindsight, spine
 from cotune.simulator.comparison import POLICIES, run_policy
 from cotune.simulator.simulation import simulate
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.round_health import REPEAT_LIMIT
 from tests.scenario.samples import JOB, background, fault, sample, write
 
 STEPS = 101

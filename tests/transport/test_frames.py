@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.collective.inbox import Kind, Label
+from cotune.collective.core.inbox import Kind, Label
 from cotune.core.configuration import Stamp
 from cotune.transport.frames import BadFrame, Frame, Outbox, Reader
 

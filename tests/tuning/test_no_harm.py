@@ -8,15 +8,15 @@ import torch
 from torch.optim.lr_scheduler import CosineAnnealingLR
 from torch.utils.data import DataLoader
 
-from cotune.control.rules import LONGEST_TRIAL_S
-from cotune.control.work import Pin
+from cotune.controller.core.rules import LONGEST_TRIAL_S
+from cotune.controller.core.work import Pin
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
-from cotune.protocol.round_health import Health
 from cotune.torch import Job
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import Decision
+from cotune.worker.core.round_health import Health
 from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
 from tests.pytorch.toys import Line
 

@@ -10,12 +10,12 @@ import time
 
 from cotune.cluster import create_cluster, issue_ticket, wait_until_ready
 from cotune.cluster.node import run_node
-from cotune.control.records import ENTRIES, decode_entry
+from cotune.controller.core.records import ENTRIES, decode_entry
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import Address
 from cotune.history.events import EntrySaved
 from cotune.history.files import HistoryWriter
-from cotune.ledger import Ledger
+from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement
 from tests.worker.toy import JOB
 

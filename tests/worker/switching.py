@@ -11,8 +11,8 @@ from unittest import mock
 from msgspec.structs import replace
 
 from cotune.cluster.node import run_node
+from cotune.collective.arrivals import Arrivals
 from cotune.core.configuration import Grant, Reason
-from cotune.exchange.arrivals import Arrivals
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, RoundAborted, RoundApplied
 from cotune.history.files import read_history

@@ -6,9 +6,9 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from cotune.collective import Exchange
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address, Ticket
-from cotune.exchange import Exchange
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, StepMeasured
 from cotune.history.files import read_history

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from cotune.collective.plan import Plan
+from cotune.collective.core.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess

@@ -6,9 +6,9 @@ import pytest
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Signals
-from cotune.protocol.round_health import NON_FINITE_LIMIT, REPEAT_LIMIT, SKIP_LIMIT, Health
-from cotune.protocol.round_messages import Hello, Present, RollCall
-from cotune.protocol.round_roster import Roster
+from cotune.worker.core.round_health import NON_FINITE_LIMIT, REPEAT_LIMIT, SKIP_LIMIT, Health
+from cotune.worker.core.round_messages import Hello, Present, RollCall
+from cotune.worker.core.round_roster import Roster
 
 GOOD = Setting(32, 1)
 

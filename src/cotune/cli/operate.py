@@ -11,7 +11,7 @@ from cotune.cli.output import JsonFlag, console, print_json
 from cotune.core.errors import InputError
 
 if TYPE_CHECKING:
-    from cotune.control.work import Command
+    from cotune.controller.core.work import Command
 
 app = typer.Typer(rich_help_panel="Inspect and steer jobs")
 
@@ -47,7 +47,7 @@ def explain(
 
     from cotune.cli import operate_views
     from cotune.cluster import find_cluster, jobs
-    from cotune.control.status import Explanation
+    from cotune.controller.core.status import Explanation
     from cotune.controller.requests import Explain
 
     request = Explain(job, *parse_steps(steps))
@@ -78,7 +78,7 @@ def pin(
 @app.command()
 def unpin(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Hand a pinned job back to the tuner."""
-    from cotune.control.work import Pin
+    from cotune.controller.core.work import Pin
 
     _save(folder, Pin(job, None))
     _tell({"job": job, "pinned": None}, f"{job} is not pinned.", json)
@@ -87,7 +87,7 @@ def unpin(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) ->
 @app.command()
 def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop a job for good. Its checkpoints are kept."""
-    from cotune.control.work import Cancel
+    from cotune.controller.core.work import Cancel
 
     _save(folder, Cancel(job))
     _tell({"job": job, "cancelled": True}, f"Cancelled {job}.", json)
@@ -96,7 +96,7 @@ def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -
 @app.command()
 def freeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop all tuning, and end any trial. Pins, restarts and checkpoints go on."""
-    from cotune.control.work import Freeze
+    from cotune.controller.core.work import Freeze
 
     _save(folder, Freeze(True))
     _tell({"frozen": True}, "Tuning is frozen until `cotune unfreeze`.", json)
@@ -105,7 +105,7 @@ def freeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
 @app.command()
 def unfreeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Resume tuning."""
-    from cotune.control.work import Freeze
+    from cotune.controller.core.work import Freeze
 
     _save(folder, Freeze(False))
     _tell({"frozen": False}, "Tuning goes on.", json)
@@ -169,7 +169,7 @@ def export(
 @app.command()
 def adopt(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """After restoring the ledger from a backup: accept the later entry that a job's lead holds."""
-    from cotune.control.work import Adopt
+    from cotune.controller.core.work import Adopt
 
     _save(folder, Adopt(job))
     _tell({"job": job, "adopted": True}, f"The ledger has caught up with {job}.", json)

@@ -7,8 +7,8 @@ from rich.text import Text
 
 from cotune.cli.output import console
 from cotune.cluster.jobs import Overview
-from cotune.control.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
-from cotune.report.formats import rate
+from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
+from cotune.history.report.formats import rate
 from cotune.tuning.policy import Assessment
 
 _SHOWN_STEPS = 40

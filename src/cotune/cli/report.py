@@ -21,8 +21,8 @@ def report(
 ) -> None:
     """Write one HTML file with a run's links, jobs, faults and decisions, and print its path."""
     from cotune.history.files import read_history
-    from cotune.report.page import render
-    from cotune.report.runs import content_of
+    from cotune.history.report.page import render
+    from cotune.history.report.runs import content_of
 
     page = render(content_of(read_history(folder)))
     path = out or folder / "report.html"

@@ -58,7 +58,7 @@ def compare(
     as_json: JsonFlag = False,
 ) -> None:
     """Run a scenario under joint and its rivals; print a table and draw a plot."""
-    from cotune.report.comparison import plot_comparison
+    from cotune.history.report.comparison import plot_comparison
     from cotune.scenario.loading import load
     from cotune.simulator import comparison
 

@@ -4,12 +4,12 @@ import asyncio
 import time
 from collections.abc import Collection
 
-from cotune.checkpoints import Store, StoreError
 from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
 from cotune.cluster.model import Cluster, Node, S3Key
 from cotune.cluster.status import can_go_on_without, health, supervised_reports
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Ticket
+from cotune.storage.checkpoints import Store, StoreError
 
 MAX_JOB_NAME = 100
 READY_TIMEOUT_S = 120.0

@@ -17,9 +17,9 @@ from cotune.cluster.folder import first_controller
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import ensure_programs
 from cotune.core.errors import CotuneError, InputError
-from cotune.ledger.members import Members
-from cotune.ledger.seat import read_seat
-from cotune.protocol.rejoin import Phase
+from cotune.storage.ledger.members import Members
+from cotune.storage.ledger.seat import read_seat
+from cotune.storage.rejoin import Phase
 
 _QUORUM_TIMEOUT_S = 10.0
 _SNAPSHOT_TIMEOUT_S = 600.0

@@ -8,10 +8,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Struct
 
-from cotune.checkpoints.witnesses import NAME_BYTES, STORE_KEY, Copy
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
-from cotune.protocol import rejoin
+from cotune.storage import rejoin
+from cotune.storage.checkpoints.witnesses import NAME_BYTES, STORE_KEY, Copy
 from cotune.transport import Channel, Server, connect, serve
 
 # Supervisors work together only if this is equal. Adding a field with a default needs no change.

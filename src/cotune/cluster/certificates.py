@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
-from cotune.ledger.members import CERTIFICATE_NAME
+from cotune.storage.ledger.members import CERTIFICATE_NAME
 
 # Fixed, so that a wrong clock cannot cut a replica off. Changing the secret revokes them all.
 _VALID_FROM = datetime(2000, 1, 1, tzinfo=UTC)

@@ -16,7 +16,7 @@ from cotune.cluster.children import ProgramFailed, output_of
 from cotune.cluster.files import drafting, make_folder, write_private
 from cotune.cluster.programs import etcd_programs
 from cotune.core.errors import CotuneError
-from cotune.protocol.rejoin import Position
+from cotune.storage.rejoin import Position
 
 DISK_FORMAT = 1
 

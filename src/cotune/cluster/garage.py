@@ -9,13 +9,13 @@ from typing import Any
 import aiohttp
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cotune.checkpoints.witnesses import BLOCK_BYTES
 from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
 from cotune.cluster.programs import clean_environment, program
 from cotune.cluster.schema import is_loopback
 from cotune.core.errors import CotuneError
+from cotune.storage.checkpoints.witnesses import BLOCK_BYTES
 from cotune.transport.hosts import EVERYWHERE, address_towards, listening_address
 
 _ADMIN_SOCKET = "admin.sock"

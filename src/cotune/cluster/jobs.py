@@ -8,21 +8,21 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Struct
 
-from cotune.checkpoints.store import Store
-from cotune.checkpoints.weights import MODEL_FILE, model_file
 from cotune.cluster.admin import issue_ticket
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.status import Health, health
-from cotune.control.status import Explanation, FleetStatus
-from cotune.control.work import Pin, Seed
 from cotune.controller.client import NoLeader, Operator
+from cotune.controller.core.status import Explanation, FleetStatus
+from cotune.controller.core.work import Pin, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
+from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
-from cotune.protocol.messages import OPERATOR
+from cotune.storage.checkpoints.store import Store
+from cotune.storage.checkpoints.weights import MODEL_FILE, model_file
 
 # Long enough for a failover. With no leader, the nodes' health is what the operator needs to see.
 _STATUS_PATIENCE_S = 3.0

@@ -12,7 +12,7 @@ from cotune.cluster.calls import NodeReport, gather_reports
 from cotune.cluster.etcd import member_name, peer_url
 from cotune.cluster.model import Cluster
 from cotune.core.errors import CotuneError
-from cotune.ledger.members import CALL_TIMEOUT_S, Member, Point
+from cotune.storage.ledger.members import CALL_TIMEOUT_S, Member, Point
 
 POLL_S = 0.05
 

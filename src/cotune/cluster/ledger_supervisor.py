@@ -18,9 +18,9 @@ from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
-from cotune.ledger.members import Members
-from cotune.protocol import rejoin
-from cotune.protocol.rejoin import Phase
+from cotune.storage import rejoin
+from cotune.storage.ledger.members import Members
+from cotune.storage.rejoin import Phase
 
 _CHECK_S = 0.5
 # Longer than an election in etcd takes.

@@ -6,15 +6,15 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from cotune.checkpoints.witnesses import STORE_KEY
 from cotune.cluster.certificates import Certificates, issue_certificates
 from cotune.cluster.schema import ClusterFile, NodeTable
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.messages import JOB
 from cotune.core.text import read_text
 from cotune.core.tickets import Address, StoreAccess, Ticket, derive_key
-from cotune.ledger import LedgerAccess
-from cotune.protocol.messages import JOB
+from cotune.storage.checkpoints.witnesses import STORE_KEY
+from cotune.storage.ledger import LedgerAccess
 
 GARAGE_REGION = "cotune"
 

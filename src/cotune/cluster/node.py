@@ -17,7 +17,7 @@ from cotune.cluster.store_supervisor import StoreSupervisor
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.controller.logs import configure_logs
 from cotune.core.errors import CotuneError
-from cotune.protocol.messages import MONITOR
+from cotune.core.messages import MONITOR
 
 
 def run_node(cluster: Cluster, node: Node) -> None:

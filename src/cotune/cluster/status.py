@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.model import Cluster, Node
-from cotune.ledger import Ledger, LedgerUnavailable
+from cotune.storage.ledger import Ledger, LedgerUnavailable
 
 _TIMEOUT_S = 2.0
 

@@ -10,7 +10,6 @@ from typing import Any
 import msgspec
 import structlog
 
-from cotune.checkpoints.witnesses import BLOCK_BYTES, Copy
 from cotune.cluster.blocks import Blocks
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
@@ -27,6 +26,7 @@ from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mendi
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
+from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Copy
 
 _POLL_S = 0.1
 _CALM_S = 1.0

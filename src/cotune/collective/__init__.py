@@ -1,1 +1,6 @@
-"""Who sends which part of a gradient to whom."""
+"""Moves one round's gradient between the workers of a job."""
+
+from cotune.collective.attempt import Attempt, Report
+from cotune.collective.exchange import Exchange
+
+__all__ = ["Attempt", "Exchange", "Report"]

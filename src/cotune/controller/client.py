@@ -7,11 +7,11 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from cotune.control.work import Command
+from cotune.controller.core.work import Command
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
 from cotune.core.tickets import Address
-from cotune.protocol.messages import OPERATOR, SILENCE_S, Presence, encode
 from cotune.transport import Channel, Refused, connect
 
 PATIENCE_S = 10.0

@@ -7,10 +7,10 @@ from typing import TypeAlias
 
 import structlog
 
-from cotune.checkpoints.store import Store
-from cotune.control.work import Collect
+from cotune.controller.core.work import Collect
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints.store import Store
 
 StoreFinder: TypeAlias = Callable[[str], StoreAccess | None]
 

@@ -9,10 +9,10 @@ from functools import partial
 import structlog
 from msgspec.structs import replace
 
-from cotune.control import records, status
-from cotune.control.controller import Controller
-from cotune.control.work import Collect, Done, Send, StepDown, Work
 from cotune.controller.collector import Collector, StoreFinder
+from cotune.controller.core import records, status
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Done, Send, StepDown, Work
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
@@ -21,10 +21,10 @@ from cotune.core.entries import Entry
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
+from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
-from cotune.ledger.term import Term
-from cotune.protocol.messages import Report
-from cotune.report.content import Content
+from cotune.history.report.content import Content
+from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
 
 # Time for leads to report to a new leader, before its first plan.

@@ -3,12 +3,12 @@
 from collections import defaultdict, deque
 from collections.abc import Iterator
 
-from cotune.control.controller import Controller
-from cotune.control.job import Job
-from cotune.control.status import job_status
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.job import Job
+from cotune.controller.core.status import job_status
 from cotune.core.configuration import Configuration
 from cotune.core.measurements import LinkSample
-from cotune.report.content import (
+from cotune.history.report.content import (
     Content,
     DecisionContent,
     Figure,

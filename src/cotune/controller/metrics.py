@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Proc
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cotune.control.status import ENDED, FleetStatus, JobStatus, LinkStatus
+from cotune.controller.core.status import ENDED, FleetStatus, JobStatus, LinkStatus
 from cotune.core.configuration import Configuration
 
 Subject = TypeVar("Subject")

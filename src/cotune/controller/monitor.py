@@ -9,8 +9,8 @@ import structlog
 
 from cotune.controller.counters import Counters, CounterSource, CountersUnavailable
 from cotune.core.measurements import LinkSample
+from cotune.core.messages import MONITOR, Reading
 from cotune.core.tickets import Address
-from cotune.protocol.messages import MONITOR, Reading
 from cotune.transport.uplink import Uplink
 
 _log = structlog.get_logger()

@@ -11,19 +11,19 @@ from pathlib import Path
 import structlog
 from prometheus_client.registry import Collector
 
-from cotune.control.status import FleetStatus, fleet_status
 from cotune.controller.collector import StoreFinder
+from cotune.controller.core.status import FleetStatus, fleet_status
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
 from cotune.controller.web import serve_web, viewer_password
 from cotune.core.jobs import FleetSpec
+from cotune.core.messages import JOB, MONITOR, OPERATOR
 from cotune.core.tickets import Address, derive_key
 from cotune.history.events import LeaderElected
 from cotune.history.files import HistoryWriter
-from cotune.ledger import Ledger, LedgerAccess
-from cotune.ledger.term import Term
-from cotune.protocol.messages import JOB, MONITOR, OPERATOR
+from cotune.storage.ledger import Ledger, LedgerAccess
+from cotune.storage.ledger.term import Term
 from cotune.transport import Server, serve
 from cotune.tuning.policies import make_policy
 

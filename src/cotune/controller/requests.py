@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Raw, Struct
 
-from cotune.control.work import Command
+from cotune.controller.core.work import Command
 
 LAST_STEP = 2**62
 

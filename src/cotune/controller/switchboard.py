@@ -9,15 +9,15 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from cotune.control.admission import report_fault
-from cotune.control.work import Send
+from cotune.controller.core.admission import report_fault
+from cotune.controller.core.work import Send
 from cotune.controller.leader import Leader, TermOver, now
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.core import messages
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
-from cotune.protocol import messages
-from cotune.protocol.messages import JOB, MONITOR, Presence, Reading, Report, Update, encode
+from cotune.core.messages import JOB, MONITOR, Presence, Reading, Report, Update, encode
 from cotune.transport import Channel, ChannelClosed
 
 # A job has one lead, but a new one may call before the old one's channel has timed out.

@@ -14,13 +14,13 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from cotune.control.status import fleet_status
+from cotune.controller.core.status import fleet_status
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, derive_key
-from cotune.report.page import render
+from cotune.history.report.page import render
 from cotune.transport.hosts import listening_address
 
 VIEWER = "viewer"

@@ -4,14 +4,14 @@ import random
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
-from cotune.control import records
-from cotune.control.controller import Controller
-from cotune.control.work import Collect, Send, StepDown, Work
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Send, StepDown, Work
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
+from cotune.core.messages import Report, Update
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved, LeaderElected
-from cotune.protocol.messages import Report, Update
 from cotune.simulator.clock import Timer
 from cotune.simulator.world import Nodes, World
 from cotune.tuning.policy import Policy

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
-from cotune.collective.costs import round_cost
+from cotune.collective.core.costs import round_cost
 from cotune.core.configuration import Setting
 from cotune.history.events import Event, TargetReached
 from cotune.scenario.loads import summed_changes

@@ -9,10 +9,8 @@ from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.entries import Ending, Manifest
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
+from cotune.core.messages import Report, Update
 from cotune.history import events as ev
-from cotune.protocol.lead import Acknowledged, Alarm, Begin, Cut, Lead, Stop, Work
-from cotune.protocol.messages import Report, Update
-from cotune.protocol.round_health import Health
 from cotune.scenario.replay import Replay
 from cotune.simulator.clock import Timer
 from cotune.simulator.control_plane import ControlPlane
@@ -21,6 +19,8 @@ from cotune.simulator.setbacks import Setbacks
 from cotune.simulator.steps import Steps
 from cotune.simulator.storage import Snapshot, Storage
 from cotune.simulator.world import Nodes, World
+from cotune.worker.core.lead import Acknowledged, Alarm, Begin, Cut, Lead, Stop, Work
+from cotune.worker.core.round_health import Health
 
 
 class Phase(Enum):

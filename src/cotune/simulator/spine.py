@@ -7,11 +7,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
 from typing import Literal, TypeAlias
 
-from cotune.protocol.pacing import insistence
 from cotune.scenario.loads import summed_changes
 from cotune.scenario.model import Network, Scenario
 from cotune.simulator.clock import Clock, Timer
 from cotune.simulator.sharing import Channel, Flow, share
+from cotune.transport.pacing import insistence
 
 Direction: TypeAlias = Literal["up", "down"]
 Hop: TypeAlias = tuple[int, Direction]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import cache, partial
 
-from cotune.collective.costs import RoundCost, round_cost
+from cotune.collective.core.costs import RoundCost, round_cost
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Transfer
 from cotune.scenario.model import ReplayJob

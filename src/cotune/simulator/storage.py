@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from cotune.collective.costs import WIRE_OVERHEAD
+from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.core.entries import Manifest, Shard
 from cotune.scenario.cursor import Cursor
 from cotune.scenario.model import ReplayJob

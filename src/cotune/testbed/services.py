@@ -9,13 +9,13 @@ from cotune.cluster import model
 from cotune.cluster.admin import issue_ticket, wait_until_ready
 from cotune.cluster.calls import NodeReport, gather_reports
 from cotune.cluster.folder import create_cluster
-from cotune.control.records import ENTRIES, decode_entry
+from cotune.controller.core.records import ENTRIES, decode_entry
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import FleetSpec
 from cotune.core.tickets import Ticket
 from cotune.history.events import EntrySaved
-from cotune.ledger import Ledger, LedgerUnavailable
 from cotune.scenario.faults import STORE_NODES, ScheduledFault, Target
+from cotune.storage.ledger import Ledger, LedgerUnavailable
 from cotune.testbed.network import Network
 from cotune.testbed.nodes import Node
 from cotune.testbed.processes import Process, start_module

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from cotune.collective.norms import norm_sketch, true_norm
+from cotune.collective.core.norms import norm_sketch, true_norm
 from cotune.core.gradients import Floats
 from cotune.torch.gradients import norm
 

@@ -10,7 +10,7 @@ from typing import Generic
 import msgspec
 import numpy as np
 
-from cotune.collective.norms import norm_sketch
+from cotune.collective.core.norms import norm_sketch
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals

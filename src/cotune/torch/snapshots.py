@@ -16,8 +16,8 @@ import torch
 from safetensors import SafetensorError
 from torch import Tensor
 
-from cotune.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, model_file
 from cotune.core.errors import InputError
+from cotune.storage.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, model_file
 from cotune.torch.trees import as_tensor, flatten, rebuild
 
 FORMAT = 2

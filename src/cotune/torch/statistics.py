@@ -7,7 +7,7 @@ import torch
 from torch.optim import Optimizer
 
 from cotune.codecs.probe import probe
-from cotune.collective.statistics import NoiseScale, NoiseSketch
+from cotune.collective.core.statistics import NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
 from cotune.torch.gradients import Gradients
 

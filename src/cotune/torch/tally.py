@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cotune.collective.norms import sketch_length
-from cotune.collective.statistics import SKETCH_LENGTH
+from cotune.collective.core.norms import sketch_length
+from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
 SCALARS = 7

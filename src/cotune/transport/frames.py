@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
-from cotune.collective.inbox import Kind, Label
+from cotune.collective.core.inbox import Kind, Label
 from cotune.core.configuration import Stamp
 
 FORMAT = 1

@@ -12,7 +12,7 @@ from typing import Protocol
 import numpy as np
 from xxhash import xxh32_intdigest
 
-from cotune.collective.inbox import Label
+from cotune.collective.core.inbox import Label
 from cotune.core.configuration import Stamp
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.connection import Connection

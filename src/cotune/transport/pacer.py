@@ -5,7 +5,7 @@ import time
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
-from cotune.protocol.pacing import Progress, TokenBucket
+from cotune.transport.pacing import Progress, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
 # One write may be this share of an interval's grant, and none starts with as much in flight. So the

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-from cotune.protocol.pacing import YieldingWindow, insistence
 from cotune.transport import tcp
 from cotune.transport.pacer import BURST_SHARE, Pacer, wire_bytes
+from cotune.transport.pacing import YieldingWindow, insistence
 
 # How often the kernel's own counts are read while there is traffic.
 _AUDIT_S = 0.01

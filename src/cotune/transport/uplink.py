@@ -12,9 +12,9 @@ from typing import Self
 
 import msgspec
 
+from cotune.core import messages
+from cotune.core.messages import SILENCE_S, Presence, Reading, Report, Update
 from cotune.core.tickets import Address, Ticket
-from cotune.protocol import messages
-from cotune.protocol.messages import SILENCE_S, Presence, Reading, Report, Update
 from cotune.transport.channel import Channel, connect
 from cotune.transport.handshake import Refused
 

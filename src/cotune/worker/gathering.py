@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from cotune.protocol.round_messages import (
+from cotune.transport import Channel, ChannelClosed
+from cotune.worker.core.round_messages import (
     Finished,
     Hello,
     OwnPart,
@@ -17,8 +18,7 @@ from cotune.protocol.round_messages import (
     ToLead,
     Uploaded,
 )
-from cotune.protocol.round_roster import Mail, Roster
-from cotune.transport import Channel, ChannelClosed
+from cotune.worker.core.round_roster import Mail, Roster
 
 # How long a lead that is done waits for the last ranks to hear of it.
 FAREWELL_S = 10.0

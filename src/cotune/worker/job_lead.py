@@ -7,18 +7,20 @@ import math
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 
-from cotune.collective.plan import Plan
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Transfer
+from cotune.core.messages import Report, Update
 from cotune.core.tickets import Address
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared
-from cotune.protocol import lead as ledger_side
-from cotune.protocol.messages import Report, Update
-from cotune.protocol.round import Sequel
-from cotune.protocol.round_health import NON_FINITE_LIMIT, Health
-from cotune.protocol.round_messages import (
+from cotune.transport.uplink import Uplink
+from cotune.worker.context import Context
+from cotune.worker.core import lead as ledger_side
+from cotune.worker.core.round import Sequel
+from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
+from cotune.worker.core.round_messages import (
     Cut,
     Finished,
     Objection,
@@ -30,10 +32,8 @@ from cotune.protocol.round_messages import (
     Stop,
     Uploaded,
 )
-from cotune.protocol.round_roster import Roster
-from cotune.protocol.round_uploads import Uploads
-from cotune.transport.uplink import Uplink
-from cotune.worker.context import Context
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.gathering import Gathering
 from cotune.worker.meeting import host_job
 from cotune.worker.relay import source_rank

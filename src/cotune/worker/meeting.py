@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, Ticket
-from cotune.protocol.round_messages import Start
 from cotune.transport import Channel, Refused, Server, connect, serve
 from cotune.transport.channel import Handler
 from cotune.transport.hosts import EVERYWHERE
 from cotune.transport.sockets import PortInUse
+from cotune.worker.core.round_messages import Start
 
 # A program that is not cotune may never answer.
 _PROBE_S = 1.0

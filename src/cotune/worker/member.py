@@ -7,7 +7,9 @@ import msgspec
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.protocol.round_messages import (
+from cotune.transport import Channel, ChannelClosed, Refused
+from cotune.worker.context import Context
+from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
     Hello,
@@ -21,8 +23,6 @@ from cotune.protocol.round_messages import (
     ToLead,
     Uploaded,
 )
-from cotune.transport import Channel, ChannelClosed, Refused
-from cotune.worker.context import Context
 from cotune.worker.job_lead import REMINDER_S, JobLead
 from cotune.worker.meeting import as_seen_from_here, find_job
 from cotune.worker.steps import Generation

@@ -8,11 +8,11 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 
-from cotune.checkpoints import is_intact
-from cotune.collective.plan import Plan
+from cotune.collective.core.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
+from cotune.storage.checkpoints import is_intact
 from cotune.transport.handshake import Session
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.worker.context import Context

@@ -7,12 +7,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from cotune.collective.plan import Plan
+from cotune.collective import Exchange
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Configuration, Stamp
-from cotune.exchange import Exchange
 from cotune.history.events import GrantHeard, RoundAborted
-from cotune.protocol.round import TALLY_TYPE, Obey, Round, Send, Sequel, Work
-from cotune.protocol.round_messages import (
+from cotune.worker.context import Context
+from cotune.worker.core.round import TALLY_TYPE, Obey, Round, Send, Sequel, Work
+from cotune.worker.core.round_messages import (
     Aborted,
     Committed,
     Cut,
@@ -21,7 +22,6 @@ from cotune.protocol.round_messages import (
     Start,
     TreeMessage,
 )
-from cotune.worker.context import Context
 from cotune.worker.trainer import Contribution
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -8,8 +8,8 @@ import xxhash
 
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
-from cotune.protocol.round_messages import Hello, Stop
 from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Hello, Stop
 from cotune.worker.job_lead import JobLead
 from cotune.worker.member import Member
 from cotune.worker.placement import Placement

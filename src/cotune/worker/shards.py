@@ -8,12 +8,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cotune.checkpoints import Pacer, Store, StoreError, StoreRefused
-from cotune.collective.plan import Plan
+from cotune.collective.core.plan import Plan
 from cotune.core.entries import Manifest, Shard
 from cotune.core.errors import CotuneError
-from cotune.protocol.round_messages import OwnPart, Uploaded
+from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
 from cotune.worker.context import Context
+from cotune.worker.core.round_messages import OwnPart, Uploaded
 from cotune.worker.trainer import HasOwnPart
 
 

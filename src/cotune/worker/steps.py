@@ -5,14 +5,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cotune.collective.plan import Plan
+from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.history.events import GenerationEntered, RoundApplied
-from cotune.protocol.round import TALLY_TYPE
-from cotune.protocol.round_messages import Committed, OwnPart, Ports, Start, Uploaded
 from cotune.worker.context import Context
+from cotune.worker.core.round import TALLY_TYPE
+from cotune.worker.core.round_messages import Committed, OwnPart, Ports, Start, Uploaded
 from cotune.worker.job_lead import JobLead
 from cotune.worker.relay import Relay
 from cotune.worker.rounds import Rounds

@@ -8,7 +8,7 @@ import numpy as np
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.probe import probe
-from cotune.collective.norms import norm_sketch
+from cotune.collective.core.norms import norm_sketch
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.clipping import Clipping

@@ -1,0 +1,87 @@
+"""Takes what a worker's links deliver to the attempt that it belongs to, or to nobody."""
+
+import asyncio
+from typing import Protocol
+
+from cotune.collective.attempt import Attempt, Seat
+from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.memory import Pool
+from cotune.collective.stand_in import FILLER_FRAME_BYTES
+from cotune.core.configuration import Stamp
+from cotune.transport.frames import BadFrame
+
+
+class Events(Protocol):
+    """Called on the event loop."""
+
+    def on_message(self, peer: int, message: bytes) -> None: ...
+
+    def on_link(self, peer: int) -> None:
+        """A connection is up, for the first time or again; earlier messages may have been lost."""
+
+    def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
+        """The attempt may never finish, here or elsewhere, and should be aborted."""
+
+
+class Arrivals:
+    def __init__(self, events: Events) -> None:
+        self.attempt: Attempt | None = None
+        self.on_message, self.on_link = events.on_message, events.on_link
+        self.memory = Pool()
+        self._events = events
+        self._inbox = Inbox[tuple[int, memoryview]]()
+
+    def expect(self, seat: Seat) -> None:
+        self._seat = seat
+        self._chunks = {duty.number: duty.chunk for duty in seat.duties}
+        values = max((chunk.stop - chunk.start for chunk in self._chunks.values()), default=0)
+        # No payload is much larger than its chunk in fp32.
+        self._largest_frame = values * seat.buffers.result.itemsize + FILLER_FRAME_BYTES
+
+    def begin(self, attempt: Attempt) -> None:
+        self.attempt = attempt
+        for stamp, label, (peer, payload) in self._inbox.begin(attempt.stamp):
+            self.on_frame(peer, stamp, label, payload)
+
+    def end(self) -> Attempt | None:
+        self._inbox.end()
+        attempt, self.attempt = self.attempt, None
+        return attempt
+
+    def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
+        if size > self._largest_frame:
+            raise BadFrame(f"a frame has {size} bytes; the limit is {self._largest_frame}")
+        if not self._is_planned(label):
+            raise BadFrame(f"{label} is not in this job's plan")
+        ruling = self._inbox.rule(stamp, label)
+        if ruling is Ruling.DROP:
+            return None
+        if ruling is Ruling.ACCEPT and label.kind is Kind.RESULT:
+            chunk = self._chunks[label.chunk]
+            out = self._seat.buffers.result[chunk.start : chunk.stop]
+            if out.nbytes != size:
+                raise BadFrame(f"{label} has {size} bytes, not {out.nbytes}")
+            return out.data.cast("B")
+        return self.memory.take(size)
+
+    def _is_planned(self, label: Label) -> bool:
+        rank, plan = self._seat.rank, self._seat.plan
+        if label.kind is not Kind.FILLER and label.chunk not in self._chunks:
+            return False
+        if label.target == rank or label.kind is Kind.RESULT:
+            return True
+        in_job = label.target < len(plan.pod_of)
+        return in_job and plan.next_hop(rank, label.target, label.chunk) in self._seat.mesh.links
+
+    def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        ruling = self._inbox.offer(stamp, label, (peer, payload))
+        if ruling is Ruling.ACCEPT and self.attempt is not None:
+            self.attempt.accept(stamp, label, payload)
+        elif ruling is Ruling.CONFLICT:
+            self.on_break(peer, f"rank {label.origin} sent data under version {stamp.version}")
+
+    def on_break(self, peer: int, why: str) -> None:
+        if self.attempt is not None:
+            # On a later turn, as this may be inside the very call that begins the attempt.
+            report = self._events.on_trouble
+            asyncio.get_running_loop().call_soon(report, self.attempt.stamp, peer, why)

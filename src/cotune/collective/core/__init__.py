@@ -1,0 +1,1 @@
+"""Who sends which part of a gradient to whom."""

@@ -1,0 +1,108 @@
+"""Checks on what a job says, so that a faulty one cannot harm the controller or other jobs."""
+
+from collections.abc import Container
+from math import inf
+
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
+from cotune.core.messages import MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
+
+MAX_LIVE_JOBS = 4096
+MAX_OFFERED = 1024
+MAX_SHARDS = 1024
+MAX_ACCUMULATION = 4096
+MAX_WORKERS = 65_536
+MAX_GRADIENT_BYTES = 10**13
+# A job's weight is its priority on a link, so one without bounds could keep others off it.
+MAX_WEIGHT = 1000.0
+_LEAST_BITS = 1e-4
+_MAX_PODS = 1024
+_MAX_COUNT = 2**53
+_MAX_RUNGS = 64
+_MAX_REASON = 4 * MAX_TEXT
+
+
+def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
+    """Why a job cannot be admitted as it describes itself."""
+    if spec.name != job:
+        return f"the key of job {job!r} cannot start job {spec.name[:MAX_TEXT]!r}"
+    if any(setting.accumulation > MAX_ACCUMULATION for setting in (spec.default, *spec.offered)):
+        return f"accumulation and max_accumulation are at most {MAX_ACCUMULATION:,}"
+    if not 0 < len(spec.offered) <= MAX_OFFERED or len(spec.wire_bits) > _MAX_RUNGS:
+        return f"a job offers 1 to {MAX_OFFERED} settings, on at most {_MAX_RUNGS} rungs"
+    if len(spec.harmless) > len(spec.offered) or not 0 < (spec.length or 1) < _MAX_COUNT:
+        return "a job's harmless settings, or its schedule's length, are out of range"
+    for setting in (spec.default, *spec.offered):
+        if not _is_setting(setting):
+            return f"{setting} is not a setting"
+    if not spec.pod_sizes or min(spec.pod_sizes.values()) < 1:
+        return "a job needs at least one worker in each of its pods"
+    if spec.workers > MAX_WORKERS:
+        return f"a job has at most {MAX_WORKERS:,} workers"
+    if unknown := sorted(pod for pod in spec.pod_sizes if pod not in pods):
+        return f"the cluster file has no link for pod {unknown[0]}"
+    sizes = (spec.gradient_bytes, spec.weight, *(bits for _, bits in spec.wire_bits))
+    if not all(0 < size < inf for size in sizes):
+        return "a job's gradient size, weight and bits must be above zero"
+    if not 1 / MAX_WEIGHT <= spec.weight <= MAX_WEIGHT:
+        return f"a job's weight is from {1 / MAX_WEIGHT:g} to {MAX_WEIGHT:g}"
+    if spec.gradient_bytes > MAX_GRADIENT_BYTES:
+        return f"a job's gradient has at most {MAX_GRADIENT_BYTES:,} bytes"
+    if spec.target_loss is not None and not -inf < spec.target_loss < inf:
+        return "a job's target loss must be a finite number"
+    if len(spec.family or "") > MAX_TEXT:
+        return f"a family's name has at most {MAX_TEXT} characters"
+    return None
+
+
+def report_fault(job: str, report: Report) -> str | None:
+    """Why a report from the network must not reach the controller."""
+    counts = [report.witnessed, report.generation, report.announced, report.committed]
+    counts += (report.left, report.taken, report.request.after if report.request else 0)
+    texts = [report.ending.why] if report.ending else []
+    manifests = [report.checkpoint] if report.checkpoint else []
+    if entry := report.entry:
+        saved = entry.configuration
+        if saved.job != job:
+            return "it holds an entry of another job"
+        texts += (saved.reason.code, saved.reason.text, entry.ending.why if entry.ending else "")
+        counts += (saved.generation, saved.version, saved.effective_step)
+        manifests += [entry.checkpoint] if entry.checkpoint else []
+    counts += (manifest.step for manifest in manifests)
+    if not all(0 <= count < _MAX_COUNT for count in counts):
+        return "a count is out of range"
+    if any(len(text) > _MAX_REASON for text in texts):
+        return f"it has a text of over {_MAX_REASON} characters"
+    if report.ending and report.ending.outcome == "cancelled":
+        return "only an operator can cancel a job"
+    if len(report.measurements) > MEASUREMENTS_PER_REPORT:
+        return f"it has over {MEASUREMENTS_PER_REPORT} measurements"
+    for manifest in manifests:
+        if len(manifest.shards) > MAX_SHARDS:
+            return f"its checkpoint has over {MAX_SHARDS} shards"
+        if any(len(s.key) + len(s.digest) > 2 * MAX_TEXT for s in manifest.shards):
+            return "a shard's name is too long"
+    newest = max(report.generation, report.left)
+    for measurement in report.measurements:
+        if measurement.job != job:
+            return "it holds a measurement of another job"
+        if not _is_plausible(measurement) or measurement.generation > newest:
+            return f"the measurement of step {measurement.step} is out of range"
+    return None
+
+
+def _is_setting(setting: Setting) -> bool:
+    return _LEAST_BITS <= setting.bits <= 32 and 0 < setting.accumulation <= MAX_ACCUMULATION
+
+
+def _is_plausible(m: Measurement) -> bool:
+    amounts = [m.generation, m.step, m.version, m.attempts, m.step_s, m.compute_s, m.codec_s]
+    for transfer in m.transfers:
+        amounts += (transfer.sent_bytes, transfer.busy_s, transfer.capped_s)
+    return (
+        all(0 <= amount < _MAX_COUNT for amount in amounts)
+        and _is_setting(m.setting)
+        and len(m.transfers) <= _MAX_PODS
+        and len(m.signals.codec_errors) <= _MAX_RUNGS
+    )

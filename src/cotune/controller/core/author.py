@@ -1,0 +1,166 @@
+"""Chooses a job's next entry from all that is owed to the ledger."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from cotune.controller.core.job import Job
+from cotune.controller.core.links import Links
+from cotune.controller.core.records import KEPT_CHECKPOINTS, JobRecord
+from cotune.controller.core.rules import within_limits
+from cotune.core.configuration import Configuration, Grant, Reason
+from cotune.core.entries import Ending, Entry, EntryKind, Manifest
+from cotune.core.messages import GenerationRequest
+from cotune.tuning.policy import Decision
+
+_GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again")
+
+
+class Author:
+    """`open_generation` gives the policy's choice for a job's next generation."""
+
+    def __init__(
+        self,
+        links: Links,
+        open_generation: Callable[[float, Job, GenerationRequest], Decision],
+    ) -> None:
+        self._links = links
+        self._open_generation = open_generation
+
+    def next_record(self, now: float, job: Job, write_s: float, frozen: bool) -> JobRecord | None:
+        """The job's record with one more entry, or None if none is due.
+
+        A checkpoint goes first: once a generation or the job has ended, it could not be recorded.
+        """
+        if job.adopting:
+            return _adopted(job)
+        if job.behind:
+            return None
+        newest = job.newest
+        if newest and job.manifest:
+            kept = (*job.latest.checkpoints, job.manifest)[-KEPT_CHECKPOINTS:]
+            job.manifest = None
+            return _appended(job, "checkpoint", newest, kept)
+        if newest and job.live and (job.finishing or job.cancelled):
+            ending = Ending("cancelled") if job.cancelled else job.finishing
+            job.finishing, job.missed_entry, job.decision = None, 0, None
+            return _appended(job, "finish", newest, ending=ending)
+        if job.request:
+            return self._generation(now, job, job.request, frozen)
+        missed, job.missed_entry = job.missed_entry, 0
+        decision, job.decision = job.decision, None
+        if newest and missed == job.number and job.pending and job.running:
+            job.progress.missed()
+            step = max(job.progress.earliest_step(now, write_s), newest.effective_step + 1)
+            return _appended(job, "deferral", replace(newest, effective_step=step))
+        if decision and job.changeable:
+            return self._change(now, job, decision, write_s, frozen)
+        return None
+
+    def _change(
+        self, now: float, job: Job, decision: Decision, write_s: float, frozen: bool
+    ) -> JobRecord | None:
+        spec, newest = job.latest.spec, job.newest
+        assert spec and newest
+        decision = within_limits(now, decision, job, spec, frozen)
+        grant = self._links.bounded(now, decision.grant, job, spec)
+        if _is_same(newest, decision, grant):
+            return None
+        # A pending version outlives its generation, and would lead the next into this setting.
+        if job.unhealthy and decision.setting == newest.setting:
+            return None
+        step = job.progress.earliest_step(now, write_s)
+        return _appended(job, "change", _version(job, newest.generation, step, decision, grant))
+
+    def _generation(
+        self, now: float, job: Job, request: GenerationRequest, frozen: bool
+    ) -> JobRecord | None:
+        spec, newest = request.spec, job.newest
+        if self._links.may_be_using_grant(job):
+            return None
+        if job.opening is None:
+            job.opening = self._open_generation(now, job, request)
+        generation = job.generation + 1
+        step = job.checkpoint.step + 1 if job.checkpoint else 1
+        decision = within_limits(now, job.opening, job, spec, frozen)
+        if spec.mode == "observe":
+            unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
+            decision = replace(decision, grant=unlimited)
+        grant = self._links.bounded(now, decision.grant, job, spec)
+        pending = job.pending
+        if pending and not job.holds_share and pending.grant.ceiling > self._links.room(job, spec):
+            # Others have taken the room that it names. Only the job's end lets it go unrun.
+            if job.live:
+                return _appended(job, "finish", pending, ending=job.ending or _GIVEN_UP)
+            pending = None
+        if newest and (pending or _is_same(newest, decision, grant)):
+            configuration = replace(newest, generation=generation, effective_step=step)
+            if spec.needs_evidence(newest.setting) and not newest.warrant:
+                configuration = replace(configuration, warrant="pending")
+        else:
+            configuration = _version(job, generation, step, decision, grant)
+        if not self._links.lets_start(configuration.grant, job, spec):
+            return None
+        job.request = job.opening = job.decision = None
+        job.diverged = job.unhealthy = False
+        job.in_touch = False
+        job.missed_entry, job.lapsed = 0, None
+        job.lease.renew(now)
+        job.progress.announced, job.progress.heard_at = step, now
+        return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
+
+
+def keeping(configuration: Configuration, reason: Reason) -> Decision:
+    """The decision that changes nothing."""
+    c = configuration
+    return Decision(c.job, c.setting, c.grant, reason, c.risky, c.warrant)
+
+
+def switches(old: Configuration, new: Configuration | Decision) -> bool:
+    """Whether more changes than the grant."""
+    rewarranted = new.warrant is not None and new.warrant != old.warrant
+    return old.setting != new.setting or old.risky != new.risky or rewarranted
+
+
+def _is_same(configuration: Configuration, decision: Decision, grant: Grant) -> bool:
+    return configuration.grant == grant and not switches(configuration, decision)
+
+
+def _version(
+    job: Job, generation: int, step: int, decision: Decision, grant: Grant
+) -> Configuration:
+    version = job.newest.version + 1 if job.newest else 1
+    setting, reason = decision.setting, decision.reason
+    return Configuration(
+        job.name,
+        generation,
+        version,
+        step,
+        setting,
+        grant,
+        reason,
+        decision.risky,
+        decision.warrant,
+    )
+
+
+def _appended(
+    job: Job,
+    kind: EntryKind,
+    configuration: Configuration,
+    checkpoints: tuple[Manifest, ...] | None = None,
+    ending: Ending | None = None,
+) -> JobRecord:
+    kept = checkpoints or job.latest.checkpoints
+    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending)
+    return replace(job.latest, entry=entry, checkpoints=kept)
+
+
+def _adopted(job: Job) -> JobRecord:
+    entry = job.witnessed_entry
+    assert entry
+    job.adopting, job.witnessed_entry = False, None
+    job.progress.announced = 0
+    # Earlier checkpoints may have been collected since the ledger's state was current.
+    kept = (entry.checkpoint,) if entry.checkpoint else ()
+    return replace(job.latest, spec=job.witnessed_spec, entry=entry, checkpoints=kept, token=None)

@@ -1,0 +1,65 @@
+"""The contents of one transaction, and what follows from its being saved."""
+
+from cotune.controller.core import records, shelf
+from cotune.controller.core.job import Job
+from cotune.controller.core.records import KEPT_ENTRIES, FleetRecord, JobRecord, Memory
+from cotune.controller.core.work import Collect
+from cotune.core.messages import Position
+
+# Small writes cost little more time than one large one, and far less of etcd's memory.
+_FULL_BYTES = 12_000
+
+
+class Batch:
+    def __init__(self) -> None:
+        self.put: dict[str, bytes] = {}
+        self.delete: list[str] = []
+        # For each job, the measurement up to which its lead may then forget.
+        self.jobs: dict[Job, Position] = {}
+        self.commands: list[int] = []
+        self.collections: dict[str, Collect] = {}
+        self._bytes = 0
+
+    @property
+    def full(self) -> bool:
+        return self._bytes >= _FULL_BYTES
+
+    def put_job(self, job: Job) -> None:
+        for key, value in shelf.record_parts(job):
+            self._put(key, value)
+        if job.archived:
+            self.delete.append(records.archive_key(job.name))
+            job.archived = False
+        if job.latest.entry is not job.saved.entry and job.number > KEPT_ENTRIES:
+            self.delete.append(records.entry_key(job.name, job.number - KEPT_ENTRIES))
+        self.jobs[job] = job.saved_position
+        self.commands += job.commands
+        job.commands = []
+
+    def put_memory(self, job: Job, memory: Memory) -> None:
+        self._put(records.job_prefix(job.name) + "memory", memory)
+
+    def put_trace(self, job: Job) -> None:
+        """Only with the job's memory, since its lead will forget the steps of both."""
+        if job.trace.position > job.saved_position:
+            self._put(*shelf.trace_part(job))
+            self.jobs[job] = job.trace.position
+
+    def put_fleet(self, record: FleetRecord) -> None:
+        self._put(records.FLEET, record)
+
+    def archive(self, job: str, record: JobRecord) -> bytes:
+        self.delete += (records.job_prefix(job), records.entry_prefix(job))
+        self._put(records.archive_key(job), record)
+        if record.checkpoints:
+            self.collections[job] = Collect(job, record.checkpoints)
+        return self.put[records.archive_key(job)]
+
+    def forget(self, job: str) -> None:
+        self.put.pop(records.archive_key(job), None)
+        self.delete.append(records.archive_key(job))
+        self.collections[job] = Collect(job, ())
+
+    def _put(self, key: str, value: object) -> None:
+        encoded = self.put[key] = records.encode(value)
+        self._bytes += len(encoded)

@@ -1,0 +1,70 @@
+"""An operator's commands about one job."""
+
+from collections.abc import Iterable
+from difflib import get_close_matches
+
+from cotune.controller.core.job import Job
+from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
+
+
+def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
+    """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
+    match command:
+        case Seed(checkpoint=checkpoint):
+            # A repeat is harmless, and follows a failover that hid the first one's success.
+            if job.latest.checkpoints == (checkpoint,):
+                return
+            _require_unused(job)
+            job.seed = checkpoint
+        case Adopt():
+            if not job.behind:
+                raise InputError(f"the ledger has lost no entry of job {job.name!r}")
+            if job.witnessed_entry is None:
+                raise InputError(f"no lead of job {job.name!r} has sent entry {job.heard_of} yet")
+            job.adopting = True
+        case Cancel():
+            about_to_start = job.request or (job.latest.checkpoints and not job.latest.entry)
+            if not (about_to_start or job.cancelled):
+                _require_live(job)
+            job.cancelled, job.request, job.opening = True, None, None
+        case Pin(setting=setting):
+            _require_live(job)
+            if setting:
+                _require_offered(job, setting)
+            job.pinned = setting
+
+
+def unknown_job(name: str, known: Iterable[str]) -> InputError:
+    hint = "".join(f"; did you mean {near!r}?" for near in get_close_matches(name, known, n=1))
+    return InputError(f"there is no job named {name!r}{hint}")
+
+
+def _require_unused(job: Job) -> None:
+    if job.latest.entry or job.latest.checkpoints or job.seed or job.request or job.behind:
+        raise InputError(f"there is already a job named {job.name!r}")
+    if job.cancelled:
+        raise InputError(f"the name {job.name!r} belongs to a cancelled job")
+
+
+def _require_live(job: Job) -> None:
+    if job.behind:
+        raise InputError(f"the ledger has lost entries of job {job.name!r}; see `cotune adopt`")
+    if job.latest.entry is None:
+        raise InputError(f"no job named {job.name!r} has started")
+    # A launcher may be about to start a failed job again.
+    if not job.live and job.outcome != "failed":
+        raise InputError(f"job {job.name!r} has ended")
+
+
+def _require_offered(job: Job, setting: Setting) -> None:
+    assert job.latest.spec
+    offered = job.latest.spec.offered
+    if setting not in offered:
+        bits = ", ".join(f"{bits:g}" for bits in sorted({each.bits for each in offered}))
+        counts = ", ".join(map(str, sorted({each.accumulation for each in offered})))
+        raise InputError(
+            f"job {job.name!r} does not offer {setting}; "
+            f"it offers bits {bits} and accumulation {counts}"
+        )

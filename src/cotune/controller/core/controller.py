@@ -1,0 +1,269 @@
+"""The leading replica's whole logic. Events come in; writes and sends come out.
+
+One `Controller` is made from the ledger at each election, and is discarded with the leadership.
+All that is owed goes out in one transaction at a time, and no lead hears of it until it is saved.
+"""
+
+from collections.abc import Collection, Mapping
+from math import inf
+
+from msgspec.structs import replace
+
+from cotune.controller.core import records
+from cotune.controller.core.admission import MAX_LIVE_JOBS, spec_fault
+from cotune.controller.core.author import Author, switches
+from cotune.controller.core.batch import Batch
+from cotune.controller.core.commands import apply_command, unknown_job
+from cotune.controller.core.job import Job
+from cotune.controller.core.links import Links
+from cotune.controller.core.records import FleetRecord, JobRecord
+from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
+from cotune.controller.core.shelf import load_jobs
+from cotune.controller.core.tuner import Tuner
+from cotune.controller.core.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
+from cotune.controller.core.writer import Writer
+from cotune.core.configuration import Reason
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec
+from cotune.core.measurements import LinkSample
+from cotune.core.messages import LEDGER_BEHIND, GenerationRequest, Report
+from cotune.core.transactions import Outcome
+from cotune.tuning.policy import Policy
+
+# What has been learned is saved with each change of setting, and this often. Leads keep the rest.
+SAVE_EVERY_S = 30.0
+
+
+class Controller:
+    """`stored` is all that the ledger holds under `records.STATE`."""
+
+    def __init__(
+        self, fleet: FleetSpec, policy: Policy, stored: Mapping[str, bytes], now: float
+    ) -> None:
+        self.fleet = fleet
+        self.links = Links(fleet)
+        self.jobs = load_jobs(stored, now, fleet.control_interval, fleet.policy)
+        self.links.recount(self.jobs.values())
+        shared = FleetRecord()
+        if records.FLEET in stored:
+            shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
+        self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
+        self._author = Author(self.links, self.tuner.open_generation)
+        self._retention = Retention(stored, shared, fleet.ended_jobs_kept)
+        self._writer = Writer(stored.get(records.SERIAL))
+        # Jobs that may owe the ledger something, the longest waiting first.
+        self._owing: dict[Job, None] = {}
+        self._batch = Batch()
+        self._fleet_commands: list[int] = []
+        self._fleet_due_at = now + SAVE_EVERY_S
+        for index, job in enumerate(self.jobs.values()):
+            job.trace_due_at = now + SAVE_EVERY_S * (index + 1) / len(self.jobs)
+
+    @property
+    def archived(self) -> Collection[str]:
+        return self._retention.archive.keys()
+
+    def find(self, now: float, name: str) -> Job | None:
+        """The job, which is brought back from the archive if it is there."""
+        job = self.jobs.get(name)
+        if job is None and (job := self._retention.revive(name, now, self.fleet.control_interval)):
+            self.jobs[name] = job
+        return job
+
+    def report(self, now: float, name: str, report: Report) -> list[Work]:
+        """A report from a lead that has proved to be of job `name`."""
+        job = self.find(now, name) or self._add(now, name)
+        if report.witnessed > job.number or job.behind:
+            return self._hear_witness(job, report)
+        if report.entry:  # A late copy: that entry has been adopted since.
+            return []
+        if report.follows is not None and report.follows > job.trace.position:
+            job.in_touch = False
+            return [Send(name, job.update(resend=True))]
+        self.tuner.observe(now, job, report.measurements)
+        if report.more:
+            job.in_touch = False
+            return []
+        owes = job.hear(now, report)
+        refusal = report.request and self._hear_request(job, report.request)
+        self.links.count(job)
+        if refusal:
+            return [Send(name, job.update(refusal=refusal))]
+        work: list[Work] = []
+        saved = job.saved
+        evicted = job.evicting = bool(job.request) and self.links.may_be_using_grant(job)
+        if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
+            work.append(Send(name, job.update()))
+        if owes or job.request:
+            self._owing[job] = None
+            work += self._write(now)
+        return work
+
+    def hung_up(self, now: float, name: str, last: Report) -> None:
+        """The host of the lead that sent `last` has closed its connection, as when it exits."""
+        if job := self.jobs.get(name):
+            job.hung_up(now, last)
+
+    def disconnected(self, name: str) -> None:
+        """No lead of the job is connected any more."""
+        if job := self.jobs.get(name):
+            job.in_touch = False
+            job.request = job.opening = None
+            if job.latest == JobRecord() and not job.behind and job not in self._owing:
+                self.tuner.release(job.progress.heard_at, job)
+                del self.jobs[name]
+
+    def link_sample(self, now: float, sample: LinkSample) -> bool:
+        """Return whether it was used. One that spans a pause of its monitor is not."""
+        links = self.links
+        if sample.pod not in links.sampled_at or not 0 < sample.seconds <= links.stale_after_s:
+            return False
+        links.sampled_at[sample.pod], links.samples[sample.pod] = now, sample
+        self.tuner.policy.observe_link(now, sample)
+        return True
+
+    def tick(self, now: float) -> list[Work]:
+        """Call once every control interval."""
+        for job in self.jobs.values():
+            job.review_lease(now)
+        self.links.recount(self.jobs.values())
+        self.tuner.plan(now)
+        for job in self.jobs.values():
+            if now >= job.trace_due_at and job.trace.position > job.saved_position:
+                job.must_save = True
+            if job.decision or job.must_save or job.request or job.finishing:
+                self._owing[job] = None
+        retries = [] if self._writer.busy else self._retention.retries(now)
+        return [*retries, *self._write(now)]
+
+    def emptied(self, name: str) -> None:
+        """A `Collect` that keeps nothing has been done."""
+        if name in self._retention.uncollected:
+            self._retention.uncollected.remove(name)
+            # Saved no later than the first entry of any new job of this name.
+            self._fleet_due_at = -inf
+
+    def command(self, now: float, command_id: int, command: Command) -> list[Work]:
+        """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed."""
+        if isinstance(command, Freeze):
+            self.tuner.frozen = command.frozen
+            self._fleet_commands.append(command_id)
+            return self._write(now)
+        if not self.find(now, command.job) and not isinstance(command, Seed):
+            raise unknown_job(command.job, self.jobs)
+        if command.job in self._retention.uncollected:
+            raise InputError(f"an old job named {command.job!r} is still being deleted")
+        job = self.jobs.get(command.job) or self._blank(now, command.job)
+        apply_command(job, command)
+        self.jobs[job.name] = job
+        job.commands.append(command_id)
+        job.must_save = True
+        job.decision = self.tuner.correction(now, job)
+        self._owing[job] = None
+        return self._write(now)
+
+    def written(self, now: float, transaction_id: int, outcome: Outcome) -> list[Work]:
+        if not self._writer.awaits(transaction_id):
+            return []
+        if outcome is not Outcome.SAVED:
+            return [StepDown(f"a write ended as {outcome}")]
+        self._writer.saved(now)
+        return self._announce(now) + self._write(now)
+
+    def _blank(self, now: float, name: str) -> Job:
+        return Job(name, JobRecord(), now, self.fleet.control_interval)
+
+    def _add(self, now: float, name: str) -> Job:
+        job = self.jobs[name] = self._blank(now, name)
+        return job
+
+    def _hear_witness(self, job: Job, report: Report) -> list[Work]:
+        """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
+        job.in_touch = False
+        job.heard_of = max(job.heard_of, report.witnessed)
+        entry, spec = report.entry, report.spec
+        usable = spec and not spec_fault(job.name, spec, self.links.specs)
+        if usable and entry and entry.number == job.heard_of:
+            job.witnessed_entry, job.witnessed_spec = entry, spec
+        return [] if job.witnessed_entry else [Send(job.name, job.update())]
+
+    def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
+        """Note a request for a generation, or return why the job may not run."""
+        if request.after > job.generation:
+            lost = f"its workers were in generation {request.after}, which the ledger does not hold"
+            return Reason(LEDGER_BEHIND, lost)
+        if job.cancelled or request.after < job.generation or request.token == job.latest.token:
+            return None
+        repeated = job.request and job.request.token == request.token
+        if repeated or job.name in self._retention.uncollected:
+            return None
+        fault = spec_fault(job.name, request.spec, self.links.specs) or self._retention.refusal(job)
+        if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
+            fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
+        if fault:
+            return Reason("refused", fault)
+        job.request, job.opening = request, None
+        return None
+
+    def _write(self, now: float) -> list[Work]:
+        if self._writer.busy:
+            return []
+        batch = self._batch = Batch()
+        while self._owing and not batch.full:
+            job = next(iter(self._owing))
+            del self._owing[job]
+            self._stage(now, job, batch)
+        if any(not job.live for job in batch.jobs):
+            self._retention.expire(self.jobs, self._owing, batch)
+        periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
+        if periodic or self.tuner.has_lesson or self._fleet_commands or batch.collections:
+            batch.put_fleet(self._retention.noted_in(self.tuner.fleet_record()))
+            batch.commands += self._fleet_commands
+            self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
+        if not batch.put:
+            return []
+        return [self._writer.begin(now, batch.put, tuple(batch.delete))]
+
+    def _stage(self, now: float, job: Job, batch: Batch) -> None:
+        """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
+        record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
+        if record is None and not job.must_save:
+            return
+        record = replace(
+            record or job.latest,
+            confirmed=job.confirmed,
+            proven=job.proven,
+            pinned=job.pinned,
+            cancelled=job.cancelled,
+            lapsed=job.lapsed,
+            serial=self._writer.next_serial,
+        )
+        if job.seed:
+            record, job.seed = replace(record, checkpoints=(job.seed,)), None
+        before, job.latest, job.must_save = job.newest, record, False
+        self.links.count(job)
+        if not job.live and not job.request:
+            self.tuner.release(now, job)
+        batch.put_job(job)
+        due = now >= job.trace_due_at or not job.running or not job.live
+        if due or (before and job.newest and switches(before, job.newest)):
+            batch.put_memory(job, self.tuner.memory(job))
+        if due:
+            batch.put_trace(job)
+            job.trace_due_at = now + SAVE_EVERY_S
+
+    def _announce(self, now: float) -> list[Work]:
+        """The batch is saved, so the world may hear of it."""
+        batch = self._batch
+        work: list[Work] = []
+        for job, position in batch.jobs.items():
+            before, job.saved = job.saved, job.latest
+            job.saved_position = position
+            if job.saved.checkpoints != before.checkpoints and job.saved.entry:
+                job.checkpoint_saved_at = now
+                work.append(Collect(job.name, job.saved.checkpoints))
+            work.append(Send(job.name, job.update()))
+            if job.request or job.finishing or job.decision or (job.cancelled and job.live):
+                self._owing[job] = None
+        work += batch.collections.values()
+        return work + [Done(command_id) for command_id in batch.commands]

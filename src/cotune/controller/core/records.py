@@ -1,0 +1,137 @@
+"""What the controller keeps in the ledger, and under which keys.
+
+    state/serial                   counts the writes, each of which compares it
+    state/fleet                    FleetRecord
+    state/job/NAME/record          JobRecord, but for its parts that seldom change:
+    state/job/NAME/spec
+    state/job/NAME/checkpoints
+    state/job/NAME/memory          Memory
+    state/job/NAME/trace           Trace
+    state/job/NAME/steps-N         the steps since that was saved
+    state/archive/NAME/            in place of all those, the JobRecord of a job that ended long ago
+    entry/NAME/NUMBER              Entry; a job's last KEPT_ENTRIES are kept
+
+A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack,
+or the byte "z" and all that, deflated.
+"""
+
+import zlib
+from typing import TypeVar
+from urllib.parse import quote, unquote
+
+import msgspec
+from msgspec import Struct
+
+from cotune.controller.core.lease import Lapse
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.entries import Entry, Manifest
+from cotune.core.errors import CotuneError
+from cotune.core.jobs import JobSpec
+from cotune.core.messages import Position
+
+FORMAT = 1
+KEPT_ENTRIES = 64
+KEPT_CHECKPOINTS = 3
+
+STATE = "state/"
+ENTRIES = "entry/"
+SERIAL = STATE + "serial"
+FLEET = STATE + "fleet"
+_JOBS = STATE + "job/"
+_ARCHIVE = STATE + "archive/"
+
+_FORMAT_BYTE = bytes([FORMAT])
+_DEFLATED = b"z"
+_WORTH_DEFLATING = 400
+_encoder = msgspec.msgpack.Encoder()
+Value = TypeVar("Value")
+
+
+class FleetRecord(Struct, frozen=True):
+    frozen: bool = False
+    # No other policy is given the memory.
+    policy: str = ""
+    memory: bytes = b""
+    # Jobs that are forgotten, but may still have objects in the store.
+    uncollected: tuple[str, ...] = ()
+    # Hashes of the names that were forgotten last.
+    forgotten: tuple[int, ...] = ()
+
+
+class Memory(Struct, frozen=True):
+    """What a policy has learned about a job, from its measurements up to `observed`."""
+
+    policy: str
+    observed: Position
+    learned: bytes
+
+
+class JobRecord(Struct, frozen=True, omit_defaults=True):
+    # Both are None until the first generation.
+    spec: JobSpec | None = None
+    entry: Entry | None = None
+    # From the request that began the newest generation.
+    token: int | None = None
+    # The newest version under which a round is known to have committed.
+    confirmed: Configuration | None = None
+    # The setting of the newest such version that was not risky.
+    proven: Setting | None = None
+    # Acknowledged and kept, oldest first. Their steps only rise.
+    checkpoints: tuple[Manifest, ...] = ()
+    pinned: Setting | None = None
+    cancelled: bool = False
+    # Why the job holds no share of its links, though it has not ended.
+    lapsed: Lapse | None = None
+    # The serial of the write that saved this record.
+    serial: int = 0
+
+
+def encode(value: object) -> bytes:
+    return _FORMAT_BYTE + _encoder.encode(value)
+
+
+def deflate(value: bytes) -> bytes:
+    """The same value in about half the room. The simulator has no need to spend time on it."""
+    return _DEFLATED + zlib.compress(value, 1) if len(value) >= _WORTH_DEFLATING else value
+
+
+def decode(key: str, value: bytes, kind: type[Value]) -> Value:
+    if value.startswith(_DEFLATED):
+        value = zlib.decompress(memoryview(value)[1:])
+    if value[:1] != _FORMAT_BYTE:
+        found = value[0] if value else "none"
+        raise CotuneError(f"ledger key {key} has format {found}; this version reads {FORMAT}")
+    try:
+        return msgspec.msgpack.decode(memoryview(value)[1:], type=kind)
+    except msgspec.DecodeError as error:
+        raise CotuneError(f"ledger key {key} cannot be read: {error}") from None
+
+
+def decode_entry(key: str, value: bytes) -> Entry | None:
+    """The entry under a ledger key; None if the key holds something else."""
+    return decode(key, value, Entry) if key.startswith(ENTRIES) else None
+
+
+def job_prefix(job: str) -> str:
+    return f"{_JOBS}{quote(job, safe='')}/"
+
+
+def job_of_record(key: str) -> str | None:
+    name, _, part = key.removeprefix(_JOBS).partition("/")
+    return unquote(name) if key.startswith(_JOBS) and part == "record" else None
+
+
+def archive_key(job: str) -> str:
+    return f"{_ARCHIVE}{quote(job, safe='')}/"
+
+
+def job_of_archive(key: str) -> str | None:
+    return unquote(key[len(_ARCHIVE) : -1]) if key.startswith(_ARCHIVE) else None
+
+
+def entry_prefix(job: str) -> str:
+    return f"{ENTRIES}{quote(job, safe='')}/"
+
+
+def entry_key(job: str, number: int) -> str:
+    return f"{entry_prefix(job)}{number:012d}"

@@ -1,0 +1,89 @@
+"""What is kept of jobs that have ended.
+
+The latest stay whole. An older one is archived: one record, with its last checkpoint. Only if the
+operator has set `ended_jobs_kept` is any forgotten, and that checkpoint deleted.
+"""
+
+from collections import deque
+from collections.abc import Container, Mapping
+from itertools import islice
+from math import inf
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from cotune.controller.core import records
+from cotune.controller.core.batch import Batch
+from cotune.controller.core.job import Job
+from cotune.controller.core.records import FleetRecord, JobRecord
+from cotune.controller.core.work import Collect
+
+WHOLE_ENDED_JOBS = 50
+# Forgetting pauses at this many, until the store has caught up.
+_MAX_UNCOLLECTED = 200
+_RETRY_S = 30.0
+_FORGOTTEN_NAMES = 4096
+
+
+class Retention:
+    def __init__(
+        self, stored: Mapping[str, bytes], fleet: FleetRecord, most_kept: int | None
+    ) -> None:
+        self._most_kept = most_kept
+        names = filter(None, map(records.job_of_archive, stored))
+        # Encoded records. Where any are to be forgotten, the oldest is first.
+        self.archive = {name: stored[records.archive_key(name)] for name in names}
+        if most_kept is not None:
+            by_age = sorted(self.archive, key=lambda name: self._record(name).serial)
+            self.archive = {name: self.archive[name] for name in by_age}
+        # Forgotten jobs that may still have objects in the store. No job may take such a name, as
+        # its checkpoints would be deleted with the old ones.
+        self.uncollected = list(fleet.uncollected)
+        self.forgotten = deque(fleet.forgotten, _FORGOTTEN_NAMES)
+        self._retry_at = -inf
+
+    def refusal(self, job: Job) -> str | None:
+        """A launch that expects to resume must not start afresh."""
+        if job.latest == JobRecord() and xxh3_64_intdigest(job.name.encode()) in self.forgotten:
+            return "its checkpoints were deleted under ended_jobs_kept; take a new name"
+        return None
+
+    def noted_in(self, fleet: FleetRecord) -> FleetRecord:
+        return replace(fleet, uncollected=tuple(self.uncollected), forgotten=tuple(self.forgotten))
+
+    def revive(self, name: str, now: float, control_interval: float) -> Job | None:
+        if name not in self.archive:
+            return None
+        job = Job(name, self._record(name), now, control_interval)
+        job.archived = True
+        del self.archive[name]
+        return job
+
+    def expire(self, jobs: dict[str, Job], busy: Container[Job], batch: Batch) -> None:
+        """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
+        ended = [job for job in jobs.values() if (job.number or job.cancelled) and not job.live]
+        ended.sort(key=lambda job: job.latest.serial, reverse=True)
+        whole = min(WHOLE_ENDED_JOBS, self._most_kept or WHOLE_ENDED_JOBS)
+        for job in reversed(ended[whole:]):
+            if job.saved is job.latest and not (job.request or job.behind or job in busy):
+                record = replace(job.saved, checkpoints=job.saved.checkpoints[-1:])
+                self.archive[job.name] = batch.archive(job.name, record)
+                del jobs[job.name]
+        if self._most_kept is not None:
+            surplus = len(self.archive) + min(len(ended), whole) - self._most_kept
+            room = _MAX_UNCOLLECTED - len(self.uncollected)
+            for name in list(islice(self.archive, max(0, min(surplus, room)))):
+                del self.archive[name]
+                self.uncollected.append(name)
+                self.forgotten.append(xxh3_64_intdigest(name.encode()))
+                batch.forget(name)
+
+    def retries(self, now: float) -> list[Collect]:
+        """Call only while all that has been expired is saved."""
+        if now < self._retry_at:
+            return []
+        self._retry_at = now + _RETRY_S
+        return [Collect(name, ()) for name in self.uncollected]
+
+    def _record(self, name: str) -> JobRecord:
+        return records.decode(records.archive_key(name), self.archive[name], JobRecord)

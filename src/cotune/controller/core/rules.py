@@ -1,0 +1,66 @@
+"""What no policy may overrule: no harm, owners' limits and modes, pins, freezes and links' caps."""
+
+from msgspec.structs import replace
+
+from cotune.controller.core.job import Job
+from cotune.core.configuration import Reason, Setting
+from cotune.core.jobs import JobSpec
+from cotune.tuning.policy import Decision
+
+# A risky setting is ended after this long, so that checkpoints go on.
+LONGEST_TRIAL_S = 300.0
+
+
+def within_limits(
+    now: float, decision: Decision, job: Job, spec: JobSpec, frozen: bool
+) -> Decision:
+    """The decision, with a setting that the owner and the operator allow, and that does no harm."""
+    newest = job.newest
+    if forced := _forced(now, job, spec, frozen) or _objection(decision, job, spec):
+        setting, reason = forced
+        if not (newest and newest.setting == decision.setting == setting) or decision.risky:
+            decision = Decision(job.name, setting, decision.grant, reason)
+    warrant = "pin" if decision.setting == job.pinned else decision.warrant
+    strays = spec.needs_evidence(decision.setting) if newest else decision.setting != spec.default
+    return replace(decision, warrant=warrant if strays else None)
+
+
+def _forced(now: float, job: Job, spec: JobSpec, frozen: bool) -> tuple[Setting, Reason] | None:
+    """The setting that a job must have, whatever the policy wants."""
+    if job.pinned in spec.offered:
+        return job.pinned, Reason("pinned", f"an operator pinned the job at {job.pinned}")
+    if spec.mode != "full":
+        return spec.default, Reason("mode", f"in mode {spec.mode} the job keeps its own setting")
+    # A trial publishes no checkpoint, so it must not stay in place.
+    if job.newest and job.newest.risky:
+        if frozen:
+            return _safe(job.proven, spec), Reason(
+                "frozen", "tuning is frozen, which ends the trial"
+            )
+        if job.on_trial_s(now) > LONGEST_TRIAL_S:
+            return _safe(job.proven, spec), Reason("overdue", "the trial held checkpoints back")
+    return None
+
+
+def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Reason] | None:
+    """What a job runs instead, if a policy may not give it this setting."""
+    wanted, held = decision.setting, job.newest.setting if job.newest else None
+    if wanted not in spec.offered:
+        return _safe(held, spec), Reason("limits", f"{wanted} is outside the owner's limits")
+    if decision.warrant == "rival":
+        return None
+    if decision.warrant != "evidence":
+        if held is None and wanted != spec.default:
+            return spec.default, Reason("opening", "a job starts from its owner's recipe")
+        if spec.needs_evidence(wanted):
+            return _safe(held, spec), Reason("harm", f"nothing shows that {wanted} does no harm")
+    largest = job.spoilage.largest_accumulation(spec.default.accumulation)
+    if wanted.accumulation > largest:
+        fitting = (s for s in spec.harmless if s.bits == wanted.bits and s.accumulation <= largest)
+        why = Reason("spoilage", f"bad micro-batches would spoil too many steps at {wanted}")
+        return _safe(max(fitting, default=None), spec), why
+    return None
+
+
+def _safe(setting: Setting | None, spec: JobSpec) -> Setting:
+    return setting if setting in spec.offered and not spec.needs_evidence(setting) else spec.default

@@ -1,0 +1,236 @@
+"""What an operator sees of the fleet and of one job."""
+
+from collections.abc import Iterable
+from math import isfinite
+from typing import Literal, get_args
+
+from msgspec import Struct
+
+from cotune.controller.core.commands import unknown_job
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.job import Job
+from cotune.controller.core.links import is_on
+from cotune.controller.core.trace import Span
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
+from cotune.core.errors import InputError
+from cotune.core.jobs import Mode
+from cotune.tuning.policy import Assessment
+
+JobState = Literal[
+    "running",
+    "starting",
+    "waiting-for-cap",
+    "waiting-for-copy",
+    "restarting",
+    "out-of-reach",
+    "ledger-behind",
+    "forked",
+    JobOutcome,
+]
+ENDED: tuple[JobOutcome, ...] = get_args(JobOutcome)
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    state: JobState
+    # Why it failed.
+    failure: str | None
+    workers: int
+    pods: tuple[int, ...]
+    mode: Mode | None
+    generation: int
+    step: int
+    step_s: float | None
+    # The mean over the last few steps. JSON has no NaN, so divergence is told apart.
+    loss: float | None
+    diverged: bool
+    target_loss: float | None
+    current: Configuration | None
+    pending: Configuration | None
+    pinned: Setting | None
+    # The steps of the kept checkpoints, oldest first.
+    checkpoints: tuple[int, ...]
+    silent_s: float
+
+
+class LinkStatus(Struct, frozen=True, kw_only=True):
+    pod: int
+    capacity: float
+    fleet_cap: float | None
+    # The sum of the jobs' ceilings.
+    granted: float
+    monitor: Literal["none", "fresh", "stale"]
+    # Shares of the capacity, from the monitor's last sample.
+    load: float | None
+    fleet_load: float | None
+
+
+class FleetStatus(Struct, frozen=True, kw_only=True):
+    policy: str
+    frozen: bool
+    jobs: tuple[JobStatus, ...]
+    links: tuple[LinkStatus, ...]
+    # Jobs that ended long ago. Each still has its last checkpoint.
+    archived: tuple[str, ...]
+
+
+class Choice(Struct, frozen=True):
+    """An entry of the job's log, without the checkpoint's shards."""
+
+    number: int
+    kind: EntryKind
+    configuration: Configuration
+    checkpoint_step: int | None
+
+
+class Steps(Struct, frozen=True, kw_only=True):
+    """One step, or the mean loss and worst codec error of several in a row."""
+
+    generation: int
+    first: int
+    last: int
+    setting: Setting
+    loss: float | None
+    diverged: bool
+    learning_rate: float | None
+    codec_error: float | None
+    skipped: int
+    step_s: float
+
+
+class Explanation(Struct, frozen=True, kw_only=True):
+    job: JobStatus
+    steps: tuple[Steps, ...]
+    entries: tuple[Choice, ...]
+    # The policy's present view: what it prefers, what that beats, and what is ruled out.
+    assessments: tuple[Assessment, ...]
+
+
+_LOSS_STEPS = 10
+
+
+def fleet_status(controller: Controller, now: float) -> FleetStatus:
+    return FleetStatus(
+        policy=controller.fleet.policy,
+        frozen=controller.tuner.frozen,
+        jobs=tuple(job_status(job, now) for _, job in sorted(controller.jobs.items())),
+        links=tuple(_link_status(controller, pod, now) for pod in controller.links.specs),
+        archived=tuple(controller.archived),
+    )
+
+
+def job_status(job: Job, now: float) -> JobStatus:
+    spec = job.saved.spec or (job.request.spec if job.request else None)
+    recent = job.trace.last_steps(_LOSS_STEPS)
+    losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
+    return JobStatus(
+        name=job.name,
+        state=_state(job, now),
+        failure=(job.ending and job.ending.why) or None,
+        workers=spec.workers if spec else 0,
+        pods=tuple(sorted(spec.pod_sizes)) if spec else (),
+        mode=spec.mode if spec else None,
+        generation=job.generation,
+        step=job.step,
+        step_s=recent[-1].seconds if recent else None,
+        loss=sum(losses) / len(losses) if losses else None,
+        diverged=bool(recent) and recent[-1].diverged,
+        target_loss=spec.target_loss if spec else None,
+        current=job.confirmed,
+        pending=job.pending if job.live else None,
+        pinned=job.pinned,
+        checkpoints=tuple(manifest.step for manifest in job.saved.checkpoints),
+        silent_s=now - job.progress.heard_at,
+    )
+
+
+def explain(
+    controller: Controller, now: float, name: str, first: int, last: int, log: Iterable[Entry]
+) -> Explanation:
+    """`log` is the job's kept entries, in order."""
+    job = find_job(controller, now, name)
+    entries = [entry for entry in log if entry.configuration.effective_step <= last]
+    # The last entry before the range is the one in force as the range begins.
+    earlier = [entry for entry in entries if entry.configuration.effective_step < first]
+    entries = [entry for entry in entries if entry not in earlier[:-1]]
+    return Explanation(
+        job=job_status(job, now),
+        steps=tuple(_steps(s) for s in job.trace.spans() if s.last >= first and s.first <= last),
+        entries=tuple(
+            Choice(e.number, e.kind, e.configuration, e.checkpoint.step if e.checkpoint else None)
+            for e in entries
+        ),
+        assessments=tuple(controller.tuner.policy.assess(name)) if job.admitted else (),
+    )
+
+
+def kept_checkpoint(controller: Controller, now: float, name: str, step: int | None) -> Manifest:
+    """The job's kept checkpoint of a step, or its newest."""
+    kept = find_job(controller, now, name).saved.checkpoints
+    if not kept:
+        raise InputError(f"job {name!r} has no acknowledged checkpoint")
+    for manifest in reversed(kept):
+        if step in (None, manifest.step):
+            return manifest
+    steps = ", ".join(str(manifest.step) for manifest in kept)
+    raise InputError(f"job {name!r} has no checkpoint of step {step}; it keeps steps {steps}")
+
+
+def find_job(controller: Controller, now: float, name: str) -> Job:
+    if job := controller.find(now, name):
+        return job
+    raise unknown_job(name, controller.jobs)
+
+
+def _state(job: Job, now: float) -> JobState:
+    if job.behind:
+        return "ledger-behind"
+    if job.cancelled:
+        return "cancelled"
+    if job.request and job.evicting:
+        return "waiting-for-copy"
+    if job.request:
+        return "waiting-for-cap" if job.opening else "starting"
+    if job.latest.entry is None:
+        return "forked" if job.latest.checkpoints else "starting"
+    if outcome := job.outcome:
+        return outcome
+    if job.in_touch and not job.running:
+        return "restarting"
+    silent = now - job.progress.heard_at > job.lease.silent_after_s
+    return "running" if job.running and not silent else "out-of-reach"
+
+
+def _steps(span: Span) -> Steps:
+    return Steps(
+        generation=span.generation,
+        first=span.first,
+        last=span.last,
+        setting=span.setting,
+        loss=None if span.diverged else span.loss,
+        diverged=span.diverged,
+        learning_rate=span.learning_rate,
+        codec_error=span.codec_error,
+        skipped=span.skipped,
+        step_s=span.seconds / span.steps,
+    )
+
+
+def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
+    links = controller.links
+    link, sample = links.specs[pod], links.samples.get(pod)
+    load = fleet_load = None
+    if sample:
+        room = sample.seconds * link.capacity
+        load = sample.total_bytes / room
+        fleet_load = None if sample.fleet_bytes is None else sample.fleet_bytes / room
+    return LinkStatus(
+        pod=pod,
+        capacity=link.capacity,
+        fleet_cap=link.fleet_cap,
+        granted=sum(job.granted for job in controller.jobs.values() if is_on(pod, job)),
+        monitor="none" if not link.monitored else "stale" if links.is_stale(now, pod) else "fresh",
+        load=load,
+        fleet_load=fleet_load,
+    )

@@ -1,0 +1,119 @@
+"""A job's steps as `explain` shows them, in bounded room.
+
+The newest steps are kept one by one. The whole run is kept in spans, which widen as it grows.
+"""
+
+from copy import copy
+from math import isfinite
+
+import msgspec
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement
+from cotune.core.messages import ORIGIN, Position
+
+RECENT_STEPS = 100
+MAX_SPANS = 128
+
+
+class Span(Struct, array_like=True, gc=False):
+    """Steps in a row. `generation`, `setting` and `learning_rate` are those of the last."""
+
+    generation: int
+    first: int
+    last: int
+    steps: int
+    setting: Setting
+    learning_rate: float | None
+    # The mean, which is NaN if any step's was.
+    loss: float | None
+    # The worst.
+    codec_error: float | None
+    skipped: int
+    seconds: float
+
+    def absorb(self, later: "Span") -> None:
+        steps = self.steps + later.steps
+        if self.loss is None:
+            self.loss = later.loss
+        elif later.loss is not None:
+            self.loss += (later.loss - self.loss) * later.steps / steps
+        if later.codec_error is not None:
+            self.codec_error = max(later.codec_error, self.codec_error or 0.0)
+        # A restart goes back, so a later step may have a lower number.
+        if later.generation != self.generation:
+            self.generation, self.first = later.generation, min(self.first, later.first)
+        self.last = max(self.last, later.last)
+        self.steps, self.setting, self.learning_rate = steps, later.setting, later.learning_rate
+        self.skipped += later.skipped
+        self.seconds += later.seconds
+
+    @property
+    def diverged(self) -> bool:
+        return self.loss is not None and not isfinite(self.loss)
+
+
+_pack = msgspec.msgpack.Encoder().encode
+_unpack = msgspec.msgpack.Decoder(Span).decode
+
+
+class Trace(Struct):
+    """Spans are held encoded, in a third of the memory."""
+
+    position: Position = ORIGIN
+    recent: list[bytes] = []
+    # Every step before `recent`, `width` to a span, of which the last is still `filling`.
+    earlier: list[bytes] = []
+    filling: Span | None = None
+    width: int = 1
+
+    def add(self, measurement: Measurement) -> None:
+        m, signals = measurement, measurement.signals
+        bits, error = m.setting.bits, None
+        for probed, probed_error in signals.codec_errors:
+            if probed == bits:
+                error = probed_error
+        self.append(
+            Span(
+                m.generation,
+                m.step,
+                m.step,
+                1,
+                m.setting,
+                signals.learning_rate,
+                signals.loss,
+                error,
+                int(m.skipped),
+                m.step_s,
+            )
+        )
+
+    def append(self, step: Span) -> None:
+        self.position = (step.generation, step.last)
+        self.recent.append(_pack(step))
+        if len(self.recent) > RECENT_STEPS:
+            self._age(_unpack(self.recent.pop(0)))
+
+    def last_steps(self, count: int = RECENT_STEPS) -> list[Span]:
+        return list(map(_unpack, self.recent[-count:]))
+
+    def spans(self) -> list[Span]:
+        """All of them, oldest first."""
+        filling = [copy(self.filling)] if self.filling else []
+        return [*map(_unpack, self.earlier), *filling, *self.last_steps()]
+
+    def _age(self, step: Span) -> None:
+        filling = self.filling
+        if filling and filling.steps < self.width:
+            filling.absorb(step)
+            return
+        self.filling = step
+        if filling:
+            self.earlier.append(_pack(filling))
+        if len(self.earlier) == MAX_SPANS:
+            spans = list(map(_unpack, self.earlier))
+            for left, right in zip(spans[::2], spans[1::2], strict=True):
+                left.absorb(right)
+            self.earlier = list(map(_pack, spans[::2]))
+            self.width *= 2

@@ -1,0 +1,155 @@
+"""Holds the policy: tells it of jobs and their steps, and vets what it decides."""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+from msgspec.structs import replace
+
+from cotune.controller.core.author import keeping, switches
+from cotune.controller.core.job import Job
+from cotune.controller.core.links import Links, lowered
+from cotune.controller.core.records import FleetRecord, Memory
+from cotune.controller.core.rules import within_limits
+from cotune.core.configuration import Reason
+from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.core.messages import GenerationRequest
+from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.policy import Decision, JobView, Policy
+
+_FROZEN = Reason("frozen", "tuning is frozen")
+_OBSERVED = Reason("share", "the number of jobs on its links changed")
+_CAPPED = Reason("fleet-cap", "the link's cap on the fleet must hold all of its jobs")
+
+
+class Tuner:
+    def __init__(
+        self,
+        now: float,
+        fleet: FleetSpec,
+        policy: Policy,
+        links: Links,
+        jobs: Mapping[str, Job],
+        shared: FleetRecord,
+    ) -> None:
+        self.policy = policy
+        self.frozen = shared.frozen
+        # The policy has chosen a setting, or lost a job, since its shared memory was last saved.
+        self.has_lesson = False
+        self._fleet, self._name = fleet, fleet.policy
+        self._links = links
+        self._jobs = jobs
+        if shared.memory and shared.policy == fleet.policy:
+            policy.restore_shared(now, shared.memory)
+        for job in jobs.values():
+            if job.holds_share and job.saved.spec:
+                self._admit(now, job, job.saved.spec)
+
+    @property
+    def has_jobs(self) -> bool:
+        return any(job.admitted for job in self._jobs.values())
+
+    def fleet_record(self) -> FleetRecord:
+        self.has_lesson = False
+        return FleetRecord(self.frozen, self._name, self.policy.shared_memory())
+
+    def memory(self, job: Job) -> Memory:
+        learned = self.policy.job_memory(job.name) if job.admitted else job.memory
+        return Memory(self._name, job.observed, learned or b"")
+
+    def release(self, now: float, job: Job) -> None:
+        if job.admitted:
+            job.memory, job.admitted = self.policy.job_memory(job.name), None
+            self.policy.retire(now, job.name)
+            self.has_lesson = True
+
+    def observe(self, now: float, job: Job, measurements: Iterable[Measurement]) -> None:
+        if not job.admitted and job.live and job.latest.spec:
+            self._admit(now, job, job.latest.spec)
+        for measurement in measurements:
+            if job.take_in(measurement) and job.admitted:
+                self.policy.observe_step(now, measurement)
+
+    def open_generation(self, now: float, job: Job, request: GenerationRequest) -> Decision:
+        if job.admitted != request.spec:
+            self.release(now, job)
+            self._admit(now, job, request.spec)
+        cause, newest = _cause(job, request), job.newest
+        if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
+            job.pinned = None  # Or the job would diverge again and again.
+        self.has_lesson |= newest is not None
+        step = job.checkpoint.step if job.checkpoint else 0
+        decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
+        if self.frozen and newest and cause != "diverged":
+            return keeping(newest, _FROZEN)
+        return decision
+
+    def plan(self, now: float) -> None:
+        """Set each job's `decision`."""
+        for job in self._jobs.values():
+            job.decision = None
+            if job.lapsed and not job.request:
+                self.release(now, job)
+        views = dict(_Views(self._jobs, self.frozen))
+        for decision in self.policy.plan(now, views):
+            view = views.get(decision.job)
+            if view is None or not view.changeable or view.spec.mode == "observe":
+                continue
+            job = self._jobs[decision.job]
+            allowed = within_limits(now, decision, job, view.spec, self.frozen)
+            held = allowed.risky and not view.current.risky and not job.has_fresh_checkpoint(now)
+            if not held:
+                job.decision = allowed
+                self.has_lesson |= switches(view.current, allowed)
+        self._overrule(now, views)
+
+    def correction(self, now: float, job: Job) -> Decision | None:
+        """The change that a job needs if its setting is one that it may not keep."""
+        spec, newest = job.latest.spec, job.newest
+        if not (job.changeable and spec and newest):
+            return None
+        decision = within_limits(now, keeping(newest, newest.reason), job, spec, self.frozen)
+        return decision if switches(newest, decision) else None
+
+    def _overrule(self, now: float, views: Mapping[str, JobView]) -> None:
+        equal = EqualGrants(self._fleet, (view.spec for view in views.values()))
+        for name, view in views.items():
+            job = self._jobs[name]
+            observed = view.changeable and view.spec.mode == "observe"
+            if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
+                job.decision = replace(keeping(view.current, _OBSERVED), grant=due)
+            job.decision = job.decision or self.correction(now, job)
+        for job, ceiling in self._links.cuts().items():
+            assert job.newest
+            decision = job.decision or keeping(job.newest, _CAPPED)
+            job.decision = replace(decision, grant=lowered(decision.grant, ceiling))
+
+    def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
+        self.policy.admit(now, spec, job.memory or None)
+        job.admitted, job.memory = spec, None
+
+
+class _Views(Mapping[str, JobView]):
+    """The jobs that the policy holds. A start seldom needs more than one of thousands."""
+
+    def __init__(self, jobs: Mapping[str, Job], frozen: bool) -> None:
+        self._jobs, self._frozen = jobs, frozen
+
+    def __getitem__(self, name: str) -> JobView:
+        job = self._jobs[name]
+        if not (job.admitted and job.live):
+            raise KeyError(name)
+        return job.view(self._frozen)
+
+    def __iter__(self) -> Iterator[str]:
+        return (name for name, job in self._jobs.items() if job.admitted and job.live)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+
+def _cause(job: Job, request: GenerationRequest) -> StartCause:
+    """A lead in a new process knows nothing of the generation before."""
+    recent = job.trace.last_steps(1)
+    if recent and recent[-1].diverged and recent[-1].generation == job.generation:
+        return "diverged"
+    return "lost-worker" if request.cause == "first" and job.generation else request.cause

@@ -1,0 +1,73 @@
+"""What goes into the controller besides reports, and what comes out of it."""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+from cotune.core.entries import Manifest
+from cotune.core.messages import Update
+from cotune.core.transactions import Transaction
+
+
+class Pin(Struct, frozen=True, tag=True):
+    """Hold a job at one setting; None hands it back to the tuner."""
+
+    job: str
+    setting: Setting | None
+
+
+class Cancel(Struct, frozen=True, tag=True):
+    job: str
+
+
+class Freeze(Struct, frozen=True, tag=True):
+    frozen: bool
+
+
+class Seed(Struct, frozen=True, tag=True):
+    """Make a new job begin from a checkpoint that has been copied for it."""
+
+    job: str
+    checkpoint: Manifest
+
+
+class Adopt(Struct, frozen=True, tag=True):
+    """Take a lead's word for an entry that the ledger has lost, as after restoring a backup."""
+
+    job: str
+
+
+Command: TypeAlias = Pin | Cancel | Freeze | Seed | Adopt
+
+
+class Send(Struct, frozen=True):
+    """To every lead of the job that is connected. It may be dropped."""
+
+    job: str
+    update: Update
+
+
+class Collect(Struct, frozen=True):
+    """Delete the job's checkpoints that are older than the newest of `keep`, and not in it.
+
+    With none kept, delete all, and then call `emptied`.
+    """
+
+    job: str
+    keep: tuple[Manifest, ...]
+
+
+class Done(Struct, frozen=True):
+    """The command given with this id is saved."""
+
+    id: int
+
+
+class StepDown(Struct, frozen=True):
+    """This controller no longer knows the ledger. Discard it, and campaign afresh."""
+
+    why: str
+
+
+Work: TypeAlias = Send | Transaction | Collect | Done | StepDown

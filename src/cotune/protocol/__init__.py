@@ -1,1 +1,0 @@
-"""State machines for rounds, the job lead, rejoining and pacing."""

@@ -1,0 +1,1 @@
+"""What outlasts a process: the ledger, how its replicas rejoin, and checkpoints."""

@@ -1,0 +1,205 @@
+"""A job's bucket at one endpoint.
+
+Requests travel over our own sockets, since a pacer must see each byte, and a transfer must end on
+silence, never on duration. Nothing but the ticket says where they go, or with which key.
+"""
+
+import asyncio
+import base64
+import contextlib
+import hashlib
+import html
+import io
+import re
+import socket
+import time
+from collections.abc import AsyncIterator, Mapping
+from email.utils import mktime_tz, parsedate_tz
+from http import HTTPStatus
+from typing import Any, Protocol
+from urllib.parse import quote, urlencode
+
+import aiohttp
+import yarl
+
+from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints.failures import Failure, Final, Full, WrongClock
+from cotune.storage.checkpoints.signing import signed_headers
+from cotune.transport.tcp import limit_unsent
+
+CONNECT_TIMEOUT_S = 3.0
+SILENCE_S = 20.0
+REQUEST_OVERHEAD_BYTES = 1024
+
+_PIECE_BYTES = 1 << 20
+_PACED_PIECE_BYTES = 16 << 10
+# Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
+_UNSENT_BYTES = 16 << 10
+_KEYS_AT_ONCE = 1000
+_CLOCK_SLACK_S = 60.0
+# A message may quote a name, so only phrases count there.
+_FULL_CODE = re.compile("quota|storagefull|insufficientstorage", re.IGNORECASE)
+_FULL_MESSAGE = re.compile("no space left|kind: storagefull|quota is reached", re.IGNORECASE)
+_PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
+_PASSING_CODES = ("RequestTimeout", "IncompleteBody")
+_CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
+
+
+class Pacer(Protocol):
+    @property
+    def quantum(self) -> int:
+        """The most bytes that may cross at once."""
+
+    async def spend(self, nbytes: int, /) -> None:
+        """Wait until this many bytes may cross the spine."""
+
+
+class Bucket:
+    def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
+        self.endpoint = endpoint
+        self._access, self._pacer, self._dscp = access, pacer, dscp
+        self._piece_bytes = _PACED_PIECE_BYTES if pacer else _PIECE_BYTES
+        # How far the endpoint's clock is ahead of ours.
+        self._ahead_s = 0.0
+
+    async def put(self, key: str, data: bytes) -> None:
+        async with asyncio.timeout(None) as silence:
+            headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
+            async with self._request("PUT", key, {}, headers, self._pace(data, silence)):
+                pass
+
+    async def byte_at(self, key: str, place: int) -> bytes:
+        async with self._request("GET", key, {}, {"Range": f"bytes={place}-{place}"}) as response:
+            return await response.read()
+
+    async def get(self, key: str) -> bytes:
+        data = io.BytesIO()
+        try:
+            async with self._request("GET", key) as response, asyncio.timeout(SILENCE_S) as silence:
+                async for chunk in response.content.iter_chunked(self._piece_bytes):
+                    data.write(chunk)
+                    await self._progress(len(chunk), silence)
+        except _CUT_OFF:
+            await self._raise_if_lost(key, data.tell())
+            raise
+        return data.getvalue()
+
+    async def list(self, prefix: str) -> list[str]:
+        keys, query = [], {"list-type": "2", "prefix": prefix}
+        while True:
+            page = await self._ask("GET", query)
+            keys += _fields("Key", page)
+            if not (tokens := _fields("NextContinuationToken", page)):
+                return keys
+            query["continuation-token"] = tokens[0]
+
+    async def delete(self, keys: tuple[str, ...]) -> None:
+        for first in range(0, len(keys), _KEYS_AT_ONCE):
+            names = map(html.escape, keys[first : first + _KEYS_AT_ONCE])
+            objects = "".join(f"<Object><Key>{name}</Key></Object>" for name in names)
+            body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
+            answer = await self._ask("POST", {"delete": ""}, body)
+            # Garage reports a key that another caller has just deleted.
+            if codes := set(_fields("Code", answer)) - {"NoSuchKey"}:
+                raise Failure(f"it kept some: {', '.join(sorted(codes))}")
+
+    async def _raise_if_lost(self, key: str, reached: int) -> None:
+        """Garage hangs up at a block that no node has. So may a bad network, but not each time."""
+        async with self._request("HEAD", key) as response:
+            size = int(response.headers.get("Content-Length", 0))
+        try:
+            # What was sent just before the hang-up may not have arrived.
+            for place in (reached, reached + 2 * _PIECE_BYTES):
+                await self.byte_at(key, min(place, size - 1))
+        except _CUT_OFF:
+            raise Final("no node that it can reach has all of its blocks") from None
+
+    async def _ask(self, method: str, query: Mapping[str, str], body: bytes = b"") -> str:
+        digest = base64.b64encode(hashlib.md5(body, usedforsecurity=False).digest()).decode()
+        await self._charge(len(body))
+        headers = {"Content-MD5": digest} if body else {}
+        async with self._request(method, "", query, headers, body or None) as response:
+            answer = await response.text(errors="replace")
+        await self._charge(len(answer))
+        return answer
+
+    @contextlib.asynccontextmanager
+    async def _request(
+        self,
+        method: str,
+        key: str,
+        query: Mapping[str, str] = {},
+        headers: Mapping[str, str] = {},
+        body: object = None,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        await self._charge(REQUEST_OVERHEAD_BYTES)
+        path = quote(f"{self._access.bucket}/{key}".rstrip("/"))
+        query_text = urlencode(sorted(query.items()), quote_via=quote)
+        url = yarl.URL(f"{self.endpoint}/{path}?{query_text}", encoded=True)
+        ahead_s = self._ahead_s
+        headers = {**headers, **signed_headers(self._access, method, url, time.time() + ahead_s)}
+        async with (
+            self._session() as session,
+            session.request(
+                method, url, headers=headers, data=body, allow_redirects=False
+            ) as reply,
+        ):
+            if date := parsedate_tz(reply.headers.get("Date", "")):
+                self._ahead_s = mktime_tz(date) - time.time()
+            if reply.status >= HTTPStatus.MULTIPLE_CHOICES:
+                failure = _failure(reply, await reply.text(errors="replace"))
+                if isinstance(failure, Final) and abs(self._ahead_s - ahead_s) > _CLOCK_SLACK_S:
+                    raise WrongClock(str(failure))
+                raise failure
+            yield reply
+
+    async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[memoryview]:
+        for start in range(0, len(data), self._piece_bytes):
+            piece = memoryview(data)[start : start + self._piece_bytes]
+            await self._progress(len(piece), silence)
+            yield piece
+
+    async def _progress(self, size: int, silence: asyncio.Timeout) -> None:
+        # Time spent waiting for the pacer is not the endpoint's silence.
+        silence.reschedule(None)
+        await self._charge(size)
+        silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+
+    async def _charge(self, size: int) -> None:
+        if self._pacer:
+            for start in range(0, size, _PACED_PIECE_BYTES):
+                await self._pacer.spend(min(_PACED_PIECE_BYTES, size - start))
+
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(socket_factory=self._socket),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
+            read_bufsize=self._piece_bytes,
+        )
+
+    def _socket(self, address_info: Any) -> socket.socket:
+        family, kind, protocol, *_ = address_info
+        sock = socket.socket(family, kind, protocol)
+        if self._dscp and family == socket.AF_INET:
+            sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, self._dscp << 2)
+        if self._pacer:
+            limit_unsent(sock, _UNSENT_BYTES)
+            # The store sends as much as this buffer holds before the pacer has seen any of it.
+            if (quantum := self._pacer.quantum) < _PIECE_BYTES:
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(quantum, _UNSENT_BYTES))
+        return sock
+
+
+def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
+    status, code = response.status, "".join(_fields("Code", text))
+    message = "".join(_fields("Message", text))
+    full = _FULL_CODE.search(code) or _FULL_MESSAGE.search(message)
+    if full or status == HTTPStatus.INSUFFICIENT_STORAGE:
+        return Full("the store's disk is full")
+    passing = status >= 500 or status in _PASSING_STATUSES or code in _PASSING_CODES
+    why = message.partition(": [")[0][:200] or code or response.reason
+    return (Failure if passing else Final)(f"{status} {why}")
+
+
+def _fields(name: str, xml: str) -> list[str]:
+    return [html.unescape(text) for text in re.findall(f"<{name}>([^<]*)</{name}>", xml)]

@@ -1,0 +1,182 @@
+"""One job's checkpoints. An object's name holds its hash, so it is never rewritten differently."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import re
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+import aiohttp
+import xxhash
+
+from cotune.core.entries import Manifest, Shard
+from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints.bucket import Bucket, Pacer
+from cotune.storage.checkpoints.failures import (
+    Corrupt,
+    Failure,
+    Final,
+    Full,
+    StoreError,
+    StoreRefused,
+    WrongClock,
+)
+from cotune.storage.checkpoints.witnesses import Witnesses, block_names
+
+# How long to keep trying while every endpoint fails; enough for a store node to return and heal.
+PATIENCE_S = 120.0
+# How long most endpoints must repeat a final answer, in case a node has only just returned.
+GRACE_S = 10.0
+
+_FIRST_PAUSE_S = 0.1
+_LONGEST_PAUSE_S = 2.0
+_WARN_EVERY_S = 30.0
+_FOLDER = "checkpoints-v1"
+_NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[^/]+$")
+_SYNCED = ".synced"
+
+T = TypeVar("T")
+# A generation and a step.
+Position = tuple[int, int]
+
+_log = logging.getLogger(__name__)
+
+
+class Store:
+    """Tries every endpoint, again and again, until patience runs out or waiting is no cure.
+
+    Give it the job's `pacer` if the store is across the spine.
+    """
+
+    def __init__(
+        self,
+        access: StoreAccess,
+        pacer: Pacer | None = None,
+        dscp: int = 0,
+        patience: float = PATIENCE_S,
+    ) -> None:
+        self._folder = access.prefix + _FOLDER
+        self._patience = patience
+        self._buckets = [Bucket(access, endpoint, pacer, dscp) for endpoint in access.endpoints]
+        self._witnesses = Witnesses(access, pacer, dscp) if access.is_garage else None
+        # Spreads a job's ranks over the endpoints. The global generator is the user's.
+        random.Random().shuffle(self._buckets)
+
+    async def put(self, generation: int, step: int, data: bytes) -> Shard:
+        """Return once it lies whole on two disks, or another S3 service says that it holds it."""
+        digest = await _digest(data)
+        shard = Shard(f"{self._folder}/{generation}/{step}/{digest}", len(data), digest)
+        naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
+
+        async def put_durably(bucket: Bucket) -> None:
+            try:
+                await bucket.put(shard.key, data)
+            except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
+                # An endpoint may hang up on a large body that it refuses. With none, it says why.
+                await bucket.put(shard.key + _SYNCED, b"")
+                raise
+            # Garage's database syncs a commit's last page only with the next commit, so a power cut
+            # could undo the newest write of all. Let that be one that nobody needs.
+            await bucket.put(shard.key + _SYNCED, b"")
+            if self._witnesses and naming and (names := await naming):
+                await self._witnesses.prove(names)
+            elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
+                raise Failure("it could not read back what it acknowledged")
+
+        await self._anywhere(f"save {shard.key}", put_durably)
+        return shard
+
+    async def check(self) -> None:
+        """Raise unless the key may write and read. Generation and step 0 are no checkpoint's."""
+        await self.get(await self.put(0, 0, b"cotune"))
+        await self.discard(lambda position: position == (0, 0))
+
+    async def get(self, shard: Shard) -> bytes:
+        """The very bytes that were put. A missing or corrupt copy is passed over for another."""
+
+        async def get_verified(bucket: Bucket) -> bytes:
+            data = await bucket.get(shard.key)
+            if not await is_intact(shard, data):
+                raise Corrupt("its copy is corrupt")
+            return data
+
+        return await self._anywhere(f"read {shard.key}", get_verified)
+
+    async def collect(self, keep: Iterable[Manifest]) -> None:
+        """Delete all else that is older than the newest of `keep`, or everything if it is empty.
+
+        Anything newer may be an upload that is about to be acknowledged.
+        """
+        kept = {(manifest.generation, manifest.step) for manifest in keep}
+        newest = max(kept, default=(math.inf, 0))
+        await self._delete(lambda position: position < newest and position not in kept)
+
+    async def discard(self, abandoned: Callable[[Position], bool]) -> None:
+        """Try once to delete uploads that can never be acknowledged. Collection is the backstop."""
+        with contextlib.suppress(StoreError):
+            await self._delete(abandoned, patient=False)
+
+    async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
+        """Copy another job's checkpoint into this job's bucket, one shard at a time."""
+        shards = [
+            await self.put(generation, manifest.step, await source.get(shard))
+            for shard in manifest.shards
+        ]
+        return Manifest(generation, manifest.step, tuple(shards))
+
+    async def _delete(self, doomed: Callable[[Position], bool], patient: bool = True) -> None:
+        keys = await self._anywhere("list checkpoints", lambda b: b.list(self._folder), patient)
+        names = filter(None, map(_NAME.search, keys))
+        if old := tuple(name.string for name in names if doomed((int(name[1]), int(name[2])))):
+            await self._anywhere("delete old checkpoints", lambda b: b.delete(old), patient)
+
+    async def _anywhere(
+        self, action: str, attempt: Callable[[Bucket], Awaitable[T]], patient: bool = True
+    ) -> T:
+        clock, patience = asyncio.get_running_loop().time, self._patience if patient else 0.0
+        pause, warn_at = _FIRST_PAUSE_S, clock() + _WARN_EVERY_S
+        deadline = refused_until = math.inf
+        while True:
+            failures: dict[str, Failure] = {}
+            for bucket in tuple(self._buckets):
+                try:
+                    with contextlib.suppress(WrongClock):
+                        return await attempt(bucket)
+                    return await attempt(bucket)
+                except Failure as failure:
+                    failures[bucket.endpoint] = failure
+                except (OSError, aiohttp.ClientError) as error:
+                    failures[bucket.endpoint] = Failure(str(error) or "it fell silent")
+                self._buckets.remove(bucket)
+                self._buckets.append(bucket)
+            answers, kinds = _summarise(failures), set(map(type, failures.values()))
+            refused = 2 * sum(isinstance(why, Final) for why in failures.values()) > len(failures)
+            refused_until = min(refused_until, clock() + GRACE_S) if refused else math.inf
+            deadline = min(deadline, clock() + patience)
+            if clock() >= refused_until or kinds == {Corrupt}:
+                raise StoreRefused(f"cannot {action}: {answers}")
+            if clock() >= deadline or Full in kinds:
+                raise StoreError(f"cannot {action}: {answers}")
+            if clock() >= warn_at:
+                warn_at = clock() + _WARN_EVERY_S
+                _log.warning("still trying to %s: %s", action, answers)
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, _LONGEST_PAUSE_S)
+
+
+async def is_intact(shard: Shard, data: bytes) -> bool:
+    return len(data) == shard.size and await _digest(data) == shard.digest
+
+
+def _summarise(failures: dict[str, Failure]) -> str:
+    endpoints: dict[str, list[str]] = {}
+    for endpoint, why in sorted(failures.items()):
+        endpoints.setdefault(str(why), []).append(endpoint)
+    return "; ".join(f"{', '.join(where)}: {why}" for why, where in endpoints.items())
+
+
+async def _digest(data: bytes) -> str:
+    return await asyncio.to_thread(xxhash.xxh3_128_hexdigest, data)

@@ -1,0 +1,78 @@
+"""The one key that says who leads. Every write compares it and moves it on.
+
+That makes it three things: a fence against a deposed leader, a heartbeat, and a sequence number
+by which a write that timed out can be sent again and still be applied once.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+from aetcd import rpc
+from msgspec import Struct
+
+from cotune.core.errors import CotuneError
+from cotune.storage.ledger.members import Members, Point
+
+LEDGER_FORMAT = 1
+DATA_PREFIX = b"data/"
+
+_SEAT_KEY = b"seat"
+
+
+class Seat(Struct, frozen=True):
+    format: int
+    replica: int
+    # Random, and new with each term.
+    token: str
+    sequence: int
+
+    def next(self) -> "Seat":
+        return msgspec.structs.replace(self, sequence=self.sequence + 1)
+
+
+async def read_seat(members: Members) -> Seat | None:
+    return _decode(await members.range(key=_SEAT_KEY))
+
+
+async def move_seat(
+    members: Members, old: Seat | None, new: Seat, changes: Mapping[str, bytes | None]
+) -> tuple[Point, Seat | None]:
+    """Write `new` and `changes` (None deletes) if the seat is `old`; return what it is now."""
+    response = await members.transact(
+        rpc.TxnRequest(
+            compare=[_seat_is(old)],
+            success=[
+                _change(_SEAT_KEY, msgspec.json.encode(new)),
+                *(_change(DATA_PREFIX + key.encode(), value) for key, value in changes.items()),
+            ],
+            failure=[rpc.RequestOp(request_range=rpc.RangeRequest(key=_SEAT_KEY))],
+        )
+    )
+    seat = new if response.succeeded else _decode(response.responses[0].response_range)
+    return Point.of(response), seat
+
+
+def data_key(item: Any) -> str:
+    return str(item.key.removeprefix(DATA_PREFIX), "utf-8")
+
+
+def _seat_is(seat: Seat | None) -> Any:
+    if seat is None:
+        return rpc.Compare(key=_SEAT_KEY, target=rpc.Compare.VERSION, version=0)
+    return rpc.Compare(key=_SEAT_KEY, target=rpc.Compare.VALUE, value=msgspec.json.encode(seat))
+
+
+def _change(key: bytes, value: bytes | None) -> Any:
+    if value is None:
+        return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
+    return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+def _decode(response: Any) -> Seat | None:
+    if not response.kvs:
+        return None
+    fields = msgspec.json.decode(response.kvs[0].value)
+    if fields["format"] != LEDGER_FORMAT:
+        raise CotuneError(f"the ledger has format {fields['format']}; this reads {LEDGER_FORMAT}")
+    return Seat(**fields)

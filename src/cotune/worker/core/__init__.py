@@ -1,0 +1,1 @@
+"""State machines for a job's rounds, generations and lead."""

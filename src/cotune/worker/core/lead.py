@@ -1,0 +1,390 @@
+"""The job lead's side of the configuration protocol.
+
+One `Lead` lasts as long as the process of rank 0, through any number of generations:
+
+    request_generation -> Begin
+    for each step s:  snapshot_due(s), announce(s + 1), then committed(measurement of s)
+    finish -> Stop, or end_generation and request the next
+
+Beside that, call `connected` whenever a controller replica takes the lead, `receive` with what it
+sends, and `tick` about once a control interval. Each call returns the work to do, in order.
+"""
+
+from collections.abc import Sequence
+from math import inf, isfinite
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.entries import Ending, Entry, Manifest
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.core.messages import (
+    KEEPALIVE_S,
+    LEDGER_BEHIND,
+    MAX_TEXT,
+    REPORT_GAP,
+    GenerationRequest,
+    Report,
+    Update,
+)
+from cotune.worker.core.backlog import Backlog
+from cotune.worker.core.snapshots import Snapshots, first_wait
+
+# A job never goes back past a published snapshot, so this many healthy steps must follow it first.
+HEALTHY_STEPS = 3
+UNLIMITED = Grant(ceiling=1e15, floor=1e15)
+
+
+class Begin(Struct, frozen=True):
+    """Restore `checkpoint`, then run the configuration's effective step, which is announced."""
+
+    configuration: Configuration
+    checkpoint: Manifest | None
+
+
+class Cut(Struct, frozen=True):
+    """Obey this lower grant now, and until `version` or a later one is in force."""
+
+    version: int
+    grant: Grant
+
+
+class Acknowledged(Struct, frozen=True):
+    checkpoint: Manifest
+
+
+class Stop(Struct, frozen=True):
+    """The job is over for this lead. Codes: finished, cancelled, fenced, refused."""
+
+    reason: Reason
+
+
+class Alarm(Struct, frozen=True):
+    """The controller contradicts what this lead has seen saved. Log it; training goes on."""
+
+    reason: Reason
+
+
+# A `Report` is to be sent to the leading replica, or dropped if there is none.
+Work: TypeAlias = Report | Begin | Cut | Acknowledged | Stop | Alarm
+
+
+class Lead:
+    def __init__(self, control_interval: float) -> None:
+        self._interval = control_interval
+        self._backlog = Backlog()
+        self._reported_at = self._kept_alive_at = -inf
+        self._phase: Literal["running", "between", "finished"] = "between"
+        self._ending: Ending | None = None
+        self._stopped = False
+        self._alarmed: Reason | None = None
+        self._spec: JobSpec | None = None
+        self._request: GenerationRequest | None = None
+        # The newest entry seen. Its number never decreases.
+        self._entry: Entry | None = None
+        self._generation = self._left = 0
+        # Of all the requests that it has made.
+        self._tokens: set[int | None] = set()
+        # The newest step whose configuration is final, and that configuration.
+        self._announced = 0
+        self._in_force: Configuration | None = None
+        # The newest version taken: `_in_force`, or one whose step is still to come.
+        self._taken: Configuration | None = None
+        self._missed = False
+        self._committed_version = 0
+        self._committed_setting: Setting | None = None
+        self._cut_version = 0
+        self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
+
+    @property
+    def unsaved_measurements(self) -> int:
+        return len(self._backlog)
+
+    @property
+    def would_repeat_setting(self) -> bool:
+        """Whether a restart now would begin with a pending version that keeps the setting.
+
+        So a diverged job runs on while this holds: a few wasted steps, and no second divergence.
+        """
+        newest = self._entry.configuration if self._entry else None
+        if newest is None or newest.version <= self._committed_version:
+            return False
+        return newest.setting == self._committed_setting
+
+    @property
+    def weights_in_doubt(self) -> bool:
+        """If training ends now, its last snapshot will not be published."""
+        return self._snapshots.in_doubt
+
+    @property
+    def checkpoint_step(self) -> int:
+        """Of the newest acknowledged checkpoint; 0 if there is none."""
+        return _checkpoint_step(self._entry) if self._entry else 0
+
+    @property
+    def holds_generation(self) -> bool:
+        """Whether the ledger, as far as is known, has the job live in this lead's generation."""
+        known = self._entry.configuration.generation if self._entry else None
+        return known == self._generation and not self._stopped
+
+    @property
+    def _witnessed(self) -> int:
+        return self._entry.number if self._entry else 0
+
+    def request_generation(
+        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
+    ) -> list[Work]:
+        """Call only with every rank gathered and out of the old generation.
+
+        `token` is random, and `after` is the newest generation that any rank has been in.
+        """
+        self._leave_generation()
+        self._spec, self._left = spec, max(self._left, after)
+        self._tokens.add(token)
+        known = self._entry.configuration.generation if self._entry else 0
+        self._request = GenerationRequest(max(known, after), token, spec, cause)
+        return self._report(now)
+
+    def inherit(self, setbacks: Sequence[Measurement]) -> None:
+        """Steps that went wrong under a lead that may have died before a controller heard."""
+        if setbacks and setbacks[-1].generation > max(self._generation, self._left):
+            self._backlog.unsent.extend(setbacks)
+            self._left, self._committed_version = setbacks[-1].generation, setbacks[-1].version
+
+    def end_generation(self, now: float) -> list[Work]:
+        """A worker was lost. This also withdraws a request that has not been answered."""
+        self._leave_generation()
+        return self._report(now)
+
+    def announce(self, step: int) -> Configuration:
+        """The configuration of `step`, to go out with the commit before it. It is now final."""
+        taken, in_force = self._taken, self._in_force
+        if taken is None or in_force is None or not 0 <= step - self._announced <= 1:
+            raise AssertionError(f"step {step} announced after step {self._announced}")
+        self._announced = step
+        if taken.effective_step == step:
+            self._in_force = in_force = taken
+        if in_force.risky:
+            self._snapshots.risky_step = step
+        return in_force
+
+    def committed(self, now: float, measurement: Measurement) -> list[Work]:
+        self._backlog.unsent.append(measurement)
+        snapshots = self._snapshots
+        snapshots.committed_step = measurement.step
+        urgent = measurement.version > self._committed_version
+        if urgent:
+            self._committed_version = measurement.version
+            self._committed_setting = measurement.setting
+        loss = measurement.signals.loss
+        snapshots.in_doubt = measurement.skipped if loss is None else not isfinite(loss)
+        if measurement.skipped or snapshots.in_doubt:
+            urgent |= snapshots.unhealthy_step < measurement.step - 1
+            snapshots.unhealthy_step = measurement.step
+        urgent |= self._phase == "running" and snapshots.publish(finished=False)
+        if urgent or now - self._reported_at >= REPORT_GAP * self._interval:
+            return self._report(now)
+        return []
+
+    def snapshot_due(self, now: float, step: int, every: float) -> bool:
+        """Whether to snapshot the state after `step`. If so, `uploaded` must follow."""
+        return self._snapshots.due(now, step, every)
+
+    def uploaded(self, now: float, manifest: Manifest | None) -> list[Work]:
+        """The store holds all of a snapshot. None: the upload failed."""
+        if self._phase == "between" or (manifest and manifest.generation != self._generation):
+            return []
+        if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
+            return []
+        self._snapshots.uploaded(manifest)
+        return self._report(now) if self._snapshots.publish(self._phase == "finished") else []
+
+    def finish(self, now: float, ending: Ending) -> list[Work]:
+        """The job is over. `Stop` follows once the ledger has recorded that."""
+        if self._phase == "running" and ending.outcome != "failed":
+            self._snapshots.publish(finished=True)
+        self._phase, self._request = "finished", None
+        self._ending = replace(ending, why=ending.why[:MAX_TEXT])
+        return self._report(now)
+
+    def connected(self, now: float) -> list[Work]:
+        self._backlog.rewind()
+        return self._report(now)
+
+    def tick(self, now: float, whole: bool = True) -> list[Work]:
+        """Repeats whatever has gone unanswered. `whole`: no rank is known to be away."""
+        waiting = self._request or self._missed or self._phase == "finished"
+        unsent = self._backlog.unsent or self._snapshots.published
+        if (waiting or unsent) and now - self._reported_at >= self._interval:
+            return self._report(now)
+        quiet_s = now - max(self._reported_at, self._kept_alive_at)
+        if whole and self._phase == "running" and quiet_s >= KEEPALIVE_S and not unsent:
+            # It must not hold back the report of the step under way.
+            self._kept_alive_at = now
+            return self._report(self._reported_at)
+        return []
+
+    def receive(self, now: float, update: Update) -> list[Work]:
+        if self._stopped:
+            return []
+        if contradiction := self._contradiction(update):
+            testimony = Report(self._witnessed, entry=self._entry, spec=self._spec)
+            return [*self._alarm(Reason(LEDGER_BEHIND, contradiction)), testimony]
+        if refusal := update.refusal:
+            return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
+        if self._phase == "running" and update.evicted == self._generation:
+            text = "another lead has begun to start this job, and takes its place"
+            return self.end_generation(now) + self._stop(Reason("fenced", text))
+        self._backlog.forget(update.saved)
+        work: list[Work] = []
+        entry, known = update.entry, self._entry
+        if entry and (known is None or entry.number > known.number):
+            work += self._witness(now, entry, update.token)
+        if update.resend:
+            work += self.connected(now)
+        return work
+
+    def _contradiction(self, update: Update) -> str | None:
+        known, entry = self._entry, update.entry
+        if known is None:
+            return None
+        held = entry.number if entry else 0
+        # Being behind `known` proves nothing by itself: the update may just have been slow.
+        if held < update.heard_of <= known.number:
+            return f"this lead has seen entry {known.number}, but the controller holds {held}"
+        if entry is None or held < known.number:
+            return None
+        if held == known.number:
+            return None if entry == known else f"the controller holds another entry {held}"
+        old, new = known.configuration, entry.configuration
+        if new.generation < old.generation or new.version < old.version:
+            return f"entry {held} goes back on the generation or version of entry {known.number}"
+        if _checkpoint_step(entry) < _checkpoint_step(known):
+            return f"entry {held} goes back on the checkpoint of step {_checkpoint_step(known)}"
+        return None
+
+    def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
+        self._entry = entry
+        work: list[Work] = []
+        if entry.checkpoint and entry.checkpoint == self._snapshots.published:
+            work.append(Acknowledged(entry.checkpoint))
+            self._snapshots.published = None
+        generation = entry.configuration.generation
+        unwanted = self._phase == "between" and not (self._request and self._request.token == token)
+        if unwanted and token in self._tokens:
+            self._left = max(self._left, generation)
+        if self._request:
+            if token == self._request.token:
+                work.append(self._begin(now, entry))
+            else:
+                self._request = replace(self._request, after=max(self._request.after, generation))
+            return work + self._report(now)
+        if self._phase == "between":
+            return work
+        if generation > self._generation:
+            text = f"another lead has begun generation {generation} of this job"
+            return work + self._stop(Reason("fenced", text))
+        if entry.kind == "finish":
+            return work + self._stop(Reason("finished", "the job has finished"))
+        if self._phase == "running":
+            work += self._consider(now, entry.configuration)
+        return work
+
+    def _consider(self, now: float, offer: Configuration) -> list[Work]:
+        """Take a new version if its step is still to be announced; else report the miss."""
+        assert self._taken
+        if offer.version == self._taken.version:
+            return []
+        work: list[Work] = []
+        if offer.grant.ceiling < self._taken.grant.ceiling and offer.version > self._cut_version:
+            self._cut_version = offer.version
+            work.append(Cut(offer.version, offer.grant))
+        self._missed = offer.effective_step <= self._announced
+        if self._missed:
+            return work + self._report(now)
+        self._taken = offer
+        return work
+
+    def _begin(self, now: float, entry: Entry) -> Begin:
+        configuration = entry.configuration
+        # After a divergence, an early snapshot would only lie closer to the next one.
+        wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
+        self._request = None
+        self._phase = "running"
+        self._generation = configuration.generation
+        self._in_force = self._taken = configuration
+        self._announced = configuration.effective_step
+        self._snapshots = Snapshots(now, self._announced - 1, HEALTHY_STEPS, wait)
+        self.announce(self._announced)
+        return Begin(configuration, entry.checkpoint)
+
+    def _leave_generation(self) -> None:
+        self._phase, self._left = "between", max(self._left, self._generation)
+        self._request = None
+        self._missed = False
+
+    def _alarm(self, reason: Reason) -> list[Work]:
+        repeated, self._alarmed = reason == self._alarmed, reason
+        return [] if repeated else [Alarm(reason)]
+
+    def _stop(self, reason: Reason) -> list[Work]:
+        self._stopped = True
+        return [Stop(reason)]
+
+    def _report(self, now: float) -> list[Work]:
+        if self._stopped:
+            return []
+        self._reported_at = now
+        reports: list[Work] = []
+        more = True
+        while more:
+            follows, batch = self._backlog.next_batch()
+            more = bool(self._backlog.unsent)
+            reports.append(
+                Report(
+                    witnessed=self._witnessed,
+                    generation=self._generation,
+                    announced=self._announced,
+                    phase=self._phase,
+                    left=self._left,
+                    ending=self._ending,
+                    taken=self._taken.version if self._taken else 0,
+                    committed=self._committed_version,
+                    missed=self._missed,
+                    measurements=batch,
+                    follows=follows,
+                    more=more,
+                    request=self._request,
+                    checkpoint=self._snapshots.published,
+                )
+            )
+        return reports
+
+
+class SoloLead(Lead):
+    """Leads a job that has no controller: its own setting, no limit on rate, and no checkpoints."""
+
+    def request_generation(
+        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
+    ) -> list[Work]:
+        reason = Reason("no-controller", "the job's own setting, as it has no controller")
+        generation = max(self._generation, after) + 1
+        configuration = Configuration(spec.name, generation, 1, 1, spec.default, UNLIMITED, reason)
+        return [self._begin(now, Entry(generation, "generation", configuration))]
+
+    def snapshot_due(self, now: float, step: int, every: float) -> bool:
+        return False
+
+    def finish(self, now: float, ending: Ending) -> list[Work]:
+        return self._stop(Reason("finished", "the job has finished"))
+
+    def _report(self, now: float) -> list[Work]:
+        self._backlog.unsent.clear()
+        return []
+
+
+def _checkpoint_step(entry: Entry) -> int:
+    return entry.checkpoint.step if entry.checkpoint else 0

@@ -1,0 +1,200 @@
+"""One worker's side of the rounds of one generation.
+
+Votes go up a tree and the lead's verdict comes down it. A worker learns the configuration of step
+s + 1 only from the commit of step s, so all switch at the same step or do not step at all.
+A generation opens and closes with a round that trains nothing, in which all compare weights.
+
+Links may lose, repeat and reorder messages, provided that `relink` is called after a loss. A child
+is never ahead of its parent, through which it hears every verdict, and never more than one commit
+behind, as the next needs its vote. So the newest commit and abort are all that it can lack.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from cotune.core.configuration import Configuration, Grant, Stamp
+from cotune.worker.core.round_messages import Aborted, Committed, Cut, Objection, Ready, TreeMessage
+
+TALLY_TYPE = np.dtype("<f4")
+
+
+class Send(NamedTuple):
+    peers: Sequence[int]
+    message: TreeMessage
+
+
+class Obey(NamedTuple):
+    """Send within this grant from now on."""
+
+    version: int
+    grant: Grant
+
+
+class Sequel(NamedTuple):
+    """What the lead decides along with a commit."""
+
+    configuration: Configuration
+    snapshot: bool
+
+
+# In order. A verdict by itself is for this worker to carry out.
+Work = list[Send | Obey | Committed | Aborted]
+
+
+class Round:
+    """`decide` is given on the lead alone, and is called with each vote of all the workers."""
+
+    def __init__(
+        self,
+        configuration: Configuration,
+        parent: int | None,
+        children: Sequence[int],
+        decide: Callable[[Ready], Sequel | Objection] | None = None,
+    ) -> None:
+        self._parent = () if parent is None else (parent,)
+        self._children = tuple(children)
+        self._decide = decide
+        # Of the step in `stamp`. Neither ever goes back.
+        self.configuration = configuration
+        self.stamp = Stamp(
+            configuration.generation, configuration.effective_step - 1, 0, configuration.version
+        )
+        self.obeyed = Obey(configuration.version, configuration.grant)
+        # For `stamp` only: the votes by child (None is our own), and what we told the parent.
+        self._votes: dict[int | None, Ready] = {}
+        self._told: Ready | Objection | None = None
+        # The newest of each, for children that reconnect.
+        self._commit: Committed | None = None
+        self._abort: Aborted | None = None
+        self._cut: Cut | None = None
+
+    def ready(self, vote: Ready) -> Work:
+        """This worker holds the result, and will keep it until the verdict."""
+        return self._count(None, vote)
+
+    def object_to(self, stamp: Stamp, why: str) -> Work:
+        if stamp != self.stamp or isinstance(self._told, Objection):
+            return []
+        if self._decide:
+            return self._on_abort(Aborted(stamp, why))
+        return self._tell(Objection(stamp, why))
+
+    def receive(self, peer: int, message: TreeMessage) -> Work:
+        match message:
+            case Ready() if peer in self._children:
+                return self._count(peer, message)
+            case Objection() if peer in self._children:
+                return self.object_to(message.stamp, message.why)
+            case Committed() if peer in self._parent:
+                return self._on_commit(message)
+            case Aborted() if peer in self._parent:
+                return self._on_abort(message)
+            case Cut() if peer in self._parent:
+                return self.cut(message)
+        return []
+
+    def relink(self, peer: int) -> Work:
+        """The connection to `peer` was made again; anything sent before may be lost."""
+        lacking: tuple[TreeMessage | None, ...] = ()
+        if peer in self._children:
+            lacking = (self._commit, self._abort, self._cut)
+        elif peer in self._parent:
+            lacking = (self._told,)
+        return [Send((peer,), message) for message in lacking if message]
+
+    def cut(self, cut: Cut) -> Work:
+        """Sending less is always allowed, so a saved cut does not wait for its step."""
+        if cut.version <= self.obeyed.version or cut.grant.ceiling >= self.obeyed.grant.ceiling:
+            return []
+        self._cut = cut
+        return [Send(self._children, cut), *self._obey(cut.version, cut.grant)]
+
+    def _count(self, voter: int | None, vote: Ready) -> Work:
+        if vote.stamp != self.stamp or self._told:
+            return []
+        self._votes[voter] = vote
+        if len(self._votes) <= len(self._children):
+            return []
+        total = combine([self._votes[voter] for voter in (None, *self._children)])
+        if not self._decide:
+            return self._tell(total)
+        decision = self._decide(total)
+        if isinstance(decision, Objection):
+            return self.object_to(decision.stamp, decision.why)
+        following, snapshot = decision
+        commit = Committed(
+            total.stamp,
+            total.tally,
+            total.non_finite_ranks,
+            total.result_finite,
+            switch_to=None if following.version == self.stamp.version else following,
+            snapshot=snapshot,
+            offer=total.offer[1] if total.offer else b"",
+        )
+        return self._on_commit(commit)
+
+    def _tell(self, message: Ready | Objection) -> Work:
+        self._told = message
+        return [Send(self._parent, message)]
+
+    def _on_commit(self, commit: Committed) -> Work:
+        if commit.stamp != self.stamp:
+            return []
+        assert None in self._votes, f"{commit.stamp} was committed without this worker's vote"
+        self._commit = commit
+        self.configuration = following = commit.switch_to or self.configuration
+        self._move_to(
+            replace(self.stamp, step=self.stamp.step + 1, attempt=0, version=following.version)
+        )
+        work: Work = [Send(self._children, commit), commit]
+        work += self._obey(following.version, following.grant)
+        return work + self._carry_out_abort()
+
+    def _on_abort(self, abort: Aborted) -> Work:
+        if self._abort and abort.stamp <= self._abort.stamp:
+            return []
+        self._abort = abort
+        return self._carry_out_abort()
+
+    def _carry_out_abort(self) -> Work:
+        """An abort that overtook the commit of the step before waits for that commit."""
+        abort = self._abort
+        if not abort or abort.stamp.step != self.stamp.step:
+            return []
+        self._move_to(replace(self.stamp, attempt=abort.stamp.attempt + 1))
+        return [Send(self._children, abort), abort]
+
+    def _move_to(self, stamp: Stamp) -> None:
+        self.stamp = stamp
+        self._votes = {}
+        self._told = None
+
+    def _obey(self, version: int, grant: Grant) -> Work:
+        if version <= self.obeyed.version:
+            return []
+        self.obeyed = Obey(version, grant)
+        return [self.obeyed]
+
+
+def combine(votes: Sequence[Ready]) -> Ready:
+    """One vote that stands for all of these."""
+    if len(votes) == 1:
+        return votes[0]
+    tallies = np.frombuffer(b"".join(vote.tally for vote in votes), TALLY_TYPE)
+    with np.errstate(invalid="ignore", over="ignore"):  # A diverging job's tally is not finite.
+        tally = tallies.reshape(len(votes), -1).sum(axis=0) if tallies.size else tallies
+    return Ready(
+        votes[0].stamp,
+        votes[0].digest if len({vote.digest for vote in votes}) == 1 else None,
+        tally.tobytes(),
+        tuple(sorted(chain.from_iterable(vote.non_finite_ranks for vote in votes))),
+        all(vote.result_finite for vote in votes),
+        max(vote.compute_s for vote in votes),
+        max(vote.codec_s for vote in votes),
+        tuple(chain.from_iterable(vote.transfers for vote in votes)),
+        min((vote.offer for vote in votes if vote.offer), default=None),
+    )
