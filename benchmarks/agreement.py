@@ -19,8 +19,8 @@ from cotune.history.events import Event, StepMeasured
 from cotune.history.files import read_history
 from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
-from cotune.scenario.loading import load
-from cotune.simulator.simulation import simulate
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.simulation import simulate
 
 
 def figures(events: Sequence[Event]) -> dict[str, float | None]:

@@ -29,10 +29,10 @@ from cotune.collective.core.costs import WIRE_OVERHEAD, spine_bytes
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import LinkShape
-from cotune.testbed.tenants import Tenant
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import LinkShape
+from cotune.lab.testbed.tenants import Tenant
 
 FORK = multiprocessing.get_context("fork")
 WARM_UPS = 2

@@ -12,8 +12,8 @@ import time
 from pathlib import Path
 
 from cotune.cluster import issue_ticket
+from cotune.lab.rigs.cluster import Rig
 from cotune.storage.checkpoints import Store
-from tests.cluster.rig import Rig
 
 
 async def timed(work):

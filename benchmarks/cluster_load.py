@@ -25,8 +25,8 @@ from cotune.core.tickets import Address
 from cotune.history import events
 from cotune.history.check import check
 from cotune.history.files import HistoryWriter, read_history
-from cotune.replay.process import run_workers
-from cotune.scenario.loading import load
+from cotune.lab.replay.process import run_workers
+from cotune.lab.scenario.loading import load
 from cotune.storage.checkpoints import Store, StoreError
 from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement

@@ -13,8 +13,8 @@ import statistics
 import tempfile
 from pathlib import Path
 
-from tests.cluster.rig import Rig
-from tests.cluster.soak import EPISODES, soak_ledger, soak_store
+from cotune.lab.rigs.cluster import Rig
+from cotune.lab.rigs.soak import EPISODES, soak_ledger, soak_store
 
 
 def main():

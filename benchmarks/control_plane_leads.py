@@ -18,8 +18,8 @@ from cotune.core.entries import Ending, Manifest, Shard
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.core.messages import MONITOR, Report
-from cotune.scenario.cursor import Cursor, advance
-from cotune.scenario.recording_csv import read_recording
+from cotune.lab.scenario.cursor import Cursor, advance
+from cotune.lab.scenario.recording_csv import read_recording
 from cotune.transport.uplink import Uplink
 from cotune.worker.core.lead import Alarm, Begin, Lead, Stop
 

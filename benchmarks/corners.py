@@ -18,9 +18,9 @@ from typing import NamedTuple
 import numpy as np
 
 from cotune.core.configuration import Setting
-from cotune.scenario.generator import Table, write_toml
-from cotune.scenario.recording import Run
-from cotune.scenario.recording_csv import write_recording
+from cotune.lab.scenario.generator import Table, write_toml
+from cotune.lab.scenario.recording import Run
+from cotune.lab.scenario.recording_csv import write_recording
 
 ROWS = 60
 # Runs go on to this multiple of the progress that reaches the target.

@@ -19,7 +19,7 @@ from statistics import median
 
 import torch
 
-from cotune.workloads.catalogue import WORKLOADS
+from cotune.lab.workloads.catalogue import WORKLOADS
 
 MODELS = ("deep-lm", "wide-lm", "glyphs")
 MICRO_BATCHES_PER_CROSSING = (1.5e9 * 8 * 40 / 100e9) / 0.4

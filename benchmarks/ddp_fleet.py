@@ -11,11 +11,11 @@ import threading
 import time
 from pathlib import Path
 
-from cotune.scenario.loading import load
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import LinkShape
-from cotune.testbed.tenants import Tenant
+from cotune.lab.scenario.loading import load
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import LinkShape
+from cotune.lab.testbed.tenants import Tenant
 
 PEER = Path(__file__).with_name("ddp_peer.py")
 RENDEZVOUS_PORT = 7000

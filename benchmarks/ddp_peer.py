@@ -13,9 +13,9 @@ import torch.distributed as dist
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.nn.parallel import DistributedDataParallel
 
-from cotune.workloads.catalogue import find
-from cotune.workloads.emulation import shuffled
-from cotune.workloads.judge import Judge
+from cotune.lab.workloads.catalogue import find
+from cotune.lab.workloads.emulation import shuffled
+from cotune.lab.workloads.judge import Judge
 
 # PowerSGD fails on gloo with several buckets, whose callbacks start collectives in any order.
 ONE_BUCKET_MB = 1024

@@ -18,8 +18,8 @@ from statistics import fmean, geometric_mean
 from ddp_arena import LOADS, MODELS, shapes
 
 from cotune.codecs.ladder import wire_bits
-from cotune.scenario.recording_csv import read_recording
-from cotune.workloads.catalogue import WORKLOADS
+from cotune.lab.scenario.recording_csv import read_recording
+from cotune.lab.workloads.catalogue import WORKLOADS
 
 HERE = Path(__file__).parent
 GRID_FILE, WINNERS_FILE = HERE / "ddp_grid.jsonl", HERE / "ddp_winners.json"

@@ -18,10 +18,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from tests.explorer.exhaustive import Counterexample, visit
-from tests.explorer.round_model import RoundModel
-from tests.explorer.schedule import Outcome, explore
-from tests.explorer.switch_model import SwitchModel
+from cotune.lab.explorer.exhaustive import Counterexample, visit
+from cotune.lab.explorer.round_model import RoundModel
+from cotune.lab.explorer.schedule import Outcome, explore
+from cotune.lab.explorer.switch_model import SwitchModel
 
 MODELS = [
     (RoundModel, {"parents": [None, 0], "steps": 3, "faults": 3}),

@@ -22,9 +22,9 @@ from sharing import connect_pair
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.history.check.rates import BINDING_SHARE, BURST_INTERVALS
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import LinkShape
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import LinkShape
 
 CAPACITY = 12.5e6
 LOWEST, HIGHEST = 1e4, 1e7

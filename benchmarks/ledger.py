@@ -18,9 +18,9 @@ import time
 from pathlib import Path
 
 from cotune.core.transactions import Outcome, Transaction
+from cotune.lab.rigs.cluster import Rig, eventually
+from cotune.lab.rigs.scribe import saved_writes
 from cotune.storage.ledger import Ledger
-from tests.cluster.rig import Rig, eventually
-from tests.cluster.scribe import saved_writes
 
 JOBS = 400
 VALUE_BYTES = 512

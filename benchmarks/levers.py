@@ -23,9 +23,9 @@ from matplotlib.figure import Figure
 from msgspec.structs import replace
 
 from cotune.history.results.timeline import Timeline
-from cotune.scenario.generator import generate, write_toml
-from cotune.scenario.loading import load
-from cotune.simulator.simulation import simulate
+from cotune.lab.scenario.generator import generate, write_toml
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.policies import SEARCHES
 
 POLICIES = [*SEARCHES, "bandit", "best-fixed", "oracle"]

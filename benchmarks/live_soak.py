@@ -25,9 +25,9 @@ def role(process: psutil.Process) -> str | None:
         return process.name()
     if "cotune.cluster.node" in command:
         return command[-1].partition(":")[0]
-    if "cotune.testbed.monitor" in command:
+    if "cotune.lab.testbed.monitor" in command:
         return "monitor"
-    return "worker" if "cotune.testbed.fork_server" in command else None
+    return "worker" if "cotune.lab.testbed.fork_server" in command else None
 
 
 def disk_bytes(folder: Path) -> int:

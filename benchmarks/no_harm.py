@@ -26,8 +26,8 @@ import typer
 from msgspec.structs import replace
 
 from cotune.cluster.folder import DEFAULT_FLEET, create_cluster
-from cotune.workloads.catalogue import CORPUS, SET_ASIDE, find
-from cotune.workloads.emulation import PODS
+from cotune.lab.workloads.catalogue import CORPUS, SET_ASIDE, find
+from cotune.lab.workloads.emulation import PODS
 
 RANK_SCRIPT = Path(__file__).with_name("no_harm_rank.py")
 RACES = ("budget", "target")

@@ -8,10 +8,10 @@ from itertools import islice
 from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 
+from cotune.lab.workloads.catalogue import find
+from cotune.lab.workloads.emulation import PODS, shuffled
+from cotune.lab.workloads.judge import Judge
 from cotune.torch import Job
-from cotune.workloads.catalogue import find
-from cotune.workloads.emulation import PODS, shuffled
-from cotune.workloads.judge import Judge
 
 # At a constant rate, a race to the target is given up after this many budgets.
 PATIENCE = 3

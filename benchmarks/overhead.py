@@ -17,8 +17,8 @@ import typer
 
 from cotune.cli.output import JsonFlag
 from cotune.core.tickets import Ticket
+from cotune.lab.workloads.catalogue import TUNED_ON
 from cotune.torch import Job
-from cotune.workloads.catalogue import TUNED_ON
 
 WARM_UP_STEPS = 3
 

@@ -17,8 +17,8 @@ from unittest import mock
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 import numpy as np
 
-from cotune.scenario.loading import load
-from cotune.simulator.simulation import Simulation
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.simulation import Simulation
 from cotune.tuning.search import SearchPolicy
 
 RECORDINGS = Path(__file__).resolve().parents[1] / "scenarios" / "recordings"

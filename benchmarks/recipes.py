@@ -18,8 +18,8 @@ import torch
 import typer
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.workloads.catalogue import SET_ASIDE, find
-from cotune.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.catalogue import SET_ASIDE, find
+from cotune.lab.workloads.emulation import EmulatedJob
 
 EVALUATIONS = 10
 

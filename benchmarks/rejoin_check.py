@@ -7,7 +7,7 @@ import argparse
 import json
 import time
 
-from tests.cluster.rejoin_model import Budget, Model
+from cotune.lab.explorer.rejoin_model import Budget, Model
 
 
 def main():

@@ -23,9 +23,9 @@ import numpy as np
 import typer
 from suite import RECORDINGS
 
-from cotune.scenario.generator import generate
-from cotune.scenario.loading import load
-from cotune.simulator.comparison import run_policy
+from cotune.lab.scenario.generator import generate
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.comparison import run_policy
 
 # A constant is multiplied or divided by this; one between 0 and 1 has its odds changed instead.
 FACTOR = 1.7

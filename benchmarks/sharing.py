@@ -27,10 +27,10 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import StandIn
 from cotune.core.tickets import Ticket
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import LinkShape
-from cotune.testbed.tenants import Tenant
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import LinkShape
+from cotune.lab.testbed.tenants import Tenant
 from cotune.transport import pacing
 
 MIN_SHARE = 0.05

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from cotune.scenario.loading import load
-from cotune.simulator.comparison import run_policy
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.comparison import run_policy
 
 LARKSPUR = Path(__file__).parents[1] / "scenarios" / "larkspur.toml"
 VIRTUAL_S = 1800.0

@@ -20,10 +20,10 @@ from msgspec.structs import replace
 
 from cotune.history import events as ev
 from cotune.history.check import check
-from cotune.scenario.faults import RandomFaults
-from cotune.scenario.loading import load
-from cotune.scenario.model import Scenario
-from cotune.simulator.simulation import Simulation
+from cotune.lab.scenario.faults import RandomFaults
+from cotune.lab.scenario.loading import load
+from cotune.lab.scenario.model import Scenario
+from cotune.lab.simulator.simulation import Simulation
 
 LARKSPUR = Path(__file__).parents[1] / "scenarios" / "larkspur.toml"
 DAY_S = 86400

@@ -26,10 +26,10 @@ import msgspec
 
 import cotune
 from cotune.history.results import Results
-from cotune.scenario.generator import generate
-from cotune.scenario.loading import load
-from cotune.scenario.model import Scenario
-from cotune.simulator.comparison import POLICIES, run_policy
+from cotune.lab.scenario.generator import generate
+from cotune.lab.scenario.loading import load
+from cotune.lab.scenario.model import Scenario
+from cotune.lab.simulator.comparison import POLICIES, run_policy
 
 SOURCE = Path(cotune.__file__).parent
 RECORDINGS = [

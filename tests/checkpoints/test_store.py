@@ -20,9 +20,9 @@ from cotune.controller.core.work import Collect
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
+from cotune.lab.rigs.cluster import eventually
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
-from tests.cluster.rig import eventually
 
 DATA = bytes(range(256)) * 400
 

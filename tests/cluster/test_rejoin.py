@@ -1,8 +1,8 @@
 import pytest
 
+from cotune.lab.explorer.rejoin_model import Budget, Disk, Model, Violation
 from cotune.storage import rejoin
 from cotune.storage.rejoin import Join, Phase, Position, Promise, Report, Seed, Stop, Wait
-from tests.cluster.rejoin_model import Budget, Disk, Model, Violation
 
 SMALL = {"replicas": 3, "budget": Budget(1, 1, 1), "last_epoch": 6, "slow_readers": 0}
 

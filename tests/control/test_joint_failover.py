@@ -4,8 +4,8 @@ import pytest
 
 from cotune.history.events import SettingFailed
 from cotune.history.results import results
-from cotune.simulator import control_plane
-from cotune.simulator.simulation import simulate
+from cotune.lab.simulator import control_plane
+from cotune.lab.simulator.simulation import simulate
 from tests.control.test_learning import ForgetfulController
 from tests.scenario.samples import background, fault, sample
 

@@ -4,11 +4,11 @@ from collections import Counter
 
 import pytest
 
-from tests.explorer import broken
-from tests.explorer.exhaustive import Counterexample, visit
-from tests.explorer.round_model import RoundModel
-from tests.explorer.schedule import FAULTS, explore
-from tests.explorer.switch_model import SwitchModel
+from cotune.lab.explorer import broken
+from cotune.lab.explorer.exhaustive import Counterexample, visit
+from cotune.lab.explorer.round_model import RoundModel
+from cotune.lab.explorer.schedule import FAULTS, explore
+from cotune.lab.explorer.switch_model import SwitchModel
 
 
 def test_no_schedule_breaks_a_promise_or_hangs():

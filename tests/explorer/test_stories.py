@@ -13,13 +13,13 @@ from cotune.history.events import (
     RoundAborted,
     RoundApplied,
 )
+from cotune.lab.explorer.cluster import Restless, Store
+from cotune.lab.explorer.network import CONTROLLER
+from cotune.lab.explorer.schedule import Faults, judge
+from cotune.lab.explorer.world import World
+from cotune.lab.rigs.toy import toy_spec
 from cotune.storage.checkpoints import StoreRefused
 from cotune.worker.core.round_health import REPEAT_LIMIT
-from tests.explorer.cluster import Restless, Store
-from tests.explorer.network import CONTROLLER
-from tests.explorer.schedule import Faults, judge
-from tests.explorer.world import World
-from tests.worker.toy import toy_spec
 
 
 def calm(steps=30, seed=0, **options):

@@ -10,8 +10,8 @@ from aetcd import rpc
 
 from cotune.cluster.certificates import issue_certificates
 from cotune.core.transactions import Outcome, Transaction
+from cotune.lab.rigs.cluster import Rig
 from cotune.storage.ledger import Ledger, LedgerUnavailable, members, seat, term
-from tests.cluster.rig import Rig
 
 numbers = itertools.count()
 

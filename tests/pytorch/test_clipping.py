@@ -3,8 +3,8 @@ import pytest
 
 from cotune.codecs.ladder import RUNGS
 from cotune.collective.core.norms import norm_sketch
+from cotune.lab.workloads.emulation import EmulatedSpine
 from cotune.torch.clipping import Clipping
-from cotune.workloads.emulation import EmulatedSpine
 
 SHAPE = (300, 500)
 

@@ -13,7 +13,7 @@ from torch.utils.data import DataLoader
 
 from cotune.cluster import create_cluster
 from cotune.core.tickets import read_ticket
-from cotune.scenario.recording_csv import read_recording
+from cotune.lab.scenario.recording_csv import read_recording
 from tests.pytorch.launching import Launcher
 from tests.released.train import BATCH, EPOCHS, STEPS_AN_EPOCH, WORKERS, recipe, train, weights
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.history.events import TargetReached
-from cotune.replay.trainer import ReplayTrainer, WrongSum
-from cotune.scenario.loading import load
+from cotune.lab.replay.trainer import ReplayTrainer, WrongSum
+from cotune.lab.scenario.loading import load
 from cotune.worker.trainer import Commit
 
 SMALL = load(Path(__file__).parents[2] / "scenarios/small.toml").scaled(1e5)

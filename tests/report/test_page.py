@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 from cotune.cli.main import app
 from cotune.history.report.content import Content
 from cotune.history.report.page import render
-from cotune.simulator.comparison import run_policy
+from cotune.lab.simulator.comparison import run_policy
 from tests.scenario.samples import JOB, background, fault, sample
 
 MARKUP = "<img src=x onerror=\"document.title='ran'\"></script>&amp;{{7*7}}"

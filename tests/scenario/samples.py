@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from cotune.scenario.loading import load
+from cotune.lab.scenario.loading import load
 
 RECORDINGS = sorted((Path(__file__).parents[2] / "scenarios" / "recordings").glob("*lm.csv"))
 

@@ -6,12 +6,12 @@ import pytest
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
-from cotune.scenario import files
-from cotune.scenario.faults import Target
-from cotune.scenario.generator import KINDS, generate
-from cotune.scenario.loading import load
-from cotune.scenario.model import Scenario
-from cotune.scenario.units import parse_bytes, parse_rate, parse_seconds
+from cotune.core.inputs import files
+from cotune.core.inputs.units import parse_bytes, parse_rate, parse_seconds
+from cotune.lab.scenario.faults import Target
+from cotune.lab.scenario.generator import KINDS, generate
+from cotune.lab.scenario.loading import load
+from cotune.lab.scenario.model import Scenario
 from tests.scenario.samples import JOB, RECORDINGS, background, fault, sample, write
 
 

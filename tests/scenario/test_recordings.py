@@ -5,8 +5,8 @@ import pytest
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
-from cotune.scenario.recording_csv import read_recording, write_recording
-from cotune.scenario.replay import ComputeTimes, Replay
+from cotune.lab.scenario.recording_csv import read_recording, write_recording
+from cotune.lab.scenario.replay import ComputeTimes, Replay
 from tests.scenario.samples import RECORDING, sample
 
 HEADER, *ROWS = RECORDING.splitlines()

@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.simulator.sharing import Channel, Flow, share
+from cotune.lab.simulator.sharing import Channel, Flow, share
 
 TERMS = st.tuples(
     st.sets(st.integers(0, 2), min_size=1), st.floats(0, 1), st.floats(1, 20), st.floats(0.01, 100)

@@ -10,10 +10,10 @@ from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.core.errors import InputError
 from cotune.history import events as ev
 from cotune.history.results import results
-from cotune.scenario.loading import load
-from cotune.simulator import hindsight, spine
-from cotune.simulator.comparison import POLICIES, run_policy
-from cotune.simulator.simulation import simulate
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator import hindsight, spine
+from cotune.lab.simulator.comparison import POLICIES, run_policy
+from cotune.lab.simulator.simulation import simulate
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_health import REPEAT_LIMIT
 from tests.scenario.samples import JOB, background, fault, sample, write

@@ -5,7 +5,7 @@ import pytest
 
 PROBE = """
 import sys
-from cotune.testbed import network, sandbox, shaping
+from cotune.lab.testbed import network, sandbox, shaping
 try:
     sandbox.enter()
     network.Network(1, shaping.LinkShape(1e6))

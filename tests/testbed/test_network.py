@@ -10,10 +10,10 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import FRAME_BYTES, LinkShape
-from cotune.testbed.tenants import Tenant
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import FRAME_BYTES, LinkShape
+from cotune.lab.testbed.tenants import Tenant
 
 pytestmark = pytest.mark.usefixtures("namespaces")
 

@@ -11,9 +11,9 @@ import pytest
 
 from cotune.history.events import Fault, GenerationEntered, RunEnded, RunStarted
 from cotune.history.files import read_history
-from cotune.testbed import sandbox
-from cotune.testbed.network import Network
-from cotune.testbed.shaping import LinkShape
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.network import Network
+from cotune.lab.testbed.shaping import LinkShape
 
 RECORDING = Path(__file__).parents[2] / "scenarios/recordings/lm.csv"
 SCENARIO = f"""

@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from cotune.scenario.loading import load
-from cotune.testbed.layout import berths
-from cotune.testbed.sizing import Machine, fit
+from cotune.lab.scenario.loading import load
+from cotune.lab.testbed.layout import berths
+from cotune.lab.testbed.sizing import Machine, fit
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 LARKSPUR = load(SCENARIOS / "larkspur.toml")

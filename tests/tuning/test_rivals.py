@@ -2,8 +2,8 @@ import pytest
 
 from cotune.history.events import StepMeasured
 from cotune.history.results import results
-from cotune.simulator.comparison import run_policy
-from cotune.simulator.simulation import simulate
+from cotune.lab.simulator.comparison import run_policy
+from cotune.lab.simulator.simulation import simulate
 from tests.scenario.samples import RECORDING, background, fault, sample
 
 

@@ -12,11 +12,11 @@ from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
-from cotune.scenario.generator import write_toml
-from cotune.scenario.loading import load
-from cotune.scenario.recording import Run
-from cotune.scenario.recording_csv import write_recording
-from cotune.simulator.simulation import simulate
+from cotune.lab.scenario.generator import write_toml
+from cotune.lab.scenario.loading import load
+from cotune.lab.scenario.recording import Run
+from cotune.lab.scenario.recording_csv import write_recording
+from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.knowledge import Knowledge
 from cotune.tuning.levers import Levers
 

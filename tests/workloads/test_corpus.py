@@ -7,11 +7,11 @@ import pytest
 import torch
 
 from cotune.core.configuration import Setting
-from cotune.workloads import schedules
-from cotune.workloads.catalogue import KINDS, SET_ASIDE, WORKLOADS
-from cotune.workloads.emulation import EmulatedJob
-from cotune.workloads.optimizers import Lion, MuonWithAdamW
-from cotune.workloads.workload import Unavailable
+from cotune.lab.workloads import schedules
+from cotune.lab.workloads.catalogue import KINDS, SET_ASIDE, WORKLOADS
+from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.optimizers import Lion, MuonWithAdamW
+from cotune.lab.workloads.workload import Unavailable
 
 
 @pytest.mark.parametrize("name", WORKLOADS)

@@ -7,13 +7,13 @@ from typer.testing import CliRunner
 from cotune.cli.main import app
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
-from cotune.scenario.recording_csv import read_recording
+from cotune.lab.scenario.recording_csv import read_recording
 
 OWN_MODEL = """
 from dataclasses import replace
 from functools import partial
 import torch
-from cotune.workloads.workload import Workload
+from cotune.lab.workloads.workload import Workload
 
 inputs = torch.randn(4096, 64, generator=torch.Generator().manual_seed(0))
 

@@ -9,9 +9,9 @@ import torch
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
-from cotune.workloads.catalogue import WORKLOADS, find
-from cotune.workloads.emulation import EmulatedJob
-from cotune.workloads.judge import Judge
+from cotune.lab.workloads.catalogue import WORKLOADS, find
+from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.judge import Judge
 
 
 def test_low_rank_learns_about_as_fast_as_fp32():
@@ -51,6 +51,6 @@ def test_the_judge_evaluates_seldom_and_yet_stops_within_3_percent(curve):
 
 
 def test_a_workload_trains_alone_from_the_command_line():
-    command = [sys.executable, "-m", "cotune.workloads", "tiny-lm", "--target-loss", "2.7"]
+    command = [sys.executable, "-m", "cotune.lab.workloads", "tiny-lm", "--target-loss", "2.7"]
     outcome = json.loads(subprocess.check_output(command))
     assert outcome["reached"] and outcome["held_out_loss"] <= 2.7

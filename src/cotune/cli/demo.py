@@ -9,10 +9,10 @@ from cotune.cli.output import console
 from cotune.cli.run import conclude, default_folder, play
 from cotune.cli.summary import print_comparison
 from cotune.core.errors import CotuneError
-from cotune.scenario.loading import load
-from cotune.scenario.model import ReplayJob
-from cotune.simulator.comparison import run_policy
-from cotune.testbed.sandbox import CannotRunLive
+from cotune.lab.scenario.loading import load
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.simulator.comparison import run_policy
+from cotune.lab.testbed.sandbox import CannotRunLive
 
 
 def demonstrate(path: Path) -> bool:

@@ -13,7 +13,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, InputError
 
 if TYPE_CHECKING:
-    from cotune.scenario.recording import Run
+    from cotune.lab.scenario.recording import Run
 
 app = typer.Typer()
 
@@ -45,7 +45,7 @@ def record(
     """Train a model at each precision and accumulation, and record how its loss falls."""
     if find_spec("torch") is None:
         raise CotuneError("recording needs PyTorch: pip install 'cotune[torch]'")
-    from cotune.workloads import catalogue, recorder
+    from cotune.lab.workloads import catalogue, recorder
 
     # As with `python -m`, the user's module may lie in the current folder.
     sys.path.append(os.getcwd())
@@ -80,7 +80,7 @@ def _grid(bits: list[float] | None, accumulations: list[int] | None) -> list[Set
 
 
 def _runs_so_far(out: Path, resume: bool) -> "dict[Setting, Run]":
-    from cotune.scenario.recording_csv import read_recording
+    from cotune.lab.scenario.recording_csv import read_recording
 
     if not (out.parent.is_dir() and os.access(out.parent, os.W_OK)):
         raise InputError(f"cannot write {out}: {out.parent} is not a writable folder")
@@ -93,7 +93,7 @@ def _runs_so_far(out: Path, resume: bool) -> "dict[Setting, Run]":
 
 def _save(out: Path, runs: "dict[Setting, Run]") -> None:
     """Whole or not at all, since hours of training may be in the file."""
-    from cotune.scenario.recording_csv import write_recording
+    from cotune.lab.scenario.recording_csv import write_recording
 
     partial = out.with_name(f".{out.name}.partial")
     write_recording(partial, (runs[setting] for setting in sorted(runs)))

@@ -15,8 +15,8 @@ from cotune.core.errors import InputError
 
 if TYPE_CHECKING:
     from cotune.history.results import Results
-    from cotune.scenario.model import Scenario
-    from cotune.testbed.machines import Machines
+    from cotune.lab.scenario.model import Scenario
+    from cotune.lab.testbed.machines import Machines
 
 app = typer.Typer()
 
@@ -48,8 +48,8 @@ def run(
     as_json: JsonFlag = False,
 ) -> None:
     """Run a scenario live. Exits 1 if a promise is broken or a worker fails by itself."""
-    from cotune.scenario.loading import load
-    from cotune.testbed.machines import Machines
+    from cotune.lab.scenario.loading import load
+    from cotune.lab.testbed.machines import Machines
 
     scenario = load(path, seed)
     out = out or default_folder(path)
@@ -76,9 +76,9 @@ def play(
 ) -> bool:
     """Run it in a sandbox, showing progress. False if a worker failed with no fault to blame."""
     from cotune.cli.progress import following
-    from cotune.simulator.hindsight import resolve
-    from cotune.testbed.preflight import prepare
-    from cotune.testbed.run import run_scenario
+    from cotune.lab.simulator.hindsight import resolve
+    from cotune.lab.testbed.preflight import prepare
+    from cotune.lab.testbed.run import run_scenario
     from cotune.tuning.policies import make_policy
 
     policy = resolve(scenario, policy)

@@ -32,8 +32,8 @@ def simulate(
     as_json: JsonFlag = False,
 ) -> None:
     """Run a scenario in virtual time. Exits 1 if a promise is broken."""
-    from cotune.scenario.loading import load
-    from cotune.simulator.comparison import run_policy
+    from cotune.lab.scenario.loading import load
+    from cotune.lab.simulator.comparison import run_policy
 
     results = run_policy(load(path, seed), policy, out)
     if as_json:
@@ -58,9 +58,9 @@ def compare(
     as_json: JsonFlag = False,
 ) -> None:
     """Run a scenario under joint and its rivals; print a table and draw a plot."""
-    from cotune.history.report.comparison import plot_comparison
-    from cotune.scenario.loading import load
-    from cotune.simulator import comparison
+    from cotune.lab.plot import plot_comparison
+    from cotune.lab.scenario.loading import load
+    from cotune.lab.simulator import comparison
 
     if scale is not None and not live:
         raise InputError("--scale only goes with --live; a simulation is the same at any scale")
@@ -105,6 +105,6 @@ def generate(
     seed: Annotated[int, typer.Option(min=0, help="Decides the whole scenario.")] = 0,
 ) -> None:
     """Make up an uneven scenario, and print its path."""
-    from cotune.scenario import generator
+    from cotune.lab.scenario import generator
 
     console.print(str(generator.generate(seed, recordings, out)), soft_wrap=True)

@@ -15,8 +15,8 @@ from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import best_etcd_series
 from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable, is_loopback
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.inputs.files import read_toml
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.scenario.files import read_toml
 
 FOLDER_VARIABLE = "COTUNE_CLUSTER"
 FILE_NAME = "cluster.toml"

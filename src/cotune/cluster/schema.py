@@ -9,9 +9,9 @@ from urllib.parse import urlsplit
 from pydantic import AfterValidator, BeforeValidator, Field, StringConstraints, model_validator
 
 from cotune.cluster.programs import FETCHED_ETCD, LOWEST_ETCD
+from cotune.core.inputs.files import AnyCase, Integer, PositiveSeconds, Rate, Table
 from cotune.core.tickets import Address
-from cotune.scenario.files import AnyCase, Integer, PositiveSeconds, Rate, Table
-from cotune.scenario.schema import MAX_PODS, Fraction, Index, Period
+from cotune.lab.scenario.schema import MAX_PODS, Fraction, Index, Period
 
 CONTROLLER_COUNTS = (3, 5)
 STORE_NODES = 3

@@ -3,12 +3,12 @@
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
-from cotune.tuning.bandit import BanditPolicy
+from cotune.lab.rivals.bandit import BanditPolicy
+from cotune.lab.rivals.future import Future
+from cotune.lab.rivals.independent import IndependentPolicy
+from cotune.lab.rivals.oracle import OraclePolicy
 from cotune.tuning.fixed import FixedPolicy
-from cotune.tuning.future import Future
-from cotune.tuning.independent import IndependentPolicy
 from cotune.tuning.levers import Levers
-from cotune.tuning.oracle import OraclePolicy
 from cotune.tuning.policy import Policy
 from cotune.tuning.search import SearchPolicy
 

@@ -1,6 +1,6 @@
 """Numbers as the report writes them."""
 
-from cotune.scenario.units import BITS_PER_BYTE
+from cotune.core.inputs.units import BITS_PER_BYTE
 
 
 def clock(seconds: float) -> str:

@@ -1,0 +1,1 @@
+"""What evaluates the product: scenarios, the simulator, the testbed, workloads and rivals."""

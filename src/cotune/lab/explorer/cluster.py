@@ -1,0 +1,288 @@
+"""The real Controller over a ledger in memory, with failovers; and a store in memory."""
+
+import asyncio
+from collections import Counter
+
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Send, StepDown
+from cotune.core.configuration import Grant, Reason
+from cotune.core.entries import Shard
+from cotune.core.tickets import Address
+from cotune.core.transactions import Outcome, Transaction
+from cotune.history.events import EntrySaved
+from cotune.lab.explorer.loop import CURRENT, Process
+from cotune.lab.explorer.network import CONTROLLER, STORE
+from cotune.storage.checkpoints import StoreError
+from cotune.tuning.fixed import FixedPolicy
+from cotune.tuning.policy import Decision
+from cotune.worker import relay
+
+
+class Restless(FixedPolicy):
+    """Changes something whenever it may."""
+
+    risk = 0.15
+
+    def __init__(self, fleet, random):
+        super().__init__(fleet, None)
+        self._random = random
+
+    def admit(self, now, spec, memory):
+        self._specs[spec.name] = spec
+
+    def start(self, now, job, cause, step, jobs):
+        return self._choose(job, risky=False)
+
+    def plan(self, now, jobs):
+        changeable = [name for name, view in jobs.items() if view.changeable]
+        return [self._choose(name, self._random.random() < self.risk) for name in changeable]
+
+    def grant(self):
+        return Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
+
+    def _choose(self, job, risky):
+        setting = self._random.choice(self._specs[job].offered)
+        return Decision(job, setting, self.grant(), Reason("restless", "for a change"), risky)
+
+
+class Cluster:
+    def __init__(self, network, fleet, record):
+        self.network, self.fleet, self._record = network, fleet, record
+        self.loop, self.random = network.loop, network.random
+        self.stored = {}
+        self.entries = []
+        self.objects = {}
+        self.uploaded = set()
+        self.store_is_full = False
+        # The share of writes whose answer is lost, and of the leads' messages.
+        self.doubt = self.loss = 0.0
+        self.uplinks = []
+        self.term = 0
+        self.leader = None
+        self.seen = Counter()
+
+    def fail_over(self, gap, linger=0.0):
+        """The old leader may `linger`, unaware that it has been replaced."""
+        if self.leader:
+            self.loop.call_later(linger, self.leader.process.kill)
+        self.leader = None
+        self.term += 1
+        self.loop.call_later(gap, self._elect, self.term, context=Process(self.loop, None).context)
+
+    def _elect(self, term):
+        if term == self.term:
+            self.seen["failovers"] += term > 1
+            self.leader = Replica(self, term)
+            for uplink in self.uplinks:
+                uplink.follow(self.leader)
+
+    def commit(self, term, transaction):
+        if term != self.term:
+            return Outcome.DEPOSED
+        if any(self.stored.get(key) != value for key, value in transaction.expect.items()):
+            return Outcome.CONFLICT
+        doubtful = self.random.random() < self.doubt
+        if not doubtful or self.random.random() < 0.5:
+            self._apply(transaction)
+        return Outcome.UNKNOWN if doubtful else Outcome.SAVED
+
+    def _apply(self, transaction):
+        gone = transaction.delete_prefixes
+        self.stored = {key: value for key, value in self.stored.items() if not key.startswith(gone)}
+        self.stored |= transaction.put
+        for key, value in transaction.put.items():
+            if entry := records.decode_entry(key, value):
+                self.entries.append(entry)
+                self._record(EntrySaved(self.loop.time(), entry))
+
+    def collect(self, keep):
+        kept = {(each.generation, each.step) for each in keep}
+        self.delete(lambda position: position < max(kept) and position not in kept)
+
+    def delete(self, doomed):
+        self.objects = {key: held for key, held in self.objects.items() if not doomed(held[0])}
+
+
+class Replica:
+    def __init__(self, cluster, term):
+        self._cluster, self.term = cluster, term
+        self.process = Process(cluster.loop, CONTROLLER)
+        self._skew = cluster.random.uniform(-1e4, 1e4)
+        state = {
+            key: value for key, value in cluster.stored.items() if key.startswith(records.STATE)
+        }
+        policy = Restless(cluster.fleet, cluster.random)
+        self.controller = Controller(cluster.fleet, policy, state, self._now())
+        self.process.after(0, self._tick)
+
+    def _now(self):
+        return self._cluster.loop.time() + self._skew
+
+    def _tick(self):
+        self.process.after(self._cluster.fleet.control_interval, self._tick)
+        self._perform(self.controller.tick(self._now()))
+
+    def hear(self, job, report):
+        self._perform(self.controller.report(self._now(), job, report))
+
+    def _commit(self, transaction):
+        """Runs in the ledger, so the writer's death does not stop it."""
+        outcome = self._cluster.commit(self.term, transaction)
+        self.process.after(self._cluster.network.delay(), self._written, transaction.id, outcome)
+
+    def _written(self, transaction_id, outcome):
+        self._perform(self.controller.written(self._now(), transaction_id, outcome))
+
+    def _perform(self, work):
+        cluster = self._cluster
+        for item in work:
+            match item:
+                case Send():
+                    for uplink in cluster.uplinks:
+                        uplink.deliver(self, item.update)
+                case Transaction():
+                    Process(cluster.loop, None).after(cluster.network.delay(), self._commit, item)
+                case Collect():
+                    cluster.collect(item.keep)
+                case StepDown():
+                    self.process.kill()
+                    if cluster.leader is self:
+                        cluster.fail_over(cluster.random.random())
+
+
+class Uplink:
+    """Reports and updates are repeated, reordered and lost. A loss ends in a new connection."""
+
+    def __init__(self, cluster, ticket, on_leader, on_update):
+        self._cluster, self._job = cluster, ticket.job
+        self._on_leader, self._on_update = on_leader, on_update
+        self._process = CURRENT.get()
+        self._leader = self._last_report = None
+
+    async def run(self):
+        self._cluster.uplinks.append(self)
+        self._process.on_death.append(self._hang_up)
+        if self._cluster.leader:
+            self.follow(self._cluster.leader)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._hang_up()
+
+    def _hang_up(self):
+        cluster = self._cluster
+        if self in cluster.uplinks:
+            cluster.uplinks.remove(self)
+            heard = cluster.network.is_open(self._process.node, CONTROLLER)
+            if (
+                self._last_report
+                and heard
+                and (leader := self._leader)
+                and leader is cluster.leader
+            ):
+                leader.controller.hung_up(leader._now(), self._job, self._last_report)
+            if cluster.leader and not cluster.uplinks:
+                cluster.leader.controller.disconnected(self._job)
+
+    def follow(self, leader):
+        self._cluster.network.carry(CONTROLLER, self._process, self._connect, leader)
+
+    def _connect(self, leader):
+        if self._leader is None or leader.term >= self._leader.term:
+            self._leader = leader
+            self._on_leader()
+
+    def send(self, report):
+        if self not in self._cluster.uplinks:
+            return
+        self._last_report = report
+        if (leader := self._leader) and not self._loses(leader):
+            self._cluster.network.scatter(
+                self._process.node, leader.process, leader.hear, self._job, report
+            )
+
+    def deliver(self, leader, update):
+        if leader is self._leader and not self._loses(leader):
+            self._cluster.network.scatter(CONTROLLER, self._process, self._receive, update)
+
+    def _receive(self, update):
+        if self in self._cluster.uplinks:
+            self._on_update(update)
+
+    def _loses(self, leader):
+        lost = self._cluster.random.random() < self._cluster.loss
+        if lost:
+            self._process.after(self._cluster.random.random(), self.follow, leader)
+        return lost
+
+
+class Store:
+    def __init__(self, cluster, *_):
+        self._cluster = cluster
+
+    async def put(self, generation, step, data):
+        await self._reach()
+        if self._cluster.store_is_full:
+            raise StoreError("the store's disk is full")
+        shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
+        self._cluster.objects[shard.key] = (generation, step), data
+        self._cluster.uploaded.add((generation, step))
+        await self._reach()
+        return shard
+
+    async def get(self, shard):
+        await self._reach()
+        if shard.key not in self._cluster.objects:
+            raise StoreError(f"no copy of {shard.key}")
+        return self._cluster.objects[shard.key][1]
+
+    async def discard(self, abandoned):
+        await self._reach()
+        self._cluster.delete(abandoned)
+
+    async def _reach(self):
+        network = self._cluster.network
+        await asyncio.sleep(10 * network.delay())
+        while not network.is_open(CURRENT.get().node, STORE):
+            await asyncio.sleep(0.5)
+
+
+async def is_intact(shard, data):
+    return shard.key.endswith(data.hex())
+
+
+class Relay(relay.Relay):
+    """Takes shards straight from its source's memory, if it can reach it."""
+
+    def __init__(self, network, directory, context):
+        super().__init__(context)
+        self._network, self._directory = network, directory
+        self._process, self._closed = CURRENT.get(), False
+
+    def listen(self):
+        self._directory.append(self)
+        return Address("relay", len(self._directory) - 1)
+
+    def close(self):
+        self._closed = True
+        super().close()
+
+    async def _take(self, source, shard):
+        await asyncio.sleep(self._network.delay())
+        source = self._directory[source.port]
+        reachable = self._network.is_open(source._process.node, self._process.node)
+        if not (reachable and source._process.running and source._started.is_set()):
+            raise TimeoutError
+        if source._closed:
+            raise ConnectionRefusedError
+        answer = asyncio.get_running_loop().create_future()
+        source._process.after(0, lambda: asyncio.create_task(source._answer(shard, answer)))
+        async with asyncio.timeout(5):
+            return await answer
+
+    async def _answer(self, shard, answer):
+        if not self._closed:
+            data = await self.get(shard)
+            if not answer.done():
+                answer.set_result(data)

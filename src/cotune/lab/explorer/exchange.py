@@ -1,0 +1,224 @@
+"""Stands in for the exchange. It sums along the vote tree, and the real Inbox rules on each frame.
+
+Its links are worse than TCP: they repeat and reorder frames, as well as lose them in a reset.
+"""
+
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+
+from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.core.tickets import Address
+from cotune.lab.explorer.loop import CURRENT
+
+SILENCE_S = 2.0
+
+
+def coded(values, bits):
+    """Every precision gives other numbers, so a mixed round gives a wrong sum."""
+    return values * np.float32(bits)
+
+
+class Link:
+    def __init__(self, network, dialler, listener):
+        self._network, self._ends = network, (dialler, listener)
+        self._epoch = 0
+        # The ends that know of the present connection.
+        self._up = set()
+        network.connections.append(self)
+        self._dial()
+
+    def _other(self, end):
+        return self._ends[end is self._ends[0]]
+
+    def _dial(self):
+        for end in self._ends:
+            self._network.carry(
+                self._other(end).process.node, end.process, self._open, end, self._epoch
+            )
+
+    def _open(self, end, epoch):
+        if epoch != self._epoch or end in self._up or end.closed:
+            return
+        if end.plan is None:
+            end.process.after(0.05, self._open, end, epoch)
+            return
+        self._up.add(end)
+        end.linked(self._other(end).rank, self)
+
+    def is_alive(self, end):
+        other = self._other(end)
+        heard = self._network.is_open(other.process.node, end.process.node)
+        return heard and other.process.running and not other.closed
+
+    def send(self, end, method, *args):
+        if end in self._up:
+            other = self._other(end)
+            self._network.scatter(
+                end.process.node, other.process, self._arrive, other, self._epoch, method, args
+            )
+
+    def _arrive(self, end, epoch, method, args):
+        self._open(end, epoch)
+        if epoch != self._epoch or end.closed:
+            return
+        if end in self._up:
+            getattr(end, method)(*args)
+        else:
+            end.process.after(0.05, self._arrive, end, epoch, method, args)
+
+    def reset(self):
+        self._epoch += 1
+        for end in self._ends:
+            if end in self._up:
+                end.process.after(0, end.unlinked, self._other(end).rank)
+        self._up.clear()
+        self._dial()
+
+    def is_up(self, end):
+        return end in self._up
+
+
+class Exchange:
+    pacer = None
+
+    def __init__(self, network, directory, ticket, rank, host, buffers, events):
+        self._network, self._directory = network, directory
+        self.rank, self.buffers, self._events = rank, buffers, events
+        self.process = CURRENT.get()
+        self.address = Address(host, len(directory))
+        directory[self.address] = self
+        self.inbox = Inbox()
+        self.plan = self.grant = self._attempt = None
+        self.closed = False
+        self._links = {}
+        # Peers that may have missed some of this attempt's frames.
+        self._unsent = {}
+
+    def join(self, generation, plan, addresses):
+        self.plan = plan
+        self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
+        if self.parent is not None:
+            Link(self._network, self, self._directory[addresses[self.parent]])
+        self.process.after(SILENCE_S, self._listen_for_silence)
+
+    @property
+    def sending_rate(self):
+        """A gateway is taken to use all that it is allowed, while another pod listens."""
+        share = self.plan and self.plan.share(self.rank)
+        if not (share and self._attempt and self.process.running):
+            return 0
+        listening = {self.plan.pod_of[p] for p, link in self._links.items() if link.is_alive(self)}
+        return share * self.grant.ceiling if listening - {self.plan.pod_of[self.rank]} else 0
+
+    def obey(self, grant):
+        self.grant = grant
+
+    def send(self, peer, message):
+        if link := self._links.get(peer):
+            link.send(self, "hear", self.rank, message)
+
+    def begin(self, stamp, bits):
+        self._attempt = Attempt(self, stamp, bits)
+        self._unsent = {}
+        for frame in self.inbox.begin(stamp):
+            self.receive(*frame)
+        return self._attempt
+
+    def commit(self):
+        self.inbox.end()
+        self._attempt = None
+
+    abort = commit
+
+    def scale_residuals(self, share):
+        pass
+
+    def close(self):
+        self.closed = True
+        self.abort()
+
+    def linked(self, peer, link):
+        self._links[peer] = link
+        self._events.on_link(peer)
+        if frame := self._unsent.pop(peer, None):
+            link.send(self, "receive", *frame)
+
+    def unlinked(self, peer):
+        self.trouble(peer, "the connection broke")
+
+    def hear(self, peer, message):
+        self._events.on_message(peer, message)
+
+    def transmit(self, peer, stamp, kind, values):
+        frame = stamp, Label(kind, self.rank, peer), values
+        link = self._links.get(peer)
+        if link and link.is_up(self):
+            link.send(self, "receive", *frame)
+        else:
+            self._unsent[peer] = frame
+
+    def receive(self, stamp, label, values):
+        ruling = self.inbox.offer(stamp, label, values)
+        if ruling is Ruling.ACCEPT:
+            self._attempt.merge(stamp, label, values)
+        elif ruling is Ruling.CONFLICT:
+            self.trouble(label.origin, f"it sent data of version {stamp.version}")
+
+    def trouble(self, peer, why):
+        if self._attempt:
+            self.process.after(0, self._events.on_trouble, self._attempt.stamp, peer, why)
+
+    def _listen_for_silence(self):
+        if not self.closed:
+            for peer, link in self._links.items():
+                if not link.is_alive(self):
+                    self.trouble(peer, "it is silent")
+            self.process.after(SILENCE_S, self._listen_for_silence)
+
+
+class Attempt:
+    def __init__(self, exchange, stamp, bits):
+        self._exchange, self.stamp, self._bits = exchange, stamp, bits
+        self._parts = {}
+        self._foreign = []
+        self._done = asyncio.get_running_loop().create_future()
+
+    def ready(self, tensors):
+        exchange = self._exchange
+        if tensors == len(exchange.buffers.shapes) and exchange.rank not in self._parts:
+            self._add(exchange.rank, coded(exchange.buffers.gradient, self._bits))
+
+    def merge(self, stamp, label, values):
+        if stamp != self.stamp:
+            self._foreign.append(stamp)
+        if label.kind is Kind.PARTIAL:
+            self._add(label.origin, values)
+        else:
+            self._spread(values)
+
+    async def finished(self):
+        await self._done
+        finite = bool(np.isfinite(self._exchange.buffers.result).all())
+        return SimpleNamespace(
+            codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
+        )
+
+    def _add(self, origin, values):
+        exchange = self._exchange
+        self._parts[origin] = values
+        if len(self._parts) <= len(exchange.children):
+            return
+        total = sum(self._parts.values())
+        if exchange.parent is None:
+            self._spread(total / np.float32(self._bits))
+        else:
+            exchange.transmit(exchange.parent, self.stamp, Kind.PARTIAL, total)
+
+    def _spread(self, total):
+        self._exchange.buffers.result[:] = total
+        for child in self._exchange.children:
+            self._exchange.transmit(child, self.stamp, Kind.RESULT, total)
+        if not self._done.done():
+            self._done.set_result(None)

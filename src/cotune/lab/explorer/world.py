@@ -1,0 +1,186 @@
+"""One job, its cluster and its launcher, in virtual time."""
+
+import asyncio
+import contextlib
+import random
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.tickets import Address, StoreAccess, Ticket
+from cotune.history.events import FORMAT, RunStarted, SpineCounted
+from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink, is_intact
+from cotune.lab.explorer.exchange import Exchange
+from cotune.lab.explorer.loop import Process, VirtualLoop
+from cotune.lab.explorer.network import Network
+from cotune.lab.rigs.toy import JOB, Toy, toy_spec
+from cotune.worker import run_worker
+from cotune.worker.placement import Placement
+
+INTERVAL_S = 0.5
+PATIENCE_S = 60.0
+CAPACITY = 1e8
+STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
+TICKET = Ticket(
+    job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
+)
+
+
+class Model(Toy):
+    def __init__(self, world, rank):
+        super().__init__(rank, len(world.pods), world.steps, weights=world.first_weights(rank))
+        self._world = world
+
+    async def compute(self, step):
+        world = self._world
+        world.front = max(world.front, (self.configuration.generation, step))
+        seconds = world.long_steps.pop((self.rank, step), world.step_s)
+        await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
+
+    async def apply(self, commit):
+        await asyncio.sleep(self._world.network.delay())
+        return await super().apply(commit)
+
+    async def snapshot(self, shard):
+        await asyncio.sleep(self._world.network.delay())
+        return await super().snapshot(shard)
+
+    def is_finite(self, step):
+        return (self.rank, step) not in self._world.bad_batches
+
+    def doom(self, step):
+        lag = self._world.poison.get((self.configuration.generation, step))
+        return None if lag is None else step + lag
+
+
+class Worker:
+    """One process. `launch` tells apart copies of the whole job, each with its own lead."""
+
+    def __init__(self, world, rank, launch):
+        self.rank, self.launch = rank, launch
+        self.process = Process(world.loop, len(world.workers))
+        self.model = Model(world, rank)
+        self.returned, self.error = False, None
+        placement = Placement(
+            ticket=world.ticket,
+            rank=rank,
+            workers=len(world.pods),
+            pod=world.pods[rank],
+            lead=Address("lead", 1 + launch),
+            host="worker",
+            history=Path("in memory"),
+            checkpoint_every=world.checkpoint_every,
+            patience=PATIENCE_S,
+        )
+        world.loop.create_task(self._run(world, placement), context=self.process.context)
+
+    async def _run(self, world, placement):
+        try:
+            await run_worker(placement, toy_spec(), self.model)
+            self.returned = True
+        except Exception as error:
+            if not self.process.alive:
+                return  # It was killed, and the loop is only tidying up.
+            self.error = error
+        self.ended_at = world.loop.time()
+        self.entries_at_end = len(world.cluster.entries)
+        self.process.kill()
+        world.exited(self)
+
+
+class World:
+    def __init__(self, seed, pods, steps, *, step_s=0.2, checkpoint_every=2.0, ticket=TICKET):
+        self.pods, self.steps, self.step_s = pods, steps, step_s
+        self.checkpoint_every, self.ticket = checkpoint_every, ticket
+        self.random = random.Random(seed)
+        self.loop = VirtualLoop()
+        self.network = Network(self.loop, self.random)
+        links = tuple(LinkSpec(pod, CAPACITY, monitored=False) for pod in sorted(set(pods)))
+        fleet = FleetSpec(links, INTERVAL_S, "restless")
+        self.events = [RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))]
+        self.cluster = Cluster(self.network, fleet, self.events.append)
+        self.exchanges = {}
+        # Every process there has been; and by rank, those that the launcher knows of.
+        self.workers, self.ranks = [], {}
+        self.launch = 0
+        self.restarts_failed = False
+        self.first_weights = lambda rank: 0
+        # The newest (generation, step) that any worker has begun.
+        self.front = (0, 0)
+        self.bad_batches, self.poison, self.long_steps = set(), {}, {}
+        self._sent = dict.fromkeys(pods, 0.0)
+
+    def at(self, seconds, callback, *args):
+        Process(self.loop, None).after(seconds, callback, *args)
+
+    def start(self, rank):
+        """A launcher starts nothing once some rank has ended well."""
+        if not any(worker.returned for worker in self.workers):
+            self.ranks[rank] = Worker(self, rank, self.launch)
+            self.workers.append(self.ranks[rank])
+
+    def restart(self, worker, delay):
+        self.at(delay, lambda: self.ranks[worker.rank] is worker and self.start(worker.rank))
+
+    def kill(self, rank, back_after):
+        worker = self.ranks[rank]
+        if worker.process.alive:
+            worker.process.kill()
+            self.restart(worker, back_after)
+
+    def exited(self, worker):
+        if worker.error and self.restarts_failed:
+            self.restart(worker, self.random.random())
+
+    def run(self, deadline=600.0):
+        """Until no process is left. Returns False if the deadline came first."""
+        ended = []
+
+        def look():
+            self._count_bytes()
+            idle = not any(worker.process.alive for worker in self.workers)
+            failed = any(worker.error for worker in self.workers) and not self.restarts_failed
+            settled = failed or any(worker.returned for worker in self.workers)
+            if idle and settled:
+                ended.append(True)
+            self.at(INTERVAL_S / 2, look)
+
+        self.cluster.fail_over(0)
+        self.at(0, lambda: [self.start(rank) for rank in range(len(self.pods))])
+        self.at(0, look)
+        with self._stand_ins(), contextlib.closing(self.loop):
+            self.loop.run_until(lambda: ended or self.loop.time() > deadline)
+            self.exited = lambda worker: None
+            self.events = list(self.events)
+        return bool(ended)
+
+    def of(self, kind):
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def _count_bytes(self):
+        for pod in self._sent:
+            senders = (each for each in self.exchanges.values() if self.pods[each.rank] == pod)
+            rate = sum(each.sending_rate for each in senders)
+            self._sent[pod] += min(rate, CAPACITY) * INTERVAL_S / 2
+        self.events += [SpineCounted(self.loop.time(), JOB, *count) for count in self._sent.items()]
+
+    def _stand_ins(self):
+        writer = SimpleNamespace(write=self.events.append, close=lambda: None)
+        generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
+        stack = contextlib.ExitStack()
+        for name, stand_in in {
+            "meeting.connect": self.network.connect,
+            "steps.Relay": partial(Relay, self.network, []),
+            "relay.is_intact": is_intact,
+            "meeting.serve": self.network.serve,
+            "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
+            "rounds.Exchange": partial(Exchange, self.network, self.exchanges),
+            "shards.Store": partial(Store, self.cluster),
+            "recorder.HistoryWriter": lambda *_: writer,
+            "recorder.time": self.loop,
+            "run.random": SimpleNamespace(SystemRandom=generator),
+        }.items():
+            stack.enter_context(mock.patch(f"cotune.worker.{name}", stand_in))
+        return stack

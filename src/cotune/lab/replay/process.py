@@ -1,0 +1,28 @@
+"""What one replay process does: it runs some of a job's workers on one event loop."""
+
+import asyncio
+from collections.abc import Sequence
+
+from cotune.history.events import Event
+from cotune.history.files import HistoryWriter
+from cotune.lab.replay.trainer import ReplayTrainer
+from cotune.lab.scenario.model import ReplayJob
+from cotune.worker import run_worker
+from cotune.worker.placement import Placement
+
+
+async def run_workers(
+    job: ReplayJob, seed: int, placements: Sequence[Placement], restarted: bool
+) -> None:
+    await asyncio.gather(*(_run_one(job, seed, each, restarted) for each in placements))
+
+
+async def _run_one(job: ReplayJob, seed: int, placement: Placement, restarted: bool) -> None:
+    def record(event: Event) -> None:
+        if placement.history is not None:
+            writer = HistoryWriter(placement.history, "recordings")
+            writer.write(event)
+            writer.close()
+
+    trainer = ReplayTrainer(job, placement.rank, seed, record, restarted)
+    await run_worker(placement, job.spec(), trainer)

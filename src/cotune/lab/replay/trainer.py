@@ -1,0 +1,126 @@
+"""A trainer that follows a recording, and waits where a real one computes."""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.errors import CotuneError
+from cotune.core.gradients import Floats, StandIn
+from cotune.core.measurements import Signals
+from cotune.history.events import Event, SettingFailed, TargetReached
+from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
+from cotune.lab.scenario.cursor import Cursor, Failure
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.scenario.replay import Replay
+from cotune.worker.trainer import Applied, Commit, Contribution
+
+FORMAT = 1
+_MOST_SHARDS = 8
+
+
+class WrongSum(CotuneError):
+    """A round's result is not the sum of every worker's vector for that step and version."""
+
+
+class _Shard(msgspec.Struct, frozen=True):
+    format: int
+    cursor: Cursor
+    digest: int
+    # Brings the checkpoint to the scenario's size. Random, or the store would keep it only once.
+    ballast: bytes
+
+
+class ReplayTrainer:
+    shapes = SHAPES
+
+    def __init__(
+        self,
+        job: ReplayJob,
+        rank: int,
+        seed: int,
+        record: Callable[[Event], None],
+        restarted: bool = False,
+    ) -> None:
+        """Only rank 0 calls `record`. `restarted` says that this process replaces a lost one."""
+        self.gradient: Floats = np.zeros(LENGTH, np.float32)
+        self.result: Floats = np.zeros(LENGTH, np.float32)
+        self.stand_in: StandIn | None = job.stand_in
+        self.shards = min(job.workers, _MOST_SHARDS)
+        self._job = job
+        self._rank = rank
+        self._record = record
+        self._restarted = restarted
+        self._replay = Replay(job, seed)
+        self._vectors = CheckVectors(job.name, rank, job.workers)
+        self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
+        self._digest = 0
+        self._round: tuple[int, Setting, Floats]
+        self._last_failure: tuple[Setting, Failure | None] | None = None
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        started = time.monotonic()
+        self.gradient[:], right_sum = self._vectors.own_and_sum(step, configuration)
+        self._round = step, configuration.setting, right_sum
+        ends = started + self._compute_time(configuration.setting.accumulation)
+        if overlap_s := self._job.overlap * self._job.compute:
+            await _sleep_until(ends - overlap_s)
+            ready(len(SHAPES))
+        await _sleep_until(ends)
+        return Contribution(np.ones(1, np.float32), True, time.monotonic() - started)
+
+    async def apply(self, commit: Commit) -> Applied:
+        step, setting, right_sum = self._round
+        if commit.tally[0] != self._job.workers or not np.array_equal(self.result, right_sum):
+            raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in step {step}")
+        self._digest = xxhash.xxh3_64_intdigest(self.result.data, seed=self._digest)
+        self._replay.advance(setting)
+        reached = self._replay.reached
+        if self._rank != 0:
+            return Applied(Signals(None), self._digest, reached, reached)
+        self._record_truth(step, setting)
+        return Applied(self._replay.signals(), self._digest, reached, reached)
+
+    async def snapshot(self, shard: int) -> bytes:
+        size = self._job.checkpoint_bytes // self.shards
+        ballast = np.random.default_rng([self._digest, shard]).bytes(size)
+        return msgspec.msgpack.encode(_Shard(FORMAT, self._replay.cursor, self._digest, ballast))
+
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+        ends = time.monotonic() + (self._job.restart if self._restarted else 0)
+        self._restarted = True
+        self._last_failure = None
+        if fetch is None:
+            self._replay.cursor, self._digest = Cursor(), 0
+        else:
+            saved = msgspec.msgpack.decode(await fetch(self._rank % shards), type=_Shard)
+            if saved.format > FORMAT:
+                raise CotuneError(f"the checkpoint has format {saved.format}; this reads {FORMAT}")
+            self._replay.cursor, self._digest = saved.cursor, saved.digest
+        await _sleep_until(ends)
+        return self._digest
+
+    def _compute_time(self, accumulation: int) -> float:
+        deviation = self._job.compute_jitter * math.sqrt(accumulation)
+        return self._job.compute * max(self._jitter.gauss(accumulation, deviation), 0.0)
+
+    def _record_truth(self, step: int, setting: Setting) -> None:
+        """What only the recording knows, for the results. The tuner never sees it."""
+        failure = self._replay.failure
+        if failure is not None and (setting, failure) != self._last_failure:
+            self._record(SettingFailed(time.time(), self._job.name, setting, failure))
+        self._last_failure = setting, failure
+        if self._replay.reached:
+            self._record(TargetReached(time.time(), self._job.name, step))
+
+
+async def _sleep_until(moment: float) -> None:
+    await asyncio.sleep(moment - time.monotonic())

@@ -1,0 +1,1 @@
+"""Real clusters and toy jobs, shared by tests and benchmarks."""

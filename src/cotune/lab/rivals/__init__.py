@@ -1,0 +1,1 @@
+"""Policies that `joint` is compared with."""

@@ -1,0 +1,162 @@
+"""A scenario in plain numbers: bytes, bytes a second and seconds."""
+
+from collections import Counter
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cotune.core.configuration import Setting
+from cotune.core.gradients import StandIn
+from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec, harmless_among
+from cotune.lab.scenario.faults import ScheduledFault
+from cotune.lab.scenario.loads import Background, LoadCurve
+from cotune.lab.scenario.recording import Recording
+
+
+class Network(Struct, frozen=True, kw_only=True):
+    pods: int
+    spine: float
+    worker_link: float
+    # Seconds of traffic that the queue in front of a spine link holds.
+    buffer: float
+    protect_tenants: bool
+    min_share: float
+    monitor: bool
+    store_pod: int | None
+    fleet_cap: float | None
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    """What every job has, whether it replays a recording or really trains."""
+
+    name: str
+    workers: int
+    pods: tuple[int, ...]
+    start: float
+    target_loss: float
+    max_accumulation: int
+    min_bits: float | None
+    family: str | None
+    weight: float
+    checkpoint_every: float
+    restart: float
+
+    @property
+    def pods_used(self) -> tuple[int, ...]:
+        """All of `pods`, unless there are too few workers to go round."""
+        return self.pods[: self.workers]
+
+    def pod_of(self, rank: int) -> int:
+        """Neighbouring ranks share a pod."""
+        pods = self.pods_used
+        return pods[rank * len(pods) // self.workers]
+
+    @property
+    def pod_sizes(self) -> dict[int, int]:
+        return dict(Counter(map(self.pod_of, range(self.workers))))
+
+    def allows(self, setting: Setting) -> bool:
+        return (
+            setting.bits >= (self.min_bits or 0) and setting.accumulation <= self.max_accumulation
+        )
+
+
+class ModelJob(Job, frozen=True, kw_only=True, tag="model"):
+    """Really trains one of cotune's workloads, so it can only run live. It is never scaled."""
+
+    model: str
+    options: dict[str, Any]
+
+
+class ReplayJob(Job, frozen=True, kw_only=True, tag="replay"):
+    recording: Recording
+    stand_in: StandIn
+    compute: float
+    compute_jitter: float
+    overlap: float
+    loss_noise: float
+    checkpoint_bytes: int
+
+    @property
+    def offered(self) -> tuple[Setting, ...]:
+        return tuple(run.setting for run in self.recording.runs if self.allows(run.setting))
+
+    def spec(self) -> JobSpec:
+        offered = self.offered
+        default = max(offered, key=lambda each: (each.bits, -each.accumulation))
+        if len(self.pods_used) == 1:  # No codec runs inside a pod.
+            offered = tuple(each for each in offered if each.bits == default.bits)
+        return JobSpec(
+            name=self.name,
+            offered=offered,
+            default=default,
+            harmless=harmless_among(offered, default, self.min_bits, keeps_batch=False),
+            gradient_bytes=self.stand_in.gradient_bytes,
+            pod_sizes=self.pod_sizes,
+            target_loss=self.target_loss,
+            family=self.family,
+            weight=self.weight,
+        )
+
+    def scaled(self, factor: float) -> "ReplayJob":
+        stand_in = StandIn(
+            gradient_bytes=max(round(self.stand_in.gradient_bytes / factor), 1),
+            worker_link=self.stand_in.worker_link / factor,
+            codec_speed=self.stand_in.codec_speed / factor,
+        )
+        checkpoint_bytes = max(round(self.checkpoint_bytes / factor), 1)
+        return replace(self, stand_in=stand_in, checkpoint_bytes=checkpoint_bytes)
+
+
+class Scenario(Struct, frozen=True, kw_only=True):
+    name: str
+    seed: int
+    control_interval: float
+    controllers: int
+    deadline: float
+    ended_jobs_kept: int | None
+    network: Network
+    backgrounds: tuple[Background, ...]
+    jobs: tuple[ReplayJob | ModelJob, ...]
+    # In order of time, random ones included.
+    faults: tuple[ScheduledFault, ...]
+    scale: float = 1.0
+
+    def scaled(self, factor: float) -> "Scenario":
+        """Every byte count and rate divided by `factor`, which leaves all times as they are."""
+        network = self.network
+        return replace(
+            self,
+            network=replace(
+                network,
+                spine=network.spine / factor,
+                worker_link=network.worker_link / factor,
+                fleet_cap=network.fleet_cap and network.fleet_cap / factor,
+            ),
+            jobs=tuple(
+                job.scaled(factor) if isinstance(job, ReplayJob) else job for job in self.jobs
+            ),
+            scale=self.scale * factor,
+        )
+
+    def fleet(self, policy: str) -> FleetSpec:
+        network = self.network
+        links = tuple(
+            LinkSpec(pod, network.spine, network.min_share, network.fleet_cap, network.monitor)
+            for pod in range(network.pods)
+        )
+        return FleetSpec(
+            links,
+            self.control_interval,
+            policy,
+            self.seed,
+            store_pod=network.store_pod,
+            ended_jobs_kept=self.ended_jobs_kept,
+        )
+
+    def backgrounds_on(self, pod: int) -> list[Background]:
+        return [background for background in self.backgrounds if pod in background.pods]
+
+    def load_curve(self, pod: int) -> LoadCurve:
+        return LoadCurve(self.backgrounds_on(pod))

@@ -1,0 +1,175 @@
+"""Reads and writes recordings as CSV."""
+
+import csv
+import difflib
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.errors import InputError
+from cotune.core.inputs.units import parse_number
+from cotune.core.text import read_text
+from cotune.lab.scenario.recording import Recording, Run
+
+MAX_RECORDING_BYTES = 32_000_000
+MAX_SETTINGS = 1024
+MAX_TITLE_LINES = 50
+
+COLUMNS = ("bits", "accumulation", "step", "loss", "noise_scale", "codec_error")
+REQUIRED_COLUMNS = COLUMNS[:4]
+SEPARATORS = ",;\t| "
+# Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
+COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
+ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
+
+
+class _Row(NamedTuple):
+    step: float
+    loss: float
+    noise_scale: float
+    codec_error: float
+
+
+class _Header(NamedTuple):
+    line: int
+    separator: str
+    names: list[str]
+
+
+def read_recording(path: Path) -> Recording:
+    lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
+    header = _find_header(path, lines)
+    rows: dict[Setting, dict[float, tuple[int, _Row]]] = defaultdict(dict)
+    for line, cells in _data_lines(path, lines, header):
+        try:
+            setting, row = _parse_row(cells, header)
+            earlier_line, earlier = rows[setting].setdefault(row.step, (line, row))
+            if earlier is not row and repr(earlier) != repr(row):
+                raise ValueError(f"step {row.step:g} of {setting} differs from line {earlier_line}")
+            if len(rows) > MAX_SETTINGS:
+                raise ValueError(f"more than the limit of {MAX_SETTINGS} settings")
+        except ValueError as error:
+            raise InputError(f"{path}, line {line}: {error}") from None
+    if not rows:
+        raise InputError(f"{path} has a header but no rows")
+    ordered = {setting: sorted(row for _, row in rows[setting].values()) for setting in rows}
+    origin = max(map(_loss_at_origin, ordered.values()))
+    runs = (_run(setting, ordered[setting], origin) for setting in sorted(ordered))
+    return Recording(str(path), tuple(runs))
+
+
+def write_recording(path: Path, runs: Iterable[Run]) -> None:
+    with path.open("w", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(COLUMNS)
+        for run in runs:
+            setting = (f"{run.setting.bits:g}", run.setting.accumulation)
+            for step, *values in zip(
+                run.steps, run.losses, run.noise_scales, run.codec_errors, strict=True
+            ):
+                cells = ("" if math.isnan(value) else f"{value:.6g}" for value in values)
+                writer.writerow((*setting, int(step), *cells))
+            if run.diverges_at < math.inf:
+                writer.writerow((*setting, int(run.diverges_at), "nan", "", ""))
+
+
+def _column_name(cell: str) -> str:
+    return re.sub(r"[\s_-]+", "_", cell.strip().lower())
+
+
+def _find_header(path: Path, lines: list[str]) -> _Header:
+    """The line and separator that give most of the required columns. Titles may stand above it."""
+    candidates = [
+        _Header(number, separator, [_column_name(cell.strip(' "')) for cell in cells])
+        for number, line in enumerate(lines[:MAX_TITLE_LINES], 1)
+        for separator in SEPARATORS
+        for cells in [line.split() if separator == " " else line.split(separator)]
+    ]
+    header = max(candidates, key=lambda each: len(set(each.names) & set(REQUIRED_COLUMNS)))
+    if not set(header.names) & set(REQUIRED_COLUMNS):
+        raise InputError(f"{path} has no header with the columns {', '.join(REQUIRED_COLUMNS)}")
+    place = f"{path}, line {header.line}"
+    unknown = [name for name in header.names if name not in COLUMNS]
+    for column in COLUMNS:
+        if header.names.count(column) > 1:
+            raise InputError(f"{place}: the column {column!r} appears twice")
+        if column in header.names:
+            continue
+        if misspelt := difflib.get_close_matches(column, unknown, n=1, cutoff=0.7):
+            raise InputError(f"{place}: unknown column {misspelt[0]!r}; did you mean {column!r}?")
+        if column in REQUIRED_COLUMNS:
+            raise InputError(f"{place}: the column {column!r} is missing")
+    return header
+
+
+def _data_lines(path: Path, lines: list[str], header: _Header) -> Iterator[tuple[int, list[str]]]:
+    """Rows that hold data: not empty ones, comments, or the header again."""
+    reader = csv.reader(lines[header.line :], delimiter=header.separator, skipinitialspace=True)
+    try:
+        for row in reader:
+            cells = [cell.strip() for cell in row]
+            if any(cells) and not COMMENT.match(cells[0]) and cells[0].lower() not in COLUMNS:
+                yield header.line + reader.line_num, cells
+    except csv.Error as error:
+        raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from None
+
+
+def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, _Row]:
+    if any(cells[len(header.names) :]):
+        raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
+    named = dict(zip(header.names, cells, strict=False))
+    bits, accumulation, step, loss, noise_scale, codec_error = (
+        _parse_cell(column, named.get(column, "")) for column in COLUMNS
+    )
+    if not 0 < bits <= FULL_BITS:
+        raise ValueError(f"bits must be above 0 and at most 32, not {bits:g}")
+    if not (accumulation >= 1 and accumulation.is_integer()):
+        raise ValueError(f"accumulation must be a whole number from 1, not {accumulation:g}")
+    if not (step >= 0 and step.is_integer()):
+        raise ValueError(f"step must be a whole number from 0, not {step:g}")
+    if noise_scale < 0 or codec_error < 0:
+        raise ValueError(f"{'noise_scale' if noise_scale < 0 else 'codec_error'} is negative")
+    return Setting(bits, int(accumulation)), _Row(step, loss, noise_scale, codec_error)
+
+
+def _parse_cell(column: str, text: str) -> float:
+    """NaN stands for an absent signal, and for a loss that is not finite."""
+    if text.lower() in ABSENT:
+        if column in REQUIRED_COLUMNS:
+            hint = "; write nan where the run diverged" if column == "loss" else ""
+            raise ValueError(f"{column} is empty{hint}")
+        return math.nan
+    try:
+        # In these columns a comma cannot group thousands.
+        value = parse_number(text if column == "step" else text.replace(",", "."))
+    except ValueError as error:
+        raise ValueError(f"{column}: {error}") from None
+    return math.nan if math.isinf(value) and column not in COLUMNS[:3] else value
+
+
+def _loss_at_origin(rows: list[_Row]) -> float:
+    """A run's first loss. Where it lists no early step, its first fall is carried back to 0."""
+    first, second = rows[0], rows[min(1, len(rows) - 1)]
+    if first.step > 1 and second.loss < first.loss:
+        return first.loss + first.step * (first.loss - second.loss) / (second.step - first.step)
+    return -math.inf if math.isnan(first.loss) else first.loss
+
+
+def _run(setting: Setting, ordered: list[_Row], origin: float) -> Run:
+    """All runs start from one model, so one that lists no early step starts from `origin`."""
+    if ordered[0].step > 1 and math.isfinite(origin):
+        ordered = [ordered[0]._replace(step=0.0, loss=origin), *ordered]
+    diverges_at = next((row.step for row in ordered if math.isnan(row.loss)), math.inf)
+    finite = [row for row in ordered if row.step < diverges_at]
+    return Run(
+        setting,
+        steps=tuple(row.step for row in finite),
+        losses=tuple(row.loss for row in finite),
+        noise_scales=tuple(row.noise_scale for row in finite),
+        codec_errors=tuple(row.codec_error for row in finite),
+        diverges_at=diverges_at,
+    )

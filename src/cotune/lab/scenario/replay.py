@@ -1,0 +1,126 @@
+"""A replayed job: its place in the recording, and the noisy signals that its workers report."""
+
+import math
+import zlib
+from collections.abc import Iterator
+
+import numpy as np
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Signals
+from cotune.lab.scenario.cursor import Cursor, Failure, advance, failure
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.scenario.recording import Run
+
+# Signals are multiplied by a log-normal factor with mean 1 and this standard deviation.
+SIGNAL_NOISE = 0.3
+_LOG_SIGMA = math.sqrt(math.log1p(SIGNAL_NOISE**2))
+_DRAWS_AT_ONCE = 64
+
+
+def job_random(seed: int, job: str, purpose: str) -> np.random.Generator:
+    """A stream that no other job, purpose or policy disturbs."""
+    return np.random.default_rng([seed, zlib.crc32(f"{purpose}/{job}".encode())])
+
+
+class ComputeTimes:
+    """How long micro-batches take, with the scenario's jitter."""
+
+    def __init__(self, job: ReplayJob, seed: int) -> None:
+        self._job = job
+        self._random = job_random(seed, job.name, "compute")
+        self._largest_deviations: list[float] = []
+
+    def slowest_worker(self, accumulation: int) -> float:
+        job = self._job
+        if not self._largest_deviations:
+            deviations = self._random.standard_normal((_DRAWS_AT_ONCE, job.workers))
+            self._largest_deviations = deviations.max(axis=1).tolist()
+        jitter = job.compute_jitter * math.sqrt(accumulation) * self._largest_deviations.pop()
+        return job.compute * max(accumulation + jitter, 0.0)
+
+
+class Replay:
+    """To checkpoint it, save `cursor`; to restore it, assign `cursor`."""
+
+    def __init__(self, job: ReplayJob, seed: int) -> None:
+        self.cursor = Cursor()
+        self.job = job
+        self._last_setting: Setting | None = None
+        self._precisions = sorted({setting.bits for setting in job.offered}, reverse=True)
+        self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
+        # The signals change only from one row of the recording to the next.
+        self._row: tuple[Setting, int] | None = None
+        self._noise_scale = math.nan
+        self._codec_errors: list[tuple[float, float]] = []
+        self._probed: dict[int, list[Run]] = {}
+
+    @property
+    def reached(self) -> bool:
+        return self.cursor.best_loss <= self.job.target_loss
+
+    @property
+    def failure(self) -> Failure | None:
+        """What the recording says of the last step's setting, whatever the tuner can see.
+
+        A setting is not blamed for a loss that was already NaN when the job entered it.
+        """
+        setting = self.cursor.setting
+        if setting is None or setting != self._last_setting or self.reached:
+            return None
+        return failure(self.cursor, self.job.recording.by_setting[setting])
+
+    def advance(self, setting: Setting) -> None:
+        self._last_setting = setting
+        self.cursor = advance(self.cursor, self.job.recording, setting)
+
+    def signals(self) -> Signals:
+        """What the workers report of the last step."""
+        setting, loss = self.cursor.setting, self.cursor.loss
+        if setting is None or math.isnan(loss):
+            return Signals(math.nan)
+        self._look_up(setting)
+        deviation, factors = next(self._draws)
+        errors = zip(self._codec_errors, factors, strict=False)
+        return Signals(
+            loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
+            None if math.isnan(self._noise_scale) else self._noise_scale * factors[-1],
+            tuple([(bits, error * factor) for (bits, error), factor in errors]),
+        )
+
+    def _look_up(self, setting: Setting) -> None:
+        best = self.cursor.best_loss
+        run = self.job.recording.by_setting[setting]
+        row = _row_at(run, best)
+        if (setting, row) == self._row:
+            return
+        self._row = setting, row
+        self._noise_scale = run.noise_scales[row]
+        errors = (
+            (each.setting.bits, each.codec_errors[_row_at(each, best)])
+            for each in self._runs_to_probe(setting.accumulation)
+        )
+        self._codec_errors = [(bits, error) for bits, error in errors if not math.isnan(error)]
+
+    def _runs_to_probe(self, accumulation: int) -> list[Run]:
+        """For each offered precision, the run whose accumulation is nearest."""
+        if accumulation not in self._probed:
+            farthest_first = sorted(
+                (run for run in self.job.recording.runs if run.steps),
+                key=lambda run: -abs(math.log(run.setting.accumulation / accumulation)),
+            )
+            nearest = {run.setting.bits: run for run in farthest_first}
+            self._probed[accumulation] = [nearest[b] for b in self._precisions if b in nearest]
+        return self._probed[accumulation]
+
+
+def _row_at(run: Run, loss: float) -> int:
+    return min(run.row_reaching(loss), len(run.steps) - 1)
+
+
+def _noise(random: np.random.Generator, signals: int) -> Iterator[tuple[float, list[float]]]:
+    """For each step, a standard normal deviation for the loss and a factor for each signal."""
+    while True:
+        deviations = random.standard_normal(_DRAWS_AT_ONCE)
+        factors = random.lognormal(-(_LOG_SIGMA**2) / 2, _LOG_SIGMA, (_DRAWS_AT_ONCE, signals))
+        yield from zip(deviations.tolist(), factors.tolist(), strict=True)

@@ -1,0 +1,77 @@
+"""How long a job's steps take: its workers compute, and then a round crosses the spine."""
+
+from collections.abc import Callable
+from functools import cache, partial
+
+from cotune.collective.core.costs import RoundCost, round_cost
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Transfer
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.scenario.replay import ComputeTimes
+from cotune.lab.simulator.clock import Timer
+from cotune.lab.simulator.gateways import Gateways
+from cotune.lab.simulator.world import World
+
+# The votes go up the tree, and the verdict comes down. On a busy link they wait in its queue too.
+VERDICT_S = 0.005
+
+
+class Steps:
+    """Runs one step at a time. The public fields describe it once `done` is called."""
+
+    def __init__(
+        self, world: World, job: ReplayJob, gateways: Gateways, done: Callable[[], None]
+    ) -> None:
+        self._clock = world.clock
+        self._gateways = gateways
+        self._done = done
+        self._pods = job.pods_used
+        self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
+        self._overlap_s = job.overlap * job.compute
+        self._compute_times = ComputeTimes(job, world.scenario.seed)
+        self._cost_of = cache(partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
+        self._timer: Timer | None = None
+        self._ready_at = self._crossing_since = 0.0
+        self.cost: RoundCost
+        self.began = self.compute_s = 0.0
+        self.attempts = 1
+        self.transfers: tuple[Transfer, ...] = ()
+
+    def begin(self, setting: Setting) -> None:
+        self.began, self.attempts = self._clock.now, 1
+        self.cost = self._cost_of(setting.bits)
+        self.compute_s = self._compute_times.slowest_worker(setting.accumulation)
+        self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
+
+    def abort(self) -> None:
+        self._clock.cancel(self._timer)
+        self._gateways.end_crossing()
+
+    def redo(self) -> None:
+        """Try an aborted round again. Its gradient is not computed anew."""
+        self.attempts += 1
+        self._attempt(max(self._ready_at, self._clock.now))
+
+    def _attempt(self, ready_at: float) -> None:
+        self._ready_at = ready_at
+        action = self._cross if self.cost.spine_bytes else self._await_verdict
+        self._timer = self._clock.at(ready_at + self.cost.before_s, action)
+
+    def _cross(self) -> None:
+        self._crossing_since = self._clock.now
+        self._gateways.cross(self.cost.wire_bytes, self._crossed)
+
+    def _crossed(self) -> None:
+        capped_s = self._gateways.end_crossing()
+        sent, busy_s = int(self.cost.wire_bytes), self._clock.now - self._crossing_since
+        self.transfers = tuple([Transfer(pod, sent, busy_s, capped_s) for pod in self._pods])
+        self._await_verdict()
+
+    def _await_verdict(self) -> None:
+        summed_at = max(
+            self._clock.now + self.cost.after_s,
+            self._ready_at + self.cost.least_s,
+            self.began + self.compute_s,
+        )
+        verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
+        self._timer = self._clock.at(summed_at + verdict_s, self._done)

@@ -1,0 +1,67 @@
+"""One job's checkpoints in the store."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from cotune.collective.core.costs import WIRE_OVERHEAD
+from cotune.core.entries import Manifest, Shard
+from cotune.lab.scenario.cursor import Cursor
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.simulator.clock import Timer
+from cotune.lab.simulator.gateways import Gateways
+from cotune.lab.simulator.world import World
+
+# What the store itself takes for a checkpoint, and the wait before trying it again.
+STORE_S = 0.5
+
+
+class Snapshot(NamedTuple):
+    cursor: Cursor = Cursor()
+    digest: int = 0
+
+
+class Storage:
+    """Moves one checkpoint at a time. The store works while a majority of its nodes do."""
+
+    def __init__(self, world: World, job: ReplayJob, gateways: Gateways) -> None:
+        self._world = world
+        self._job = job
+        self._gateways = gateways
+        self._held: dict[Manifest, Snapshot] = {}
+        self._timer: Timer | None = None
+
+    def upload(
+        self, generation: int, step: int, state: Snapshot, done: Callable[[Manifest | None], None]
+    ) -> None:
+        key = f"{self._job.name}/{generation}/{step}"
+        shard = Shard(key, self._job.checkpoint_bytes, f"{state.digest:x}")
+        self._move(True, partial(self._stored, Manifest(generation, step, (shard,)), state, done))
+
+    def download(self, manifest: Manifest | None, done: Callable[[Snapshot], None]) -> None:
+        if manifest is None:
+            done(Snapshot())
+        elif self._world.store.majority_up and manifest in self._held:
+            self._move(False, partial(done, self._held[manifest]))
+        else:
+            self._timer = self._world.clock.after(STORE_S, self.download, manifest, done)
+
+    def abandon(self) -> None:
+        self._world.clock.cancel(self._timer)
+        self._gateways.abandon_checkpoint()
+
+    def collect(self, acknowledged: Manifest) -> None:
+        held = self._held.items()
+        self._held = {each: state for each, state in held if each.step >= acknowledged.step}
+
+    def _move(self, upload: bool, done: Callable[[], None]) -> None:
+        size = self._job.checkpoint_bytes * WIRE_OVERHEAD
+        copy = self._gateways.copy_checkpoint
+        self._timer = self._world.clock.after(STORE_S, copy, size, upload, done)
+
+    def _stored(
+        self, manifest: Manifest, state: Snapshot, done: Callable[[Manifest | None], None]
+    ) -> None:
+        if self._world.store.majority_up:
+            self._held[manifest] = state
+        done(manifest if manifest in self._held else None)

@@ -1,0 +1,46 @@
+"""What must be checked or fetched before a live run enters its sandbox, which has no network."""
+
+import asyncio
+import importlib.util
+import subprocess
+import sys
+
+from cotune.cluster.programs import best_etcd_series, ensure_programs
+from cotune.cluster.schema import CONTROLLER_COUNTS
+from cotune.core.errors import CotuneError, InputError
+from cotune.lab.scenario.model import ModelJob, Scenario
+from cotune.lab.testbed import sandbox
+from cotune.lab.testbed.jobs import workload_command
+from cotune.lab.testbed.network import MOST_PODS
+
+
+def prepare(scenario: Scenario) -> None:
+    """Refuse what cannot run live, fetch etcd and Garage, and go on inside a sandbox."""
+    if scenario.controllers not in CONTROLLER_COUNTS:
+        raise InputError(f"controllers: a live run needs 3 or 5, not {scenario.controllers}")
+    if scenario.network.pods > MOST_PODS:
+        raise InputError(f"network.pods: a live run can have {MOST_PODS} at most")
+    sandbox.require_tools()
+    _check_workloads(scenario)
+    try:
+        asyncio.run(ensure_programs(best_etcd_series()))
+    except CotuneError as error:
+        raise sandbox.CannotRunLive(str(error)) from None
+    sandbox.enter()
+
+
+def _check_workloads(scenario: Scenario) -> None:
+    """Trains each for one batch, alone, in another process so that this one needs no torch."""
+    jobs = {
+        tuple(workload_command(job, scenario.seed)): job.name
+        for job in scenario.jobs
+        if isinstance(job, ModelJob)
+    }
+    for command, name in jobs.items():
+        if importlib.util.find_spec("torch") is None:
+            raise InputError(f"job {name} trains a real model, which needs cotune's extra `torch`")
+        tried = subprocess.run(
+            [sys.executable, "-m", *command, "--max-batches", "1"], capture_output=True, text=True
+        )
+        if tried.returncode != 0:
+            raise InputError(f"job {name}: {tried.stderr.strip().splitlines()[-1]}")
