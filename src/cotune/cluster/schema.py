@@ -10,8 +10,8 @@ from pydantic import AfterValidator, BeforeValidator, Field, StringConstraints, 
 
 from cotune.cluster.programs import FETCHED_ETCD, LOWEST_ETCD
 from cotune.core.inputs.files import AnyCase, Integer, PositiveSeconds, Rate, Table
+from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
 from cotune.core.tickets import Address
-from cotune.lab.scenario.schema import MAX_PODS, Fraction, Index, Period
 
 CONTROLLER_COUNTS = (3, 5)
 STORE_NODES = 3

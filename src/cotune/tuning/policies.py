@@ -1,12 +1,10 @@
 """Policies by name."""
 
+from importlib.metadata import entry_points
+
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
-from cotune.lab.rivals.bandit import BanditPolicy
-from cotune.lab.rivals.future import Future
-from cotune.lab.rivals.independent import IndependentPolicy
-from cotune.lab.rivals.oracle import OraclePolicy
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.levers import Levers
 from cotune.tuning.policy import Policy
@@ -26,24 +24,22 @@ SEARCHES = {
 }
 
 
-def make_policy(name: str, fleet: FleetSpec, future: Future | None = None) -> Policy:
-    """Only the oracle is given `future`, and only the simulator has one."""
+def make_policy(name: str, fleet: FleetSpec) -> Policy:
+    """Other packages, the lab among them, add theirs as `cotune.policies` entry points."""
     if name in SEARCHES:
         return SearchPolicy(fleet, SEARCHES[name])
-    if name == "bandit":
-        return BanditPolicy(fleet)
-    if name == "independent":
-        return IndependentPolicy(fleet)
     if name == "untuned":
         return FixedPolicy(fleet, Setting(FULL_BITS, 1))
     if name.startswith("fixed:"):
         return FixedPolicy(fleet, _fixed_setting(name))
     if name == "oracle":
-        if future is None:
-            raise InputError("the oracle must be told the future, so it runs only in the simulator")
-        return OraclePolicy(fleet, future)
+        raise InputError("the oracle must be told the future, so it runs only in the simulator")
+    added = entry_points(group="cotune.policies")
+    if name in added.names:
+        policy: Policy = added[name].load()(fleet)
+        return policy
     known = ", ".join(
-        [*SEARCHES, "bandit", "independent", "untuned", "fixed:BITS:ACCUMULATION", "oracle"]
+        [*SEARCHES, *sorted(added.names), "untuned", "fixed:BITS:ACCUMULATION", "oracle"]
     )
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 

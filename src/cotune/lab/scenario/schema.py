@@ -17,17 +17,15 @@ from cotune.core.inputs.files import (
     SignedSeconds,
     Table,
 )
+from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
 from cotune.lab.scenario.faults import Action, Direction, NodeKind
 
-MAX_PODS = 256
 MAX_JOBS = 10_000
 MAX_WORKERS = 4096
 MAX_FLOWS = 4096
 MAX_FAULTS = 10_000
 # A load may overfill its link, but 70 is far more likely to mean 70%.
 MAX_LOAD = 5.0
-# Nothing that repeats may do so faster than this.
-SHORTEST_PERIOD = 0.01
 
 REPLAY_KEYS = ("gradient", "compute", "compute_jitter", "loss_noise", "overlap", "codec_speed")
 
@@ -38,23 +36,14 @@ def _check_load(load: float) -> float:
     return load
 
 
-def _check_period(seconds: float) -> float:
-    if seconds < SHORTEST_PERIOD:
-        raise ValueError(f"must be at least {SHORTEST_PERIOD * 1000:g} ms")
-    return seconds
-
-
 def _check_pods(pods: tuple[int, ...]) -> tuple[int, ...]:
     if not pods or len(set(pods)) < len(pods):
         raise ValueError("must list at least one pod, and none twice")
     return pods
 
 
-Index = Annotated[Integer, Field(ge=0)]
 Positive = Annotated[Number, Field(gt=0)]
-Fraction = Annotated[Share, Field(le=1)]
 Load = Annotated[Share, AfterValidator(_check_load)]
-Period = Annotated[Seconds, AfterValidator(_check_period)]
 Pods = Annotated[tuple[Index, ...], AfterValidator(_check_pods)]
 Name = Annotated[str, StringConstraints(strip_whitespace=True, min_length=1, max_length=100)]
 

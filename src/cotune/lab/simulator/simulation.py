@@ -5,6 +5,7 @@ from functools import partial
 
 from cotune.core.errors import InputError
 from cotune.history import events as ev
+from cotune.lab.rivals.oracle import OraclePolicy
 from cotune.lab.scenario.loads import Background, LoadCurve
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.scenario.replay import Replay
@@ -54,7 +55,8 @@ class Simulation:
         )
         self.world = world = World(scenario, record)
         future = ScenarioFuture(scenario, replays)
-        self.control = ControlPlane(world, fleet, partial(make_policy, policy, fleet, future))
+        oracle, other = partial(OraclePolicy, fleet, future), partial(make_policy, policy, fleet)
+        self.control = ControlPlane(world, fleet, oracle if policy == "oracle" else other)
         self.jobs = {
             name: JobActor(world, self.control, replay, self._job_over)
             for name, replay in replays.items()

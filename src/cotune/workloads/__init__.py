@@ -1,0 +1,1 @@
+"""Where programs find the lab's workloads."""
