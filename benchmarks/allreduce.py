@@ -24,11 +24,11 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import wire_bits
-from cotune.collective import Exchange
-from cotune.collective.core.costs import WIRE_OVERHEAD, spine_bytes
-from cotune.collective.core.plan import Plan
+from cotune.collective import TreeExchange
+from cotune.collective.core.plan import Plan, spine_bytes
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
+from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.testbed import sandbox
 from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
@@ -54,8 +54,6 @@ def gradient_of(scale, values):
 
 
 class Worker:
-    stand_in = None
-
     def __init__(self, rank, shapes):
         self.rank, self.shapes = rank, shapes
         self.gradient = gradient_of(rank + 1, sum(int(np.prod(shape)) for shape in shapes))
@@ -73,7 +71,7 @@ class Worker:
 
 async def run_cotune(worker, case):
     ticket = Ticket(job="job", key=b"benchmark", tenants_protected=case.options.protect)
-    exchange = Exchange(ticket, worker.rank, case.host(worker.rank), worker, worker)
+    exchange = TreeExchange(ticket, worker.rank, case.host(worker.rank), worker, worker)
     case.addresses[worker.rank] = exchange.address
     case.barrier.wait()
     exchange.join(1, Plan(case.pod_of, worker.gradient.nbytes), dict(case.addresses))

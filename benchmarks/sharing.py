@@ -21,12 +21,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cotune.collective import Exchange
-from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
-from cotune.core.gradients import StandIn
 from cotune.core.tickets import Ticket
+from cotune.lab.costs import WIRE_OVERHEAD, StandIn
+from cotune.lab.replay.exchange import StandInExchange
 from cotune.lab.testbed import sandbox
 from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
@@ -50,9 +49,9 @@ class Gateway:
 
     def __init__(self, ticket, rank, host, size):
         self.gradient, self.result = np.ones(1, np.float32), np.zeros(1, np.float32)
-        self.stand_in = StandIn(size, worker_link=inf, codec_speed=inf)
+        stand_in = StandIn(size, worker_link=inf, codec_speed=inf)
         self.trouble = asyncio.Event()
-        self.exchange = Exchange(ticket, rank, host, self, self)
+        self.exchange = StandInExchange(stand_in, ticket, rank, host, self, self)
 
     def on_message(self, peer, message):
         pass

@@ -5,10 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cotune.codecs.chunks import split
-from cotune.collective.core.costs import round_cost
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import MAX_GROUP, Plan
-from cotune.core.gradients import StandIn
+from cotune.lab.costs import StandIn, round_cost
 
 LARGE = 1_500_000_000
 layouts = st.lists(st.integers(1, 70), min_size=1, max_size=5).flatmap(
@@ -42,7 +41,7 @@ def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
     pod_of, stand_in, size
 ):
     plan, ranks = Plan(pod_of, size), range(len(pod_of))
-    peers = [plan.peers(rank, stand_in=stand_in) for rank in ranks]
+    peers = [(plan.tree_peers if stand_in else plan.peers)(rank) for rank in ranks]
     assert sorted(below(plan.vote_children, 0)) == list(ranks)
     for rank in ranks:
         assert all(plan.vote_parent(child) == rank for child in plan.vote_children(rank))

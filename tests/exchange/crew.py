@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from math import inf, prod
 
 import numpy as np
 
-from cotune.collective import Exchange
+from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
+from cotune.lab.replay.exchange import StandInExchange
 
 TICKET = Ticket(job="job", key=b"k" * 32)
 OPEN = Grant(ceiling=inf, floor=0.0)
@@ -17,13 +19,14 @@ OPEN = Grant(ceiling=inf, floor=0.0)
 
 class Member:
     def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1"):
-        self.shapes, self.stand_in = shapes, stand_in
+        self.shapes = shapes
         size = sum(map(prod, shapes))
         # Whole numbers, so that every order of summing gives the same fp32 result.
         self.gradient = np.random.default_rng(rank).integers(-99, 99, size).astype(np.float32)
         self.result = np.zeros(size, np.float32)
         self.messages, self.links, self.troubles = [], [], []
-        self.exchange = Exchange(ticket, rank, host, self, self)
+        exchange = partial(StandInExchange, stand_in) if stand_in else TreeExchange
+        self.exchange = exchange(ticket, rank, host, self, self)
 
     def on_message(self, peer, message):
         self.messages.append((peer, message))
@@ -76,7 +79,7 @@ async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None):
         for member in members:
             member.exchange.join(1, plan, addresses)
             member.exchange.obey(grant)
-        wanted = sum(len(plan.peers(rank, stand_in=bool(stand_in))) for rank in addresses)
+        wanted = sum(len((plan.tree_peers if stand_in else plan.peers)(rank)) for rank in addresses)
         await until(lambda: sum(len(member.links) for member in members) >= wanted)
         yield members
     finally:

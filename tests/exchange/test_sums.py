@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from cotune.collective.core import plan
-from cotune.collective.core.costs import round_cost
 from cotune.core.configuration import Stamp
-from cotune.core.gradients import StandIn
+from cotune.lab.costs import StandIn, round_cost
 from tests.exchange.crew import crew
 
 SHAPES = ((300, 40), (40,), (64, 64), (7,), (20_000,), (90, 100), (3, 5, 7))

@@ -6,10 +6,10 @@ import pytest
 from typer.testing import CliRunner
 
 from cotune.cli.main import app
-from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.core.errors import InputError
 from cotune.history import events as ev
 from cotune.history.results import results
+from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator import hindsight, spine
 from cotune.lab.simulator.comparison import POLICIES, run_policy

@@ -1,6 +1,6 @@
-"""Moves one round's gradient between the workers of a job."""
+"""Sums one round's gradient over the workers of a job."""
 
-from cotune.collective.attempt import Attempt, Report
-from cotune.collective.exchange import Exchange
+from cotune.collective.exchange import TreeExchange
+from cotune.collective.interface import Attempt, Exchange, OpenExchange, Report
 
-__all__ = ["Attempt", "Exchange", "Report"]
+__all__ = ["Attempt", "Exchange", "OpenExchange", "Report", "TreeExchange"]

@@ -1,31 +1,21 @@
 """Takes what a worker's links deliver to the attempt that it belongs to, or to nobody."""
 
 import asyncio
-from typing import Protocol
 
-from cotune.collective.attempt import Attempt, Seat
+from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.interface import Events
 from cotune.collective.memory import Pool
-from cotune.collective.stand_in import FILLER_FRAME_BYTES
+from cotune.collective.post import Seat
 from cotune.core.configuration import Stamp
 from cotune.transport.frames import BadFrame
 
-
-class Events(Protocol):
-    """Called on the event loop."""
-
-    def on_message(self, peer: int, message: bytes) -> None: ...
-
-    def on_link(self, peer: int) -> None:
-        """A connection is up, for the first time or again; earlier messages may have been lost."""
-
-    def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
-        """The attempt may never finish, here or elsewhere, and should be aborted."""
+SPARE_FRAME_BYTES = 1 << 20
 
 
 class Arrivals:
     def __init__(self, events: Events) -> None:
-        self.attempt: Attempt | None = None
+        self.attempt: TreeAttempt | None = None
         self.on_message, self.on_link = events.on_message, events.on_link
         self.memory = Pool()
         self._events = events
@@ -36,14 +26,14 @@ class Arrivals:
         self._chunks = {duty.number: duty.chunk for duty in seat.duties}
         values = max((chunk.stop - chunk.start for chunk in self._chunks.values()), default=0)
         # No payload is much larger than its chunk in fp32.
-        self._largest_frame = values * seat.buffers.result.itemsize + FILLER_FRAME_BYTES
+        self._largest_frame = values * seat.buffers.result.itemsize + SPARE_FRAME_BYTES
 
-    def begin(self, attempt: Attempt) -> None:
+    def begin(self, attempt: TreeAttempt) -> None:
         self.attempt = attempt
         for stamp, label, (peer, payload) in self._inbox.begin(attempt.stamp):
             self.on_frame(peer, stamp, label, payload)
 
-    def end(self) -> Attempt | None:
+    def end(self) -> TreeAttempt | None:
         self._inbox.end()
         attempt, self.attempt = self.attempt, None
         return attempt
@@ -76,7 +66,7 @@ class Arrivals:
     def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
         ruling = self._inbox.offer(stamp, label, (peer, payload))
         if ruling is Ruling.ACCEPT and self.attempt is not None:
-            self.attempt.accept(stamp, label, payload)
+            self.attempt.post.accept(stamp, label, payload)
         elif ruling is Ruling.CONFLICT:
             self.on_break(peer, f"rank {label.origin} sent data under version {stamp.version}")
 

@@ -13,7 +13,6 @@ from typing import Any, TypeVar
 from torch import Tensor
 
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.gradients import StandIn
 from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
 from cotune.torch.learner import Learner
@@ -67,7 +66,6 @@ class _Trainer:
         self._learner = learner
         self.shapes = learner.gradients.shapes
         self.gradient, self.result = learner.gradients.local, learner.gradients.total
-        self.stand_in: StandIn | None = None
         self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
         self.shards = self._shared_shards + 1
         # For a restart before the first checkpoint.

@@ -3,6 +3,7 @@
 import random
 from typing import NamedTuple
 
+from cotune.collective import OpenExchange
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.tasks import Tasks
@@ -16,3 +17,6 @@ class Context(NamedTuple):
     tasks: Tasks
     # The global generator belongs to the user's training.
     randomness: random.Random
+    open_exchange: OpenExchange
+    # The size, in fp32, of the gradient that the exchange is planned for.
+    gradient_bytes: int

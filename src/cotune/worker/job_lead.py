@@ -38,7 +38,7 @@ from cotune.worker.gathering import Gathering
 from cotune.worker.meeting import host_job
 from cotune.worker.relay import source_rank
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Applied, gradient_bytes
+from cotune.worker.trainer import Applied
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
@@ -50,7 +50,7 @@ _log = logging.getLogger(__name__)
 
 class JobLead:
     def __init__(self, context: Context, spec: JobSpec, fingerprint: int) -> None:
-        placement, self._trainer, self._recorder, self._tasks, self._randomness = context
+        placement, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._spec = placement, spec
         self._clock = asyncio.get_running_loop().time
         ticket = placement.ticket
@@ -215,9 +215,9 @@ class JobLead:
         self._gathering.post(self._roster.start(list(self._starts(begin, answers))))
 
     def _starts(self, begin: ledger_side.Begin, answers: list[Present]) -> Iterator[Start]:
-        plan = Plan([answer.pod for answer in answers], gradient_bytes(self._trainer))
+        plan = Plan([answer.pod for answer in answers], self._spec.gradient_bytes)
         for rank in range(len(answers)):
-            peers = plan.peers(rank, stand_in=self._trainer.stand_in is not None)
+            peers = plan.peers(rank)
             source = source_rank(plan, rank)
             yield Start(
                 self._roster.call,

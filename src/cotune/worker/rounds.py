@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from cotune.collective import Exchange
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Configuration, Stamp
 from cotune.history.events import GrantHeard, RoundAborted
@@ -45,7 +44,9 @@ class Rounds:
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
-        self.exchange = Exchange(place.ticket, place.rank, place.host, context.trainer, self)
+        self.exchange = context.open_exchange(
+            place.ticket, place.rank, place.host, context.trainer, self
+        )
         self._loop = asyncio.get_running_loop()
         self._closed = False
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.

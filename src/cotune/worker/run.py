@@ -6,6 +6,7 @@ import random
 import msgspec
 import xxhash
 
+from cotune.collective import OpenExchange, TreeExchange
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.worker.context import Context
@@ -18,7 +19,9 @@ from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Trainer
 
 
-async def run_worker(placement: Placement, spec: JobSpec, trainer: Trainer) -> None:
+async def run_worker(
+    placement: Placement, spec: JobSpec, trainer: Trainer, exchange: OpenExchange = TreeExchange
+) -> None:
     """Train until a step says `finished`, through any restarts of the job's other workers.
 
     All ranks return together, after the last checkpoint is acknowledged. An error on one rank is
@@ -32,7 +35,9 @@ async def run_worker(placement: Placement, spec: JobSpec, trainer: Trainer) -> N
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(placement)))
-        context = Context(placement, trainer, recorder, tasks, randomness)
+        context = Context(
+            placement, trainer, recorder, tasks, randomness, exchange, spec.gradient_bytes
+        )
         lead = None if placement.rank else JobLead(context, spec, fingerprint)
         address = await stack.enter_async_context(lead.serving()) if lead else placement.lead
         member = Member(context, hello, lead)

@@ -17,7 +17,7 @@ from cotune.worker.job_lead import JobLead
 from cotune.worker.relay import Relay
 from cotune.worker.rounds import Rounds
 from cotune.worker.shards import Shards
-from cotune.worker.trainer import Commit, Contribution, SharesWeights, gradient_bytes
+from cotune.worker.trainer import Commit, Contribution, SharesWeights
 
 
 class Generation:
@@ -39,7 +39,7 @@ class Generation:
         return Ports(self._rounds.exchange.address, relay)
 
     def start(self, start: Start, report: Callable[[Uploaded | OwnPart], None]) -> None:
-        plan = Plan(start.pods, gradient_bytes(self._trainer))
+        plan = Plan(start.pods, self._context.gradient_bytes)
         self._rounds.join(start, plan, self._lead.decide if self._lead else None)
         pacer = self._rounds.exchange.pacer
         self._shards = Shards(self._context, plan, start.checkpoint, pacer, report)

@@ -6,7 +6,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct
 
 from cotune.core.configuration import Configuration
-from cotune.core.gradients import Floats, Shapes, StandIn
+from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
 
 
@@ -56,7 +56,6 @@ class Trainer(Protocol):
     gradient: Floats
     # The exchange writes the sum over all workers here.
     result: Floats
-    stand_in: StandIn | None
     # How many objects a checkpoint has.
     shards: int
 
@@ -105,8 +104,3 @@ class HasOwnPart(Protocol):
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """The last shard, from parts by rank. `restore` must do without any that are left out."""
-
-
-def gradient_bytes(trainer: Trainer) -> int:
-    """The size, in fp32, of the gradient that the exchange is planned for."""
-    return trainer.stand_in.gradient_bytes if trainer.stand_in else trainer.gradient.nbytes

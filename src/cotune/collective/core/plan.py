@@ -10,6 +10,8 @@ from collections import Counter
 from collections.abc import Sequence
 from math import ceil
 
+from cotune.core.configuration import FULL_BITS
+
 MAX_GROUP = 16
 MAX_GATEWAYS = 4
 # Smaller gradients get fewer gateways, as a few packets on each of many flows suit TCP badly.
@@ -114,14 +116,20 @@ class Plan:
     def vote_children(self, rank: int) -> tuple[int, ...]:
         return self.pod(rank).children(rank, 0) + (() if rank else self.counterparts(0))
 
-    def peers(self, rank: int, *, stand_in: bool = False) -> set[int]:
-        """The ranks that `rank` has a connection with. A stand-in has a single chunk."""
-        peers = {*self.vote_children(rank), *self.counterparts(rank)}
-        if (parent := self.vote_parent(rank)) is not None:
-            peers.add(parent)
+    def tree_peers(self, rank: int) -> set[int]:
+        """Those that votes, and a gradient of one chunk, pass between."""
+        peers = {*self.vote_children(rank), *self.counterparts(rank), self.vote_parent(rank)}
+        return {peer for peer in peers if peer is not None and peer != rank}
+
+    def peers(self, rank: int) -> set[int]:
+        """The ranks that `rank` has a connection with."""
         pod, gateways = self.pod(rank), self.gateways(self.pod_of[rank])
-        if not stand_in:
-            peers |= pod.neighbours(rank)
-            if len(self.pods) > 1:
-                peers.update(pod.ranks if rank in gateways else gateways)
+        peers = self.tree_peers(rank) | pod.neighbours(rank)
+        if len(self.pods) > 1:
+            peers.update(pod.ranks if rank in gateways else gateways)
         return peers - {rank}
+
+
+def spine_bytes(gradient_bytes: int, bits: float, pods: int) -> int:
+    """Payload over each pod's link, in each direction, in one round."""
+    return ceil(gradient_bytes * bits / FULL_BITS * 2 * (pods - 1) / pods)

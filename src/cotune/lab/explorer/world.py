@@ -62,6 +62,7 @@ class Worker:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
         self.model = Model(world, rank)
+        self._exchange = partial(Exchange, world.network, world.exchanges)
         self.returned, self.error = False, None
         placement = Placement(
             ticket=world.ticket,
@@ -78,7 +79,7 @@ class Worker:
 
     async def _run(self, world, placement):
         try:
-            await run_worker(placement, toy_spec(), self.model)
+            await run_worker(placement, toy_spec(), self.model, self._exchange)
             self.returned = True
         except Exception as error:
             if not self.process.alive:
@@ -176,7 +177,6 @@ class World:
             "relay.is_intact": is_intact,
             "meeting.serve": self.network.serve,
             "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
-            "rounds.Exchange": partial(Exchange, self.network, self.exchanges),
             "shards.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,

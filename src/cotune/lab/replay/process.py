@@ -2,9 +2,11 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 
 from cotune.history.events import Event
 from cotune.history.files import HistoryWriter
+from cotune.lab.replay.exchange import StandInExchange
 from cotune.lab.replay.trainer import ReplayTrainer
 from cotune.lab.scenario.model import ReplayJob
 from cotune.worker import run_worker
@@ -25,4 +27,4 @@ async def _run_one(job: ReplayJob, seed: int, placement: Placement, restarted: b
             writer.close()
 
     trainer = ReplayTrainer(job, placement.rank, seed, record, restarted)
-    await run_worker(placement, job.spec(), trainer)
+    await run_worker(placement, job.spec(), trainer, partial(StandInExchange, job.stand_in))

@@ -12,7 +12,7 @@ import xxhash
 
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError
-from cotune.core.gradients import Floats, StandIn
+from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 from cotune.history.events import Event, SettingFailed, TargetReached
 from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
@@ -51,7 +51,6 @@ class ReplayTrainer:
         """Only rank 0 calls `record`. `restarted` says that this process replaces a lost one."""
         self.gradient: Floats = np.zeros(LENGTH, np.float32)
         self.result: Floats = np.zeros(LENGTH, np.float32)
-        self.stand_in: StandIn | None = job.stand_in
         self.shards = min(job.workers, _MOST_SHARDS)
         self._job = job
         self._rank = rank

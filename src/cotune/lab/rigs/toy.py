@@ -33,7 +33,6 @@ class State(msgspec.Struct):
 class Toy:
     """`wrong` lists the steps whose result was not the plain sum, within `tolerance`."""
 
-    stand_in = None
     shards = 2
 
     def __init__(self, rank, workers, steps, *, values=8, tolerance=0.0, weights=0):

@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any, cast, get_args
 
 from cotune.core.errors import InputError
-from cotune.core.gradients import StandIn
 from cotune.core.inputs.files import read_toml, suggest
+from cotune.lab.costs import StandIn
 from cotune.lab.scenario.faults import STORE_NODES, NodeKind, RandomFaults, ScheduledFault, Target
 from cotune.lab.scenario.loads import Background, Burst
 from cotune.lab.scenario.model import ModelJob, Network, ReplayJob, Scenario

@@ -7,8 +7,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
-from cotune.core.gradients import StandIn
 from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec, harmless_among
+from cotune.lab.costs import StandIn
 from cotune.lab.scenario.faults import ScheduledFault
 from cotune.lab.scenario.loads import Background, LoadCurve
 from cotune.lab.scenario.recording import Recording

@@ -13,9 +13,9 @@ from typing import NamedTuple
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
-from cotune.collective.core.costs import round_cost
 from cotune.core.configuration import Setting
 from cotune.history.events import Event, TargetReached
+from cotune.lab.costs import round_cost
 from cotune.lab.scenario.loads import summed_changes
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.simulator.job import Phase

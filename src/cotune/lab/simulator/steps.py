@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from functools import cache, partial
 
-from cotune.collective.core.costs import RoundCost, round_cost
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Transfer
+from cotune.lab.costs import RoundCost, round_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
 from cotune.lab.simulator.clock import Timer

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from cotune.collective.core.costs import WIRE_OVERHEAD
 from cotune.core.entries import Manifest, Shard
+from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.cursor import Cursor
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.clock import Timer

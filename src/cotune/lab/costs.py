@@ -1,13 +1,11 @@
 """What a round of the collective costs, for replay workers and the simulator."""
 
 from collections.abc import Collection
-from math import ceil
 
 from msgspec import Struct
 
-from cotune.collective.core.plan import MAX_GATEWAYS, Pod
+from cotune.collective.core.plan import MAX_GATEWAYS, Pod, spine_bytes
 from cotune.core.configuration import FULL_BITS
-from cotune.core.gradients import StandIn
 
 # Bytes on a link for each byte of payload: packet headers at an MTU of 1500, frame headers, and
 # acknowledgements of the opposite flow. Grants and `Transfer.sent_bytes` count all of these.
@@ -15,6 +13,17 @@ WIRE_OVERHEAD = 1.065
 # The share of the work inside a pod that comes before the first chunk can cross the spine, and
 # again after the last has: one chunk for each member of a group, out of about 375 in 1.5 GB.
 PIPELINE_FILL = 0.04
+
+
+class StandIn(Struct, frozen=True):
+    """The gradient that a replay worker's short check vector stands for.
+
+    Its bytes really cross the spine. Its codec time and its transfers inside a pod are waited out.
+    """
+
+    gradient_bytes: int
+    worker_link: float
+    codec_speed: float
 
 
 class RoundCost(Struct, frozen=True):
@@ -34,11 +43,6 @@ class RoundCost(Struct, frozen=True):
     @property
     def wire_bytes(self) -> float:
         return self.spine_bytes * WIRE_OVERHEAD
-
-
-def spine_bytes(gradient_bytes: int, bits: float, pods: int) -> int:
-    """Payload over each pod's link, in each direction, in one round."""
-    return ceil(gradient_bytes * bits / FULL_BITS * 2 * (pods - 1) / pods)
 
 
 def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> RoundCost:

@@ -1,0 +1,91 @@
+"""What the step loop asks of whatever sums a gradient over a job's workers."""
+
+from collections.abc import Callable, Mapping
+from typing import Protocol, TypeAlias
+
+from msgspec import Struct
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.gradients import Floats, Shapes
+from cotune.core.measurements import Transfer
+from cotune.core.tickets import Address, Ticket
+from cotune.transport.pacer import Pacer
+
+
+class Buffers(Protocol):
+    """The exchange only reads `gradient`, and writes the sum over all workers into `result`."""
+
+    shapes: Shapes
+    gradient: Floats
+    result: Floats
+
+
+class Report(Struct, frozen=True):
+    # Coding that the step waited for; not what ran while the gradient was still being computed.
+    codec_s: float
+    # What this worker sent over the spine, if it is a gateway.
+    transfer: Transfer | None
+    # The stamps, other than the attempt's, on any data that was merged.
+    foreign_stamps: tuple[Stamp, ...]
+    # Covers the chunks that this worker owns, so all workers' reports cover the result.
+    finite: bool
+
+
+class Events(Protocol):
+    """Called on the event loop."""
+
+    def on_message(self, peer: int, message: bytes) -> None: ...
+
+    def on_link(self, peer: int) -> None:
+        """A connection is up, for the first time or again; earlier messages may have been lost."""
+
+    def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
+        """The attempt may never finish, here or elsewhere, and should be aborted."""
+
+
+class Attempt(Protocol):
+    def ready(self, tensors: int) -> None:
+        """Say, from any thread, that the gradient's first `tensors` tensors are final."""
+
+    async def finished(self) -> Report:
+        """Returns once this worker holds the whole result. The end of the attempt cancels it."""
+
+
+class Exchange(Protocol):
+    """One worker's end, for one generation. It listens from the start.
+
+    Call `join` and `obey`; then, for each attempt, `begin`, and `commit` or `abort`; and at last
+    `close`.
+    """
+
+    address: Address
+    # Set by `join` on gateways; no other worker may send over the spine.
+    pacer: Pacer | None
+
+    def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
+        """Start connecting. `addresses` needs only this worker's peers of lower rank."""
+
+    def obey(self, grant: Grant) -> None:
+        """Takes effect at once, in the middle of a transfer too."""
+
+    def send(self, peer: int, message: bytes) -> None:
+        """Send a small message ahead of all data. It is dropped if the link is down."""
+
+    def begin(self, stamp: Stamp, bits: float) -> Attempt:
+        """Call it before the gradient is ready, as this worker may have to relay."""
+
+    def commit(self) -> None:
+        """The result is being applied, so the codecs' residuals move on."""
+
+    def scale_residuals(self, share: float) -> None:
+        """Between attempts, keep only this share of what the codecs have still to send."""
+
+    def abort(self) -> None:
+        """End the attempt, if there is one, and leave all state as it was before."""
+
+    def close(self) -> None: ...
+
+
+# From a ticket, a rank and its host.
+OpenExchange: TypeAlias = Callable[[Ticket, int, str, Buffers, Events], Exchange]

@@ -1,0 +1,68 @@
+"""Sends and receives the frames of one attempt."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from msgspec import Struct
+
+from cotune.codecs.interface import Payload
+from cotune.collective.core.duties import Duty
+from cotune.collective.core.inbox import Kind, Label
+from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers
+from cotune.core.configuration import Stamp
+from cotune.transport.frames import Frame
+from cotune.transport.mesh import Mesh
+from cotune.transport.pacer import Pacer
+
+
+class Seat(Struct, frozen=True):
+    """What stays the same for one worker through a generation."""
+
+    rank: int
+    plan: Plan
+    duties: Sequence[Duty]
+    buffers: Buffers
+    mesh: Mesh
+    pacer: Pacer | None
+
+
+class Post:
+    def __init__(self, seat: Seat, stamp: Stamp) -> None:
+        self.seat, self.stamp = seat, stamp
+        # The stamps, other than the attempt's, on any data that was merged.
+        self.foreign_stamps: set[Stamp] = set()
+        self._arrivals: dict[Label, asyncio.Future[memoryview]] = defaultdict(asyncio.Future)
+
+    def clear(self) -> None:
+        self._arrivals.clear()
+
+    def accept(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        if stamp != self.stamp:
+            self.foreign_stamps.add(stamp)
+        if label.target == self.seat.rank or label.kind is Kind.RESULT:
+            if not (arrival := self._arrivals[label]).cancelled():
+                arrival.set_result(payload)
+        else:
+            self._route(Frame(stamp, label, payload, self.seat.mesh.seed))
+
+    async def receive(self, label: Label) -> memoryview:
+        payload = await self._arrivals[label]
+        del self._arrivals[label]
+        return payload
+
+    def _frame(self, label: Label, payload: Payload) -> Frame:
+        return Frame(self.stamp, label, memoryview(payload).cast("B"), self.seat.mesh.seed)
+
+    def send(self, label: Label, payload: Payload) -> None:
+        self._route(self._frame(label, payload))
+
+    def _route(self, frame: Frame) -> None:
+        hop = self.seat.plan.next_hop(self.seat.rank, frame.label.target, frame.label.chunk)
+        self.seat.mesh.links[hop].send_frame(frame)
+
+    def broadcast(self, label: Label, payload: Payload, peers: Iterable[int]) -> None:
+        frame = self._frame(label, payload)
+        for peer in peers:
+            self.seat.mesh.links[peer].send_frame(frame)

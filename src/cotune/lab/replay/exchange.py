@@ -1,0 +1,94 @@
+"""A replay worker's exchange: a short vector is really summed, and a large one is acted out."""
+
+import asyncio
+import time
+from math import ceil
+
+from cotune.codecs.chunks import Chunk
+from cotune.collective import TreeExchange
+from cotune.collective.arrivals import SPARE_FRAME_BYTES
+from cotune.collective.core.duties import Duty
+from cotune.collective.core.inbox import Kind, Label
+from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers, Events
+from cotune.collective.post import Post, Seat
+from cotune.collective.spine import Spine
+from cotune.core.configuration import FULL_BITS
+from cotune.core.gradients import Floats
+from cotune.core.tickets import Ticket
+from cotune.lab.costs import StandIn, round_cost
+
+_FILLER = memoryview(bytes(SPARE_FRAME_BYTES))
+
+
+class StandInExchange(TreeExchange):
+    """The check vector is one chunk, whose owner in each pod is the pod's head."""
+
+    def __init__(
+        self,
+        stand_in: StandIn,
+        ticket: Ticket,
+        rank: int,
+        host: str,
+        buffers: Buffers,
+        events: Events,
+    ) -> None:
+        super().__init__(ticket, rank, host, buffers, events)
+        self._stand_in = stand_in
+
+    def _chunks(self) -> tuple[Chunk, ...]:
+        size = len(self._buffers.gradient)
+        return (Chunk(0, size, ((size,),), len(self._buffers.shapes)),)
+
+    def _peers(self, plan: Plan) -> set[int]:
+        return plan.tree_peers(self._rank)
+
+    def _spine_at(self, bits: float) -> Spine:
+        return _ActedSpine(self._seat, bits, self._stand_in)
+
+
+class _ActedSpine(Spine):
+    """Once the head has its pod's sum, all the pod's workers are ready. It then waits out the work
+    inside the pod, while its gateways swap as many bytes as the gradient would have taken.
+    """
+
+    def __init__(self, seat: Seat, bits: float, stand_in: StandIn) -> None:
+        super().__init__(seat, FULL_BITS, None)
+        plan, self._rank = seat.plan, seat.rank
+        self._cost = round_cost(stand_in, bits, [len(pod.ranks) for pod in plan.pods.values()])
+        self.bits, self.payload_bytes = bits, self._cost.spine_bytes
+        self._gateways = plan.gateways(plan.pod_of[seat.rank])
+
+    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> None:
+        rank, cost, coded_s = self._rank, self._cost, self.coding_s
+        earliest_end = time.monotonic() + cost.least_s
+        await asyncio.sleep(cost.before_s)
+        for gateway in self._gateways[1:]:
+            post.send(Label(Kind.SIGNAL, rank, gateway), b"")
+        # The check vector goes first, or its second hop would wait behind all of the filler.
+        await super().sum(post, duty, pod_sum, out)
+        await self._cross(post)
+        for gateway in self._gateways[1:]:
+            await post.receive(Label(Kind.SIGNAL, gateway, rank))
+        await asyncio.sleep(max(cost.after_s, earliest_end - time.monotonic()))
+        self.coding_s = coded_s + cost.codec_s
+
+    async def assist(self, post: Post, duty: Duty) -> None:
+        if self._rank in self._gateways[1:]:
+            await post.receive(Label(Kind.SIGNAL, duty.owner, self._rank))
+            await self._cross(post)
+            post.send(Label(Kind.SIGNAL, self._rank, duty.owner), b"")
+
+    async def _cross(self, post: Post) -> None:
+        counterparts = post.seat.plan.counterparts(self._rank)
+        if not counterparts:
+            return
+        size = ceil(self._cost.spine_bytes / len(self._gateways) / len(counterparts))
+        offsets = range(0, size, len(_FILLER))
+        for index, offset in enumerate(offsets):
+            for peer in counterparts:
+                label = Label(Kind.FILLER, self._rank, peer, index)
+                post.broadcast(label, _FILLER[: size - offset], [peer])
+        for index in range(len(offsets)):
+            for peer in counterparts:
+                await post.receive(Label(Kind.FILLER, peer, self._rank, index))
