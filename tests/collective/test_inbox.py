@@ -1,7 +1,8 @@
 import pytest
 
-from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 
 NOW = Stamp(generation=2, step=5, attempt=1, version=3)
 LABEL = Label(Kind.PARTIAL, 1, 0)

@@ -18,7 +18,7 @@ from cotune.core.tickets import Address, Ticket, derive_key
 from cotune.core.transactions import Outcome
 from cotune.transport.uplink import Uplink
 from cotune.worker.core.lead import Begin, Lead, Stop
-from tests.control.world import spec_of
+from tests.controller.core.world import spec_of
 
 SECRET = b"the cluster's secret"
 INTERVAL = 0.05

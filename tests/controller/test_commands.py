@@ -20,7 +20,7 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import read_ticket
 from cotune.storage.checkpoints.store import Store
-from tests.control.world import FAST, SAFE
+from tests.controller.core.world import FAST, SAFE
 from tests.controller.rig import LiveJob, synchronous, until
 
 NAME = "[bold]lm :smile: <b>"

@@ -21,7 +21,7 @@ from cotune.core.tickets import derive_key
 from cotune.transport import ChannelClosed, Refused, connect
 from cotune.transport.uplink import Uplink
 from cotune.tuning.fixed import FixedPolicy
-from tests.control.world import FAST, SAFE
+from tests.controller.core.world import FAST, SAFE
 from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
 
 VIEWER = {"Authorization": authorization(viewer_password(SECRET))}

@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.collective.core.inbox import Kind, Label
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 from cotune.transport.frames import BadFrame, Frame, Outbox, Reader
 
 STAMP = Stamp(3, 1 << 40, 2, 7)

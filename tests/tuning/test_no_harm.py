@@ -17,7 +17,7 @@ from cotune.torch import Job
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import Decision
 from cotune.worker.core.round_health import Health
-from tests.control.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
+from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
 from tests.pytorch.toys import Line
 
 TWO_PODS, ONE_POD = {0: 1, 1: 1}, {0: 2}

@@ -4,7 +4,7 @@ from cotune.history.events import StepMeasured
 from cotune.history.results import results
 from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
-from tests.scenario.samples import RECORDING, background, fault, sample
+from tests.lab.scenario.samples import RECORDING, background, fault, sample
 
 
 def test_the_bandit_leaves_an_arm_that_teaches_nothing(tmp_path):

@@ -6,7 +6,7 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from cotune.collective import Exchange
+from cotune.collective import TreeExchange
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address, Ticket
 from cotune.history.check import check
@@ -135,13 +135,13 @@ def test_a_restarted_process_brings_all_into_one_new_generation(lost, tmp_path):
 
 def test_a_peer_of_the_old_generation_is_refused_by_the_new(monkeypatch):
     addresses = []
-    join = Exchange.join
+    join = TreeExchange.join
 
     def note_address(exchange, generation, plan, peers):
         addresses.extend(peers.values())
         join(exchange, generation, plan, peers)
 
-    monkeypatch.setattr(Exchange, "join", note_address)
+    monkeypatch.setattr(TreeExchange, "join", note_address)
 
     async def main():
         placements, trainers = places([0, 0]), [Toy(0, 2, 5), Held(1, 2, 5)]

@@ -50,7 +50,7 @@ def restore_all(gone=(), corrupt=(), store_pod=None):
         placed = [
             replace(p, ticket=replace(p.ticket, store=store), patience=0) for p in places(PODS)
         ]
-        relays = [Relay(Context(place, None, None, tasks, None)) for place in placed]
+        relays = [Relay(Context(place, None, None, tasks, None, None, 0)) for place in placed]
         addresses = {rank: relay.listen() for rank, relay in enumerate(relays)}
         for rank, relay in enumerate(relays):
 

@@ -3,11 +3,12 @@
 import asyncio
 
 from cotune.collective.attempt import TreeAttempt
-from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.interface import Events
 from cotune.collective.memory import Pool
 from cotune.collective.post import Seat
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 from cotune.transport.frames import BadFrame
 
 SPARE_FRAME_BYTES = 1 << 20

@@ -5,11 +5,11 @@ import asyncio
 import numpy as np
 
 from cotune.collective.core.duties import Duty
-from cotune.collective.core.inbox import Kind, Label
 from cotune.collective.interface import Report
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 from cotune.core.measurements import Transfer
 
 

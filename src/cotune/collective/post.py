@@ -8,10 +8,10 @@ from msgspec import Struct
 
 from cotune.codecs.interface import Payload
 from cotune.collective.core.duties import Duty
-from cotune.collective.core.inbox import Kind, Label
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer

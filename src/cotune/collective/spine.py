@@ -8,10 +8,10 @@ from typing import TypeVar, TypeVarTuple
 from cotune.codecs import ladder
 from cotune.codecs.interface import Coder, Payload
 from cotune.collective.core.duties import Duty
-from cotune.collective.core.inbox import Kind, Label
 from cotune.collective.core.plan import spine_bytes
 from cotune.collective.post import Post, Seat
 from cotune.core.gradients import Floats
+from cotune.core.labels import Kind, Label
 
 Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")

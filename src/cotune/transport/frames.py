@@ -12,8 +12,8 @@ from typing import NamedTuple, Protocol
 
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
-from cotune.collective.core.inbox import Kind, Label
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
 
 FORMAT = 1
 MAX_MESSAGE_BYTES = 1 << 20

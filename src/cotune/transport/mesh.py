@@ -12,8 +12,8 @@ from typing import Protocol
 import numpy as np
 from xxhash import xxh32_intdigest
 
-from cotune.collective.core.inbox import Label
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Label
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.connection import Connection
 from cotune.transport.frames import Frame, Outbox, Reader

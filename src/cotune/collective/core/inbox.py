@@ -1,31 +1,12 @@
 """Which data a worker may merge. This is the second line of defence against mixed rounds."""
 
-from enum import Enum, IntEnum, auto
-from typing import Generic, NamedTuple, TypeVar
+from enum import Enum, auto
+from typing import Generic, TypeVar
 
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Label
 
 Body = TypeVar("Body")
-
-
-class Kind(IntEnum):
-    # A partial sum on its way up a chunk's tree, and the whole sum on its way down.
-    PARTIAL = 1
-    RESULT = 2
-    # A codec's payload, between the owners of a chunk.
-    ENCODED = 3
-    # A stand-in's bytes over the spine, and the word that starts and ends their crossing.
-    FILLER = 4
-    SIGNAL = 5
-
-
-class Label(NamedTuple):
-    """Names a piece of data within an attempt: the phase that it is for, its sender and chunk."""
-
-    kind: Kind
-    origin: int
-    target: int
-    chunk: int = 0
 
 
 class Ruling(Enum):

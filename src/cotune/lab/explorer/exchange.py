@@ -8,7 +8,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Address
 from cotune.lab.explorer.loop import CURRENT
 

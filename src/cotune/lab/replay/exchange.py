@@ -8,13 +8,13 @@ from cotune.codecs.chunks import Chunk
 from cotune.collective import TreeExchange
 from cotune.collective.arrivals import SPARE_FRAME_BYTES
 from cotune.collective.core.duties import Duty
-from cotune.collective.core.inbox import Kind, Label
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Events
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
+from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
 from cotune.lab.costs import StandIn, round_cost
 

@@ -11,7 +11,7 @@ from cotune.lab.replay.trainer import ReplayTrainer, WrongSum
 from cotune.lab.scenario.loading import load
 from cotune.worker.trainer import Commit
 
-SMALL = load(Path(__file__).parents[2] / "scenarios/small.toml").scaled(1e5)
+SMALL = load(Path(__file__).parents[3] / "scenarios/small.toml").scaled(1e5)
 JOB = replace(SMALL.jobs[0], workers=3, compute=1e-6, restart=0.0, target_loss=3.0)
 FIRST = Configuration(JOB.name, 1, 1, 1, Setting(32.0, 1), Grant(1e9, 1e6), Reason("test", ""))
 

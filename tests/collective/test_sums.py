@@ -6,7 +6,7 @@ import pytest
 from cotune.collective.core import plan
 from cotune.core.configuration import Stamp
 from cotune.lab.costs import StandIn, round_cost
-from tests.exchange.crew import crew
+from tests.collective.crew import crew
 
 SHAPES = ((300, 40), (40,), (64, 64), (7,), (20_000,), (90, 100), (3, 5, 7))
 LAYOUTS = {

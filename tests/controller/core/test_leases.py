@@ -8,7 +8,7 @@ from cotune.controller.core.status import fleet_status
 from cotune.controller.core.work import Cancel
 from cotune.core.configuration import Grant
 from cotune.history.check import check
-from tests.control.world import FAST, SAFE, World, fleet_of
+from tests.controller.core.world import FAST, SAFE, World, fleet_of
 
 CAP = 100
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from cotune.lab.scenario.loading import load
 
-RECORDINGS = sorted((Path(__file__).parents[2] / "scenarios" / "recordings").glob("*lm.csv"))
+RECORDINGS = sorted((Path(__file__).parents[3] / "scenarios" / "recordings").glob("*lm.csv"))
 
 # The loss falls from 3 to 1 in a straight line, in 101 steps at accumulation 1 and 51 at 2.
 # At 1 bit it stalls at 2, and at half a bit it diverges there.

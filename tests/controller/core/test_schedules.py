@@ -10,7 +10,7 @@ from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.worker.core.lead import Alarm
-from tests.control.world import FAST, FASTER, SAFE, World, fleet_of
+from tests.controller.core.world import FAST, FASTER, SAFE, World, fleet_of
 
 CAP = 100.0
 NAMES = ("a", "b", "c")

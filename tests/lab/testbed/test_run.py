@@ -15,7 +15,7 @@ from cotune.lab.testbed import sandbox
 from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
 
-RECORDING = Path(__file__).parents[2] / "scenarios/recordings/lm.csv"
+RECORDING = Path(__file__).parents[3] / "scenarios/recordings/lm.csv"
 SCENARIO = f"""
 deadline = "200 s"
 [network]

@@ -4,7 +4,7 @@ from cotune.lab.scenario.loading import load
 from cotune.lab.testbed.layout import berths
 from cotune.lab.testbed.sizing import Machine, fit
 
-SCENARIOS = Path(__file__).parents[2] / "scenarios"
+SCENARIOS = Path(__file__).parents[3] / "scenarios"
 LARKSPUR = load(SCENARIOS / "larkspur.toml")
 LAPTOP, SERVER = Machine(2, 4 << 30), Machine(64, 256 << 30)
 

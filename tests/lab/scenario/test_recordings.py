@@ -7,7 +7,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
 from cotune.lab.scenario.replay import ComputeTimes, Replay
-from tests.scenario.samples import RECORDING, sample
+from tests.lab.scenario.samples import RECORDING, sample
 
 HEADER, *ROWS = RECORDING.splitlines()
 PLAIN, DOUBLE, STALLS, DIVERGES = Setting(32, 1), Setting(32, 2), Setting(1, 1), Setting(0.5, 1)

@@ -13,7 +13,7 @@ from cotune.cli.main import app
 from cotune.history.report.content import Content
 from cotune.history.report.page import render
 from cotune.lab.simulator.comparison import run_policy
-from tests.scenario.samples import JOB, background, fault, sample
+from tests.lab.scenario.samples import JOB, background, fault, sample
 
 MARKUP = "<img src=x onerror=\"document.title='ran'\"></script>&amp;{{7*7}}"
 BROWSER = next(filter(None, map(shutil.which, ("chromium", "google-chrome"))), None)

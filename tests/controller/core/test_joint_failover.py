@@ -6,8 +6,8 @@ from cotune.history.events import SettingFailed
 from cotune.history.results import results
 from cotune.lab.simulator import control_plane
 from cotune.lab.simulator.simulation import simulate
-from tests.control.test_learning import ForgetfulController
-from tests.scenario.samples import background, fault, sample
+from tests.controller.core.test_learning import ForgetfulController
+from tests.lab.scenario.samples import background, fault, sample
 
 # The cheapest rung looks harmless, and fails from about 170 s on.
 CODEC_ERRORS = {32: 0, 8: 1e-4, 4: 0.002, 2: 0.01, 1: 0.02}

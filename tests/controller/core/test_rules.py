@@ -9,7 +9,7 @@ from cotune.core.configuration import Grant, Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import LinkSample
 from cotune.core.messages import GenerationRequest, Report
-from tests.control.world import BAD, CAPACITY, FAST, FASTER, SAFE, World, fleet_of, spec_of
+from tests.controller.core.world import BAD, CAPACITY, FAST, FASTER, SAFE, World, fleet_of, spec_of
 
 SLOW = Grant(10, 1)
 

@@ -5,12 +5,13 @@ import time
 import numpy as np
 import pytest
 
-from cotune.collective.core.inbox import Inbox, Kind, Label, Ruling
+from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.core.configuration import Grant, Stamp
+from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Address
 from cotune.transport import mesh, tcp
 from cotune.transport.sockets import dial
-from tests.exchange.crew import OPEN, TICKET, crew, until
+from tests.collective.crew import OPEN, TICKET, crew, until
 
 SHAPES = ((200, 100), (100, 100))
 
@@ -251,7 +252,7 @@ def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, 
     async def run():
         async with crew([0, 1], SHAPES) as members:
             attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
-            attempts[1]._broadcast(label, bytes(size), [0])
+            attempts[1].post.broadcast(label, bytes(size), [0])
             await until(lambda: members[0].troubles)
             assert why in members[0].troubles[0][2]
 

@@ -16,7 +16,7 @@ from cotune.lab.simulator.comparison import POLICIES, run_policy
 from cotune.lab.simulator.simulation import simulate
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_health import REPEAT_LIMIT
-from tests.scenario.samples import JOB, background, fault, sample, write
+from tests.lab.scenario.samples import JOB, background, fault, sample, write
 
 STEPS = 101
 # One step of the sample job at 32 bits, alone on an idle link.

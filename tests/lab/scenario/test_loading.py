@@ -12,7 +12,7 @@ from cotune.lab.scenario.faults import Target
 from cotune.lab.scenario.generator import KINDS, generate
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
-from tests.scenario.samples import JOB, RECORDINGS, background, fault, sample, write
+from tests.lab.scenario.samples import JOB, RECORDINGS, background, fault, sample, write
 
 
 @pytest.mark.parametrize(
@@ -152,7 +152,7 @@ def test_a_file_past_the_size_limit_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "path", sorted(Path(__file__).parents[2].glob("scenarios/**/*.toml")), ids=lambda p: p.stem
+    "path", sorted(Path(__file__).parents[3].glob("scenarios/**/*.toml")), ids=lambda p: p.stem
 )
 def test_every_shipped_scenario_loads(path):
     assert load(path).jobs

@@ -9,7 +9,7 @@ from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.worker.core.lead import Acknowledged, Begin
-from tests.control.world import BAD, FAST, SAFE, World, fleet_of
+from tests.controller.core.world import BAD, FAST, SAFE, World, fleet_of
 
 NEVER = 1e9
 

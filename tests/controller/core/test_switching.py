@@ -9,7 +9,7 @@ from cotune.core.errors import InputError
 from cotune.core.messages import Update
 from cotune.core.transactions import Outcome
 from cotune.worker.core.lead import Alarm, Begin, Cut
-from tests.control.world import BAD, FAST, FASTER, SAFE, World
+from tests.controller.core.world import BAD, FAST, FASTER, SAFE, World
 
 NAN = float("nan")
 
