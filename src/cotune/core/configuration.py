@@ -18,14 +18,24 @@ FULL_BITS = 32.0
 Warrant = Literal["evidence", "rival", "pin", "pending"]
 
 
-class Setting(Struct, frozen=True, order=True, array_like=True, cache_hash=True):
-    """The two knobs that change what a step computes. `bits` names a rung of the ladder."""
+class Setting(
+    Struct, frozen=True, order=True, array_like=True, cache_hash=True, omit_defaults=True
+):
+    """The knobs that change what a round computes. `bits` names a rung of the ladder."""
 
     bits: float
     accumulation: int
+    # Updates that each pod makes by itself in a round.
+    local_steps: int = 1
+
+    @property
+    def batches(self) -> int:
+        """A worker's micro-batches in one round."""
+        return self.accumulation * self.local_steps
 
     def __str__(self) -> str:
-        return f"{self.bits:g} bits x{self.accumulation}"
+        local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""
+        return f"{self.bits:g} bits x{self.accumulation}{local}"
 
 
 class Grant(Struct, frozen=True):

@@ -40,6 +40,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     own_codecs: bool = False
     target_loss: float | None = None
     family: str | None = None
+    # A digest of the model and of how it is trained. Jobs that share it share their loss curve.
+    recipe: str = ""
     weight: float = 1.0
     mode: Mode = "full"
 

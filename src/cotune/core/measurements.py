@@ -26,6 +26,9 @@ class Signals(Struct, frozen=True, array_like=True):
     # (bits, squared error over the gradient's squared norm), for the rungs probed in this step.
     codec_errors: tuple[tuple[float, float], ...] = ()
     learning_rate: float | None = None
+    # As the workers measure it: the logarithm of the batches that this setting needs for some
+    # progress, over those that exact steps at the same accumulation would need.
+    slowdown: float | None = None
 
 
 class Measurement(Struct, frozen=True, array_like=True):
