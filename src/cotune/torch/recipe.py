@@ -1,7 +1,7 @@
 """What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
 
 import inspect
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import torch
 import xxhash
-from torch import Tensor
+from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset, IterableDataset
 
 from cotune.core.errors import InputError
@@ -32,7 +32,8 @@ class Recipe:
         self.schedule = schedule
         self._place = rank, workers
         data = loader.dataset if isinstance(loader, DataLoader) else loader
-        self._data = _describe_data(data)
+        self._size = _size(data)
+        self._data = f"{self._size} with hash {_hash(data)}"
         self._data_is_whole = data is not loader and not (
             sharded or isinstance(data, IterableDataset)
         )
@@ -42,6 +43,15 @@ class Recipe:
     def state_dict(self) -> dict[str, Any]:
         facts = {"opening": self._opening, "latest": self._facts()}
         return {"place": self._place, "data": self._data, **facts}
+
+    def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
+        """Equal for jobs that differ only in their seed, which may also draw or split the data."""
+        shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
+        rate = self.schedule.lr
+        rates = list(_values("lr", rate)) if rate else []
+        size = self._size if self._data_is_whole else ""  # A part's size differs by rank.
+        facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
+        return xxhash.xxh3_64_hexdigest(_text((*facts, max_grad_norm)).encode())
 
     def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
@@ -112,20 +122,27 @@ def _functions(name: str, scheduler: object) -> Iterator[tuple[str, str]]:
         yield from _functions(f"{name}'s part {number}", inner)
     for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
         if inspect.isfunction(function) or isinstance(function, partial):
-            for step in _PROBES:
-                try:
-                    yield f"{name}'s function {number} at step {step}", _text(function(step))
-                except Exception:  # It need not be defined past the schedule's end.
-                    break
+            yield from _values(f"{name}'s function {number}", function)
 
 
-def _describe_data(data: Any) -> str:
-    """Reads no sample, as that may be slow, random, or move the dataset's own generator."""
+def _values(name: str, function: Callable[[int], float]) -> Iterator[tuple[str, str]]:
+    for step in _PROBES:
+        try:
+            yield f"{name} at step {step}", _text(function(step))
+        except Exception:  # It need not be defined past the schedule's end.
+            break
+
+
+def _size(data: Any) -> str:
     try:
-        size = f"{len(data):,} items"
+        return f"{len(data):,} items"
     except (TypeError, NotImplementedError):
-        size = "a stream"
-    return f"{size} with hash {xxhash.xxh32_hexdigest(b''.join(_contents(data, _DEPTH)))}"
+        return "a stream"
+
+
+def _hash(data: object) -> str:
+    """Reads no sample, as that may be slow, random, or move the dataset's own generator."""
+    return xxhash.xxh32_hexdigest(b"".join(_contents(data, _DEPTH)))
 
 
 def _contents(value: object, depth: int) -> Iterator[bytes]:

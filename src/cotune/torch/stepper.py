@@ -1,0 +1,231 @@
+"""A training job with no loop of its own. `Job` and the trainers each put one around it."""
+
+import logging
+import math
+import os
+import time
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+from typing import Generic
+
+from torch import nn
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from cotune.codecs.ladder import wire_bits
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.entries import JobOutcome, outcome_of
+from cotune.core.errors import CotuneError
+from cotune.core.jobs import JobSpec, Mode
+from cotune.history.events import TargetReached
+from cotune.history.files import HistoryWriter
+from cotune.torch import snapshots
+from cotune.torch.buffers import Buffers
+from cotune.torch.data import Batch, Batches
+from cotune.torch.engine import Engine
+from cotune.torch.generators import Generator
+from cotune.torch.gradients import Gradients
+from cotune.torch.launch import Launch
+from cotune.torch.learner import Learner
+from cotune.torch.limits import Limits, is_finite, require_mode, require_positive
+from cotune.torch.loss_scale import LossScale
+from cotune.torch.parts import ModelPart, OptimizerPart, PassingBuffers
+from cotune.torch.plain import Alone, OnDDP
+from cotune.torch.recipe import Recipe
+from cotune.torch.schedule import Scaling, Schedule
+from cotune.torch.state import Progress, Stateful, TrainingState
+from cotune.torch.step import Step
+from cotune.torch.support import refuse_unsupported
+from cotune.torch.tuned import Tuned
+from cotune.torch.updates import Goal, StepResult, Updater
+
+_log = logging.getLogger(__name__)
+
+
+class Stepper(Generic[Batch]):
+    """Inside `running`, call `next_step` until it gives None. docs/pytorch.md has the options."""
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        loader: Iterable[Batch],
+        *,
+        # When to end.
+        target_loss: float | None = None,
+        stop_at_target: bool = True,
+        max_samples: int | None = None,
+        epochs: int | None = None,
+        # The update.
+        accumulation: int = 1,
+        lr: Callable[[int], float] | None = None,
+        scheduler: LRScheduler | None = None,
+        lr_scaling: Scaling = "auto",
+        max_grad_norm: float | None = None,
+        scaler: GradScaler | None = None,
+        # What the tuner may do.
+        mode: Mode = "full",
+        pin: tuple[float, int] | None = None,
+        min_bits: float | None = None,
+        max_accumulation: int | None = None,
+        max_global_batch: int | None = None,
+        weight: float = 1.0,
+        family: str | None = None,
+        # Data and checkpoints.
+        seed: int | None = None,
+        sharded: bool | None = None,
+        state: Mapping[str, Stateful | Generator] | None = None,
+        checkpoint_every: float = 600.0,
+        resume: str | Path | None = None,
+    ) -> None:
+        refuse_unsupported(model, optimizer, scheduler)
+        require_mode(mode)
+        require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
+        require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
+        require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
+        require_positive(float, checkpoint_every=checkpoint_every)
+
+        self._launch = launch = Launch.read(os.environ)
+        self.rank, self.workers = launch.rank, launch.workers
+        self._model = model
+        self._placement = launch.placement(checkpoint_every)
+        batch_size = getattr(loader, "batch_size", None) or getattr(
+            getattr(loader, "batch_sampler", None), "batch_size", None
+        )
+        global_micro_batch = batch_size and batch_size * self.workers
+        finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples)
+        limits = Limits(
+            accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
+        )
+        offered = limits.offered()
+        rungs = sorted({setting.bits for setting in offered}, reverse=True)
+
+        gradients = Gradients(model, optimizer)
+        own_batch = accumulation * (global_micro_batch or self.workers)
+        schedule = Schedule(optimizer, lr, scheduler, lr_scaling, own_batch, bool(batch_size))
+        loss_scale = LossScale(scaler)
+        saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
+        saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
+        parts = {name: part for name, part in saved.items() if part is not None}
+        given = (state or {}).items()
+        extra = {name: part for name, part in given if not isinstance(part, Generator)}
+        generators = {name: part for name, part in given if name not in extra}
+        holders = generators, optimizer, *model.modules()
+        recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
+        self._learner = Learner(
+            rank=self.rank,
+            workers=self.workers,
+            rungs=rungs if self._placement else (),
+            batches=Batches(loader, self.rank, self.workers, seed, sharded, holders),
+            gradients=gradients,
+            buffers=Buffers(model),
+            loss_scale=loss_scale,
+            updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
+            state=TrainingState(
+                parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
+            ),
+            goal=Goal(target_loss, max_samples, epochs, stop_at_target),
+        )
+        self._spec = JobSpec(
+            name=self._placement.ticket.job if self._placement else "",
+            offered=offered,
+            default=limits.default,
+            harmless=limits.harmless(finite),
+            finite=finite,
+            length=limits.length(max_samples, epochs, self._learner.batches.per_epoch),
+            gradient_bytes=gradients.local.nbytes,
+            wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
+            own_codecs=True,
+            target_loss=target_loss,
+            family=family,
+            recipe=recipe.digest(model, max_grad_norm),
+            weight=weight,
+            mode=mode,
+        )
+        self._started = False
+        self._running: Engine | None = None
+        self._step: Step[Batch] | None = None
+        # None until the job has ended.
+        self.outcome: JobOutcome | None = None
+        if folder := resume or launch.path("COTUNE_RESUME"):
+            self._learner.restore(snapshots.read_folder(Path(folder)))
+
+    @property
+    def progress(self) -> Progress:
+        """The same on every worker. A checkpoint may replace it during `next_step`."""
+        return self._learner.state.progress
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """Joins the other workers, and on leaving sets `outcome`."""
+        if self._started:
+            raise CotuneError("job.steps() covers every epoch, and runs once; pass epochs=N")
+        self._started = True
+        try:
+            with ExitStack() as stack:
+                stack.callback(self._learner.batches.close)
+                self._running = stack.enter_context(closing(self._engine(stack)))
+                yield
+        except BaseException:
+            self.outcome = "failed"
+            raise
+        finally:
+            self._running = self._step = None
+        target, progress = self._spec.target_loss, self.progress
+        self.outcome = outcome_of(target, self._learner.reached_target)
+        if self.outcome == "missed" and self.rank == 0:
+            loss = progress.loss_sum / (progress.loss_weight or math.nan)
+            words = "the job missed its target of %g: its loss is %.4g after %d steps"
+            _log.warning(words, target, loss, progress.step)
+
+    def next_step(self) -> Step[Batch] | None:
+        """None once the job has ended. Checkpoints are saved and restored during this call."""
+        assert self._running
+        if self._step and not self._step.committed:
+            raise CotuneError("the last step was left without step.commit()")
+        learner = self._learner
+        while (setting := self._running.next_step()) is not None:
+            setting = learner.updater.within(learner.goal.max_samples, self.progress, setting)
+            self._step = Step(learner, self._running, setting, self._on_commit)
+            if not self.progress.finished:
+                return self._step
+            self._step.commit()  # Launched again after its end: an empty round ends it.
+        return None
+
+    def stop(self, *, reached_target: bool = False) -> None:
+        """End the job on every worker after the next step. Any one rank may call it."""
+        if reached_target and not self._learner.stop_requested:
+            self._note_target_reached()
+        self._learner.stop_requested = True
+        self._learner.claims_target |= reached_target
+
+    def export(self, folder: str | Path) -> None:
+        """Write all training state, for `resume`. Call it between steps, on every rank."""
+        self._learner.state.export(Path(folder))
+
+    def _engine(self, stack: ExitStack) -> Engine:
+        learner = self._learner
+        default = Setting(FULL_BITS, self._spec.default.accumulation)
+        if self._placement is None and self.workers > 1:
+            if not self._launch.disabled and self.rank == 0:
+                warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=5)
+            return OnDDP(learner, default, self._model, self._launch)
+        stack.enter_context(learner.gradients.collected_during_backward())
+        if self._placement is None:
+            return Alone(learner, default)
+        return Tuned(learner, self._placement, self._spec)
+
+    def _on_commit(self, result: StepResult) -> None:
+        goal = self._learner.goal
+        reached = goal.stops_at_target and goal.reached_target(self.progress)
+        if self.rank == 0 and result.applied and reached:
+            self._note_target_reached()
+
+    def _note_target_reached(self) -> None:
+        if self._placement and self._placement.history:
+            name = self._spec.name
+            with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
+                history.write(TargetReached(time.time(), name, self.progress.step))
