@@ -37,7 +37,7 @@ def run(case: tuple[str, float, float, int]) -> dict:
         ended = time.process_time()
         training_s += ended - began
         losses.append(workload.held_out_loss(job.model))
-        noise_scales += [job.noise_scale] if job.noise_scale else []
+        noise_scales += [job.signals.noise_scale] if job.signals.noise_scale else []
     return {
         "name": name,
         "rate": float(f"{workload.learning_rate:.3g}"),

@@ -23,10 +23,10 @@ def gradient(kind, random):
 
 def steps(bits, clipping, all_sums):
     """Each step's reported norm, and what the optimizer is given."""
-    spine = EmulatedSpine(bits, (SHAPE,))
+    spine = EmulatedSpine((SHAPE,))
     for step, sums in enumerate(all_sums):
         total = np.empty_like(sums[0])
-        spine.add(sums, step, total)
+        spine.add(sums, bits, step, total)
         sketch = sum(norm_sketch(each, bits, step) for each in sums)
         norm = clipping.apply(total, 2, sketch, bits, step)
         spine.scale_residuals(clipping.take_residual_share())

@@ -14,65 +14,23 @@ from typing import Annotated, Any
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
 import typer
-from torch.utils.data import DataLoader
 
 from cotune.core.errors import CotuneError
 from cotune.lab.workloads.catalogue import find
 from cotune.lab.workloads.judge import Judge
-from cotune.lab.workloads.workload import Batch, Workload
-from cotune.torch import Job
-from cotune.torch.launch import Launch
-
-
-class Rate:
-    """Warms up by steps, as a larger batch needs no fewer to settle, and anneals by batches."""
-
-    def __init__(self, workload: Workload) -> None:
-        self._workload = workload
-        self.steps = self.batches = 0
-
-    def __call__(self, _samples_seen: int) -> float:
-        return self._workload.rate_at(self.steps + 1, accumulation=1, batches=self.batches)
-
-    def state_dict(self) -> dict[str, Any]:
-        return {"steps": self.steps, "batches": self.batches}
-
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.steps, self.batches = state["steps"], state.get("batches", state["steps"])
-
-
-def loader(workload: Workload) -> DataLoader[Batch]:
-    workers = Launch.read(os.environ).workers
-    micro_batch = max(1, workload.batch_size // workers)
-    numbers: Any = range(workload.samples)
-    return DataLoader(numbers, micro_batch, shuffle=True, collate_fn=workload.batch)
+from cotune.lab.workloads.script import Script
+from cotune.lab.workloads.workload import Workload
 
 
 def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> dict[str, Any] | None:
     """`options` go to the `Job`. Returns what happened, on rank 0."""
-    model, rate = workload.seeded_model(seed), Rate(workload)
-    job = Job(
-        model,
-        workload.optimizer(model.parameters()),
-        loader(workload),
-        target_loss=workload.target_loss,
-        stop_at_target=False,
-        lr=rate,
-        lr_scaling=workload.rate_scaling,
-        max_grad_norm=workload.max_grad_norm,
-        seed=seed,
-        state={"warm_up": rate},
-        **options,
-    )
+    script = Script(workload, seed, **options)
+    job, model = script.job, script.model
     judge, settings, outcome = Judge(workload), Counter[str](), None
     for step in job.steps():
         judge.begin_step()
-        for batch in step:
-            loss, count = workload.loss(model, batch)
-            step.backward(loss, count=count)
-        result = step.commit()
-        rate.steps += result.applied
-        rate.batches += result.applied * result.setting.accumulation
+        script.feed(step)
+        script.note(result := step.commit())
         if job.rank == 0 and result.applied and outcome is None:
             settings[str(result.setting)] += 1
             judge.end_step(model, result.setting.accumulation)

@@ -1,21 +1,30 @@
-"""Real training through the real codecs, with every pod emulated in one process."""
+"""Real training by the product's own step and codecs, with two pods in one process.
 
-from collections.abc import Iterator
-from itertools import chain, islice
+Each pod is a `Job` of one worker. Only the network and the step loop's messages are left out.
+"""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from itertools import chain
+from typing import Any
+from unittest.mock import patch
 
 import numpy as np
+from torch import Tensor
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
-from cotune.codecs.probe import probe
-from cotune.collective.core.norms import norm_sketch
+from cotune.codecs.interface import Coder
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
+from cotune.core.measurements import Signals
+from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
-from cotune.torch.clipping import Clipping
-from cotune.torch.gradients import Gradients
-from cotune.torch.lookahead import Lookahead
-from cotune.torch.statistics import Statistics
+from cotune.torch.generators import Generators
+from cotune.torch.step import Step
+from cotune.torch.updates import StepResult
+from cotune.worker.trainer import Commit, Contribution
 
 PODS = 2
 
@@ -28,84 +37,128 @@ def shuffled(samples: int, seed: int) -> Iterator[int]:
 
 
 class EmulatedSpine:
-    """Sums the pods' gradients as the exchange would, without the network."""
+    """Sums the pods' gradients as the exchange would."""
 
-    def __init__(self, bits: float, shapes: Shapes) -> None:
+    def __init__(self, shapes: Shapes) -> None:
         self._chunks = split(shapes)
-        self._coders = [
-            [ladder.coder(bits, chunk.shapes, pod, chunk.start) for pod in range(PODS)]
-            for chunk in self._chunks
-        ]
+        self._bits: float | None = None
+        # By chunk, then by pod.
+        self._coders: list[list[Coder]] = [[] for _ in self._chunks]
 
-    def add(self, pod_sums: Floats, step: int, out: Floats) -> None:
+    def add(self, pod_sums: Sequence[Floats], bits: float, step: int, out: Floats) -> None:
+        if bits != self._bits:
+            self._change_rung(bits)
         for chunk, coders in zip(self._chunks, self._coders, strict=True):
             span = slice(chunk.start, chunk.stop)
-            payloads = [coder.encode(pod_sums[pod, span], step) for pod, coder in enumerate(coders)]
+            payloads = [coder.encode(pod_sums[pod][span], step) for pod, coder in enumerate(coders)]
             for coder in coders:
                 coder.finish(payloads, out[span])
                 coder.commit()
 
     def scale_residuals(self, share: float) -> None:
-        for coder in chain.from_iterable(self._coders):
-            coder.scale_residuals(share)
+        if share < 1:
+            for coder in chain.from_iterable(self._coders):
+                coder.scale_residuals(share)
+
+    def _change_rung(self, bits: float) -> None:
+        self._bits = bits
+        for chunk, coders in zip(self._chunks, self._coders, strict=True):
+            coders[:] = [
+                ladder.coder(bits, chunk.shapes, pod, chunk.start, replacing=replaced)
+                for pod, replaced in enumerate(coders or [None] * PODS)
+            ]
+
+
+class EmulatedPod:
+    """A rank's script, and the `Engine` under it, which only keeps what the step contributes."""
+
+    def __init__(self, workload: Workload, seed: int, rank: int, **options: Any) -> None:
+        launch = {"RANK": str(rank), "WORLD_SIZE": str(PODS)}
+        with patch.dict(os.environ, launch | {"COTUNE_TICKET": "", "COTUNE_RESUME": ""}):
+            self.script = Script(workload, seed, **options)
+        self.learner = self.script.job._learner
+        # A job with no ticket would probe no rung.
+        self.learner.rungs = ladder.RUNGS
+        self.learner._forget_statistics()
+        self._hooks = ExitStack()
+        self._hooks.enter_context(self.learner.gradients.collected_during_backward())
+        self._generators = Generators({})
+        self._drawn = self._generators.capture()
+
+    @contextmanager
+    def turn(self) -> Iterator[None]:
+        """Each rank has the global generators to itself, as it would in a process of its own."""
+        self._generators.restore(self._drawn)
+        yield
+        self._drawn = self._generators.capture()
+
+    def contribute(self, setting: Setting) -> Contribution:
+        with self.turn():
+            step = Step(self.learner, self, setting, lambda _: None)
+            self.script.feed(step)
+            step.commit()
+        return self._contribution
+
+    def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
+        result, signals = self.learner.apply(commit, setting)
+        self.script.note(result)
+        return result, signals
+
+    def next_step(self) -> None:
+        pass
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        self.learner.gradients.backward(loss, ready=None)
+
+    def end_backward(self) -> None:
+        pass
+
+    def commit(self, contribution: Contribution, setting: Setting) -> None:
+        self._contribution = contribution
+
+    def close(self) -> None:
+        self._hooks.close()
 
 
 class EmulatedJob:
-    """One job at one fixed setting."""
+    """Assign to `setting` between steps to switch. `options` go to each pod's `Job`."""
 
-    def __init__(self, workload: Workload, setting: Setting, seed: int) -> None:
-        self._workload, self._setting = workload, setting
-        self.model = workload.seeded_model(seed)
-        self.optimizer = workload.optimizer(self.model.parameters())
-        self._lookahead = Lookahead(self.optimizer)
-        self._clipping = Clipping(workload.max_grad_norm)
-        self._gradients = Gradients(self.model, self.optimizer)
-        self._statistics = Statistics(self._gradients, self.optimizer, rungs=())
-        self._pod_sums: Floats = np.zeros((PODS, len(self._gradients.local)), np.float32)
-        self._samples = shuffled(workload.samples, seed)
-        self.shapes = self._gradients.shapes
-        self.spine = EmulatedSpine(setting.bits, self.shapes)
+    def __init__(self, workload: Workload, setting: Setting, seed: int, **options: Any) -> None:
+        self.setting = setting
+        self.pods = [EmulatedPod(workload, seed, rank, **options) for rank in range(PODS)]
+        first = self.pods[0]
+        self.model, self.optimizer = first.script.model, first.script.optimizer
+        self.shapes = first.learner.gradients.shapes
+        self.spine = EmulatedSpine(self.shapes)
         self.steps = 0
-        # In units of the batch at accumulation 1, as workers report it.
-        self.noise_scale: float | None = None
+        # What the lead would report of the last step, and the latest error probed for each rung.
+        self.signals = Signals(None)
+        self.codec_errors: dict[float, float] = {}
+        with first.turn():
+            offer = first.learner.offer_start() or b""
+        for pod in self.pods:
+            with pod.turn():
+                pod.learner.adopt_start(offer)
 
-    def step(self) -> None:
+    def step(self) -> StepResult:
         self.steps += 1
-        count, sketches, used = 0, [], np.zeros_like(self._gradients.used)
-        for pod_sum in self._pod_sums:
-            pod_count = self._accumulate()
-            pod_sum[:] = self._gradients.local
-            sketches.append(self._statistics.sketch(pod_count, self.steps))
-            count += pod_count
-            used += self._gradients.used
-        self.spine.add(self._pod_sums, self.steps, self._gradients.total)
-        self._update(count, used)
-        in_samples = self._statistics.noise_scale(np.sum(sketches, axis=0))
-        self.noise_scale = in_samples and in_samples * self._setting.accumulation / count
+        contributions = [pod.contribute(self.setting) for pod in self.pods]
+        first, *others = gradients = [pod.learner.gradients for pod in self.pods]
+        pod_sums = [each.local for each in gradients]
+        self.spine.add(pod_sums, self.setting.bits, self.steps, first.total)
+        for other in others:
+            np.copyto(other.total, first.total)
+        commit = _verdict(contributions)
+        (result, self.signals), *_ = [pod.apply(commit, self.setting) for pod in self.pods]
+        self.spine.scale_residuals(self.pods[0].learner.updater.clipping.take_residual_share())
+        self.codec_errors.update(self.signals.codec_errors)
+        return result
 
-    def codec_error(self) -> float | None:
-        """What a worker's probe would report for this job's rung, on the last gradient."""
-        errors = probe(self._gradients.local, self.shapes, [self._setting.bits], self.steps)
-        return errors[0][1] if errors else None
 
-    def _accumulate(self) -> int:
-        total = 0
-        self._gradients.begin()
-        with self._gradients.collected_during_backward():
-            for _ in range(self._setting.accumulation):
-                samples = list(islice(self._samples, max(1, self._workload.batch_size // PODS)))
-                loss, count = self._workload.loss(self.model, self._workload.batch(samples))
-                self._gradients.backward(loss, ready=None)
-                total += int(count)
-        self._gradients.end()
-        return total
-
-    def _update(self, count: int, used: Floats) -> None:
-        bits = self._setting.bits
-        sketch = np.sum([norm_sketch(each, bits, self.steps) for each in self._pod_sums], axis=0)
-        self._clipping.apply(self._gradients.total, count, sketch, bits, self.steps)
-        self.spine.scale_residuals(self._clipping.take_residual_share())
-        self._gradients.hand_to_optimizer(used)
-        for group in self.optimizer.param_groups:
-            group["lr"] = self._workload.rate_at(self.steps, self._setting.accumulation)
-        self._lookahead.step(bits)
+@np.errstate(invalid="ignore", over="ignore")
+def _verdict(contributions: Sequence[Contribution]) -> Commit:
+    return Commit(
+        np.sum([each.tally for each in contributions], axis=0),
+        tuple(rank for rank, each in enumerate(contributions) if not each.finite),
+        next((each.offer for each in contributions if each.offer is not None), b""),
+    )

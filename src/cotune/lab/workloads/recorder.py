@@ -53,8 +53,8 @@ def record_run(workload_name: str, setting: Setting, seed: int, max_batches: int
             break
         steps.append(job.steps)
         losses.append(loss)
-        noise_scales.append(_or_absent(job.noise_scale))
-        codec_errors.append(_or_absent(job.codec_error()))
+        noise_scales.append(_or_absent(job.signals.noise_scale))
+        codec_errors.append(job.codec_errors.get(setting.bits, math.nan))
         if fmean(losses[-2 * SMOOTHING_ROWS - 1 :]) < workload.target_loss * PAST_TARGET:
             break
     return Run(

@@ -1,0 +1,73 @@
+import os
+from dataclasses import replace
+
+import pytest
+import torch
+from torch import nn
+
+from cotune.core.configuration import Setting
+from cotune.lab.workloads import schedules
+from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.script import Script
+from cotune.lab.workloads.workload import Workload, squared_error
+from tests.pytorch.launching import Launcher, free_port
+
+STEPS = 20
+SETTINGS = [Setting(32.0, 1), Setting(4.0, 2), Setting(1.0, 1), Setting(0.25, 3)]
+INPUTS = torch.randn(200, 128, generator=torch.Generator().manual_seed(0))
+# It has dropout, buffers, clipping that binds, a schedule, and epochs with a short last step.
+WORKLOAD = Workload(
+    name="shift",
+    model=lambda: nn.Sequential(
+        nn.Linear(128, 256), nn.BatchNorm1d(256), nn.Dropout(0.2), nn.Linear(256, 128)
+    ),
+    optimizer=torch.optim.AdamW,
+    samples=len(INPUTS),
+    batch=lambda numbers: (INPUTS[numbers], INPUTS[numbers].roll(1, 1)),
+    held_out=lambda: [(INPUTS, INPUTS.roll(1, 1))],
+    loss=squared_error,
+    target_loss=0.01,
+    batch_size=32,
+    learning_rate=0.003,
+    warm_up_steps=5,
+    max_grad_norm=0.3,
+    budget=100,
+    schedule=schedules.cosine,
+)
+
+
+def state(model):
+    return {name: value.numpy().copy() for name, value in model.state_dict().items()}
+
+
+def train_for_real(ports):
+    ends = []
+    for number, setting in enumerate(SETTINGS):
+        os.environ["COTUNE_PORT"] = str(ports[number])
+        script = Script(WORKLOAD, seed=3, pin=(setting.bits, setting.accumulation))
+        for step in script.job.steps():
+            script.feed(step)
+            script.note(result := step.commit())
+            if result.step == STEPS - 1:
+                script.job.stop()
+        ends.append((state(script.model), result))
+    return ends
+
+
+def test_emulation_gives_the_weights_of_a_real_job_on_two_pods(tmp_path):
+    ports = [free_port() for _ in SETTINGS]
+    real, _ = Launcher(tmp_path, "cotune").run(train_for_real, ports)
+    for setting, (weights, last) in zip(SETTINGS, real, strict=True):
+        job = EmulatedJob(WORKLOAD, setting, seed=3)
+        assert [job.step() for _ in range(STEPS)][-1] == last
+        torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
+
+
+def test_a_switch_takes_effect_in_the_next_step_and_both_pods_agree():
+    workload = replace(WORKLOAD, max_grad_norm=None)
+    steady, switched = (EmulatedJob(workload, Setting(32, 1), seed=0) for _ in range(2))
+    assert steady.step() == switched.step()
+    switched.setting = Setting(0.5, 4)
+    assert switched.step().samples_seen == pytest.approx(2.5 * steady.step().samples_seen)
+    assert len({pod.learner.state.digest() for pod in switched.pods}) == 1
+    assert switched.codec_errors[0.5] > switched.codec_errors[8] > 0
