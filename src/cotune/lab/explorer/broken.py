@@ -1,6 +1,9 @@
 """Builds with one defence taken out. The tests must catch every one."""
 
 import contextlib
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from typing import Any
 from unittest import mock
 
 from msgspec.structs import replace
@@ -8,18 +11,27 @@ from msgspec.structs import replace
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
-from cotune.controller.core.work import Send
+from cotune.controller.core.work import Send, Work
+from cotune.core.configuration import Configuration, Stamp
+from cotune.core.entries import Manifest
+from cotune.core.labels import Label
+from cotune.lab.explorer.exchange import Exchange
 from cotune.worker.core.lead import Acknowledged, Lead
-from cotune.worker.core.round import Round
+from cotune.worker.core.lead import Work as LeadWork
+from cotune.worker.core.round import Obey, Round
+from cotune.worker.core.round import Work as RoundWork
+from cotune.worker.core.round_messages import Committed, TreeMessage
 from cotune.worker.rounds import Rounds
+
+Build = AbstractContextManager[object]
 
 
 class LateSwitch(Round):
     """Workers at the edge of the tree hear of each switch one step late."""
 
-    late = None
+    late: Configuration | None = None
 
-    def _on_commit(self, commit):
+    def _on_commit(self, commit: Committed) -> RoundWork:
         if commit.stamp == self.stamp and not self._children:
             commit, self.late = replace(commit, switch_to=self.late), commit.switch_to
         return super()._on_commit(commit)
@@ -28,14 +40,14 @@ class LateSwitch(Round):
 class BlindLateSwitch(LateSwitch):
     """And nobody looks at the version in a vote or verdict."""
 
-    def receive(self, peer, message):
+    def receive(self, peer: int, message: TreeMessage) -> RoundWork:
         if hasattr(message, "stamp"):
             message = replace(message, stamp=replace(message.stamp, version=self.stamp.version))
         return super().receive(peer, message)
 
 
 class NoResend(Round):
-    def relink(self, peer):
+    def relink(self, peer: int) -> RoundWork:
         # The first connection still gets the opening vote, or no round would run at all.
         return super().relink(peer) if peer in self._parent else []
 
@@ -43,7 +55,7 @@ class NoResend(Round):
 class Hasty(Lead):
     """Takes a version whose step has passed, at the next step instead."""
 
-    def _consider(self, now, offer):
+    def _consider(self, now: float, offer: Configuration) -> list[LeadWork]:
         step = max(offer.effective_step, self._announced + 1)
         return super()._consider(now, replace(offer, effective_step=step))
 
@@ -51,14 +63,14 @@ class Hasty(Lead):
 class Boastful(Lead):
     """Counts a checkpoint as acknowledged as soon as the store holds it."""
 
-    def uploaded(self, now, manifest):
+    def uploaded(self, now: float, manifest: Manifest | None) -> list[LeadWork]:
         return super().uploaded(now, manifest) + ([Acknowledged(manifest)] if manifest else [])
 
 
 class Talkative(Controller):
     """Tells leads of a write as it sends it to the ledger."""
 
-    def _write(self, now):
+    def _write(self, now: float) -> list[Work]:
         work = super()._write(now)
         for job in self.jobs.values() if work else ():
             work.append(Send(job.name, replace(job.update(), entry=job.latest.entry)))
@@ -66,74 +78,75 @@ class Talkative(Controller):
 
 
 @contextlib.contextmanager
-def _ruling(wrong):
+def _ruling(wrong: Callable[..., Ruling]) -> Iterator[None]:
     right = Inbox.rule
     with mock.patch.object(Inbox, "rule", lambda *args: wrong(right, *args)):
         yield
 
 
-def late_switch():
+def late_switch() -> Build:
     return mock.patch("cotune.worker.rounds.Round", LateSwitch)
 
 
 @contextlib.contextmanager
-def mixed_rounds():
+def mixed_rounds() -> Iterator[None]:
     """Both defences are gone: the configuration in the commit, and the version in the stamp."""
 
-    def blind(rule, inbox, stamp, label):
+    def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
 
     with mock.patch("cotune.worker.rounds.Round", BlindLateSwitch), _ruling(blind):
         yield
 
 
-def old_frames_merged():
-    def lax(rule, inbox, stamp, label):
+def old_frames_merged() -> Build:
+    def lax(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, max(stamp, inbox.stamp or stamp), label)
 
     return _ruling(lax)
 
 
-def early_frames_dropped():
-    def impatient(rule, *args):
+def early_frames_dropped() -> Build:
+    def impatient(rule: Callable[..., Ruling], *args: Any) -> Ruling:
         return Ruling.DROP if rule(*args) is Ruling.WAIT else rule(*args)
 
     return _ruling(impatient)
 
 
-def verdict_not_resent():
+def verdict_not_resent() -> Build:
     return mock.patch("cotune.worker.rounds.Round", NoResend)
 
 
-def told_before_saved():
+def told_before_saved() -> Build:
     return mock.patch("cotune.lab.explorer.cluster.Controller", Talkative)
 
 
-def two_versions_pending():
+def two_versions_pending() -> Build:
     return mock.patch.object(Job, "changeable", property(lambda job: job.running and job.live))
 
 
-def missed_step_guessed():
+def missed_step_guessed() -> Build:
     return mock.patch("cotune.worker.core.lead.Lead", Hasty)
 
 
-def acknowledged_early():
+def acknowledged_early() -> Build:
     return mock.patch("cotune.worker.core.lead.Lead", Boastful)
 
 
-def older_checkpoint_restored():
+def older_checkpoint_restored() -> Build:
     oldest = property(lambda job: next(iter(job.latest.checkpoints), None))
     return mock.patch.object(Job, "checkpoint", oldest)
 
 
-def published_at_once():
+def published_at_once() -> Build:
     return mock.patch("cotune.worker.core.lead.HEALTHY_STEPS", -1)
 
 
-def cuts_ignored():
+def cuts_ignored() -> Build:
     obey = Rounds._obey
 
-    def never_slower(rounds, order):
+    def never_slower(rounds: Rounds, order: Obey) -> None:
+        assert isinstance(rounds.exchange, Exchange)
         before = rounds.exchange.grant
         obey(rounds, order)
         if before and before.ceiling > order.grant.ceiling:

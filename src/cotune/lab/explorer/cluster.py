@@ -1,22 +1,32 @@
 """The real Controller over a ledger in memory, with failovers; and a store in memory."""
 
+from __future__ import annotations
+
 import asyncio
 from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from random import Random
 
 from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
-from cotune.controller.core.work import Collect, Send, StepDown
-from cotune.core.configuration import Grant, Reason
-from cotune.core.entries import Shard
-from cotune.core.tickets import Address
+from cotune.controller.core.work import Collect, Send, StepDown, Work
+from cotune.core.configuration import Grant, Reason, Setting
+from cotune.core.entries import Entry, Manifest, Shard
+from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.messages import Report, Update
+from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
-from cotune.history.events import EntrySaved
+from cotune.history.events import AnyEvent, EntrySaved
 from cotune.lab.explorer.loop import CURRENT, Process
-from cotune.lab.explorer.network import CONTROLLER, STORE
+from cotune.lab.explorer.network import CONTROLLER, STORE, Network
 from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
-from cotune.tuning.policy import Decision
+from cotune.tuning.policy import Decision, JobView
 from cotune.worker import relay
+from cotune.worker.context import Context
+
+# A generation and a step.
+Position = tuple[int, int]
 
 
 class Restless(FixedPolicy):
@@ -24,45 +34,49 @@ class Restless(FixedPolicy):
 
     risk = 0.15
 
-    def __init__(self, fleet, random):
-        super().__init__(fleet, None)
+    def __init__(self, fleet: FleetSpec, random: Random) -> None:
+        super().__init__(fleet, Setting(32, 1))
         self._random = random
 
-    def admit(self, now, spec, memory):
+    def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self._specs[spec.name] = spec
 
-    def start(self, now, job, cause, step, jobs):
+    def start(
+        self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
+    ) -> Decision:
         return self._choose(job, risky=False)
 
-    def plan(self, now, jobs):
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> list[Decision]:
         changeable = [name for name, view in jobs.items() if view.changeable]
         return [self._choose(name, self._random.random() < self.risk) for name in changeable]
 
-    def grant(self):
+    def grant(self) -> Grant:
         return Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
 
-    def _choose(self, job, risky):
+    def _choose(self, job: str, risky: bool) -> Decision:
         setting = self._random.choice(self._specs[job].offered)
         return Decision(job, setting, self.grant(), Reason("restless", "for a change"), risky)
 
 
 class Cluster:
-    def __init__(self, network, fleet, record):
+    def __init__(
+        self, network: Network, fleet: FleetSpec, record: Callable[[AnyEvent], None]
+    ) -> None:
         self.network, self.fleet, self._record = network, fleet, record
         self.loop, self.random = network.loop, network.random
-        self.stored = {}
-        self.entries = []
-        self.objects = {}
-        self.uploaded = set()
+        self.stored: dict[str, bytes] = {}
+        self.entries: list[Entry] = []
+        self.objects: dict[str, tuple[Position, bytes]] = {}
+        self.uploaded: set[Position] = set()
         self.store_is_full = False
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
-        self.uplinks = []
+        self.uplinks: list[Uplink] = []
         self.term = 0
-        self.leader = None
-        self.seen = Counter()
+        self.leader: Replica | None = None
+        self.seen: Counter[str] = Counter()
 
-    def fail_over(self, gap, linger=0.0):
+    def fail_over(self, gap: float, linger: float = 0.0) -> None:
         """The old leader may `linger`, unaware that it has been replaced."""
         if self.leader:
             self.loop.call_later(linger, self.leader.process.kill)
@@ -70,14 +84,14 @@ class Cluster:
         self.term += 1
         self.loop.call_later(gap, self._elect, self.term, context=Process(self.loop, None).context)
 
-    def _elect(self, term):
+    def _elect(self, term: int) -> None:
         if term == self.term:
             self.seen["failovers"] += term > 1
             self.leader = Replica(self, term)
             for uplink in self.uplinks:
                 uplink.follow(self.leader)
 
-    def commit(self, term, transaction):
+    def commit(self, term: int, transaction: Transaction) -> Outcome:
         if term != self.term:
             return Outcome.DEPOSED
         if any(self.stored.get(key) != value for key, value in transaction.expect.items()):
@@ -87,7 +101,7 @@ class Cluster:
             self._apply(transaction)
         return Outcome.UNKNOWN if doubtful else Outcome.SAVED
 
-    def _apply(self, transaction):
+    def _apply(self, transaction: Transaction) -> None:
         gone = transaction.delete_prefixes
         self.stored = {key: value for key, value in self.stored.items() if not key.startswith(gone)}
         self.stored |= transaction.put
@@ -96,16 +110,16 @@ class Cluster:
                 self.entries.append(entry)
                 self._record(EntrySaved(self.loop.time(), entry))
 
-    def collect(self, keep):
+    def collect(self, keep: Iterable[Manifest]) -> None:
         kept = {(each.generation, each.step) for each in keep}
         self.delete(lambda position: position < max(kept) and position not in kept)
 
-    def delete(self, doomed):
+    def delete(self, doomed: Callable[[Position], bool]) -> None:
         self.objects = {key: held for key, held in self.objects.items() if not doomed(held[0])}
 
 
 class Replica:
-    def __init__(self, cluster, term):
+    def __init__(self, cluster: Cluster, term: int) -> None:
         self._cluster, self.term = cluster, term
         self.process = Process(cluster.loop, CONTROLLER)
         self._skew = cluster.random.uniform(-1e4, 1e4)
@@ -116,25 +130,25 @@ class Replica:
         self.controller = Controller(cluster.fleet, policy, state, self._now())
         self.process.after(0, self._tick)
 
-    def _now(self):
+    def _now(self) -> float:
         return self._cluster.loop.time() + self._skew
 
-    def _tick(self):
+    def _tick(self) -> None:
         self.process.after(self._cluster.fleet.control_interval, self._tick)
         self._perform(self.controller.tick(self._now()))
 
-    def hear(self, job, report):
+    def hear(self, job: str, report: Report) -> None:
         self._perform(self.controller.report(self._now(), job, report))
 
-    def _commit(self, transaction):
+    def _commit(self, transaction: Transaction) -> None:
         """Runs in the ledger, so the writer's death does not stop it."""
         outcome = self._cluster.commit(self.term, transaction)
         self.process.after(self._cluster.network.delay(), self._written, transaction.id, outcome)
 
-    def _written(self, transaction_id, outcome):
+    def _written(self, transaction_id: int, outcome: Outcome) -> None:
         self._perform(self.controller.written(self._now(), transaction_id, outcome))
 
-    def _perform(self, work):
+    def _perform(self, work: Iterable[Work]) -> None:
         cluster = self._cluster
         for item in work:
             match item:
@@ -154,13 +168,20 @@ class Replica:
 class Uplink:
     """Reports and updates are repeated, reordered and lost. A loss ends in a new connection."""
 
-    def __init__(self, cluster, ticket, on_leader, on_update):
+    def __init__(
+        self,
+        cluster: Cluster,
+        ticket: Ticket,
+        on_leader: Callable[[], None],
+        on_update: Callable[[Update], None],
+    ) -> None:
         self._cluster, self._job = cluster, ticket.job
         self._on_leader, self._on_update = on_leader, on_update
         self._process = CURRENT.get()
-        self._leader = self._last_report = None
+        self._leader: Replica | None = None
+        self._last_report: Report | None = None
 
-    async def run(self):
+    async def run(self) -> None:
         self._cluster.uplinks.append(self)
         self._process.on_death.append(self._hang_up)
         if self._cluster.leader:
@@ -170,7 +191,7 @@ class Uplink:
         finally:
             self._hang_up()
 
-    def _hang_up(self):
+    def _hang_up(self) -> None:
         cluster = self._cluster
         if self in cluster.uplinks:
             cluster.uplinks.remove(self)
@@ -185,15 +206,15 @@ class Uplink:
             if cluster.leader and not cluster.uplinks:
                 cluster.leader.controller.disconnected(self._job)
 
-    def follow(self, leader):
+    def follow(self, leader: Replica) -> None:
         self._cluster.network.carry(CONTROLLER, self._process, self._connect, leader)
 
-    def _connect(self, leader):
+    def _connect(self, leader: Replica) -> None:
         if self._leader is None or leader.term >= self._leader.term:
             self._leader = leader
             self._on_leader()
 
-    def send(self, report):
+    def send(self, report: Report) -> None:
         if self not in self._cluster.uplinks:
             return
         self._last_report = report
@@ -202,15 +223,15 @@ class Uplink:
                 self._process.node, leader.process, leader.hear, self._job, report
             )
 
-    def deliver(self, leader, update):
+    def deliver(self, leader: Replica, update: Update) -> None:
         if leader is self._leader and not self._loses(leader):
             self._cluster.network.scatter(CONTROLLER, self._process, self._receive, update)
 
-    def _receive(self, update):
+    def _receive(self, update: Update) -> None:
         if self in self._cluster.uplinks:
             self._on_update(update)
 
-    def _loses(self, leader):
+    def _loses(self, leader: Replica) -> bool:
         lost = self._cluster.random.random() < self._cluster.loss
         if lost:
             self._process.after(self._cluster.random.random(), self.follow, leader)
@@ -218,10 +239,10 @@ class Uplink:
 
 
 class Store:
-    def __init__(self, cluster, *_):
+    def __init__(self, cluster: Cluster, *_: object) -> None:
         self._cluster = cluster
 
-    async def put(self, generation, step, data):
+    async def put(self, generation: int, step: int, data: bytes) -> Shard:
         await self._reach()
         if self._cluster.store_is_full:
             raise StoreError("the store's disk is full")
@@ -231,57 +252,57 @@ class Store:
         await self._reach()
         return shard
 
-    async def get(self, shard):
+    async def get(self, shard: Shard) -> bytes:
         await self._reach()
         if shard.key not in self._cluster.objects:
             raise StoreError(f"no copy of {shard.key}")
         return self._cluster.objects[shard.key][1]
 
-    async def discard(self, abandoned):
+    async def discard(self, abandoned: Callable[[Position], bool]) -> None:
         await self._reach()
         self._cluster.delete(abandoned)
 
-    async def _reach(self):
+    async def _reach(self) -> None:
         network = self._cluster.network
         await asyncio.sleep(10 * network.delay())
         while not network.is_open(CURRENT.get().node, STORE):
             await asyncio.sleep(0.5)
 
 
-async def is_intact(shard, data):
+async def is_intact(shard: Shard, data: bytes) -> bool:
     return shard.key.endswith(data.hex())
 
 
 class Relay(relay.Relay):
     """Takes shards straight from its source's memory, if it can reach it."""
 
-    def __init__(self, network, directory, context):
+    def __init__(self, network: Network, directory: list[Relay], context: Context) -> None:
         super().__init__(context)
         self._network, self._directory = network, directory
         self._process, self._closed = CURRENT.get(), False
 
-    def listen(self):
+    def listen(self) -> Address:
         self._directory.append(self)
         return Address("relay", len(self._directory) - 1)
 
-    def close(self):
+    def close(self) -> None:
         self._closed = True
         super().close()
 
-    async def _take(self, source, shard):
+    async def _take(self, source: Address, shard: Shard) -> bytes:
         await asyncio.sleep(self._network.delay())
-        source = self._directory[source.port]
-        reachable = self._network.is_open(source._process.node, self._process.node)
-        if not (reachable and source._process.running and source._started.is_set()):
+        giver = self._directory[source.port]
+        reachable = self._network.is_open(giver._process.node, self._process.node)
+        if not (reachable and giver._process.running and giver._started.is_set()):
             raise TimeoutError
-        if source._closed:
+        if giver._closed:
             raise ConnectionRefusedError
-        answer = asyncio.get_running_loop().create_future()
-        source._process.after(0, lambda: asyncio.create_task(source._answer(shard, answer)))
+        answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        giver._process.after(0, lambda: asyncio.create_task(giver._answer(shard, answer)))
         async with asyncio.timeout(5):
             return await answer
 
-    async def _answer(self, shard, answer):
+    async def _answer(self, shard: Shard, answer: asyncio.Future[bytes]) -> None:
         if not self._closed:
             data = await self.get(shard)
             if not answer.done():

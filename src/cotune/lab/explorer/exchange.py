@@ -3,43 +3,53 @@
 Its links are worse than TCP: they repeat and reorder frames, as well as lose them in a reset.
 """
 
+from __future__ import annotations
+
 import asyncio
-from types import SimpleNamespace
+from collections.abc import Mapping
+from functools import reduce
+from typing import Any
 
 import numpy as np
 
 from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers, Events, Report
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
-from cotune.core.tickets import Address
+from cotune.core.tickets import Address, Ticket
 from cotune.lab.explorer.loop import CURRENT
+from cotune.lab.explorer.network import Network
+from cotune.transport.pacer import Pacer
 
 SILENCE_S = 2.0
 
 
-def coded(values, bits):
+def coded(values: Floats, bits: float) -> Floats:
     """Every precision gives other numbers, so a mixed round gives a wrong sum."""
     return values * np.float32(bits)
 
 
 class Link:
-    def __init__(self, network, dialler, listener):
+    def __init__(self, network: Network, dialler: Exchange, listener: Exchange) -> None:
         self._network, self._ends = network, (dialler, listener)
         self._epoch = 0
         # The ends that know of the present connection.
-        self._up = set()
+        self._up: set[Exchange] = set()
         network.connections.append(self)
         self._dial()
 
-    def _other(self, end):
+    def _other(self, end: Exchange) -> Exchange:
         return self._ends[end is self._ends[0]]
 
-    def _dial(self):
+    def _dial(self) -> None:
         for end in self._ends:
             self._network.carry(
                 self._other(end).process.node, end.process, self._open, end, self._epoch
             )
 
-    def _open(self, end, epoch):
+    def _open(self, end: Exchange, epoch: int) -> None:
         if epoch != self._epoch or end in self._up or end.closed:
             return
         if end.plan is None:
@@ -48,19 +58,19 @@ class Link:
         self._up.add(end)
         end.linked(self._other(end).rank, self)
 
-    def is_alive(self, end):
+    def is_alive(self, end: Exchange) -> bool:
         other = self._other(end)
         heard = self._network.is_open(other.process.node, end.process.node)
         return heard and other.process.running and not other.closed
 
-    def send(self, end, method, *args):
+    def send(self, end: Exchange, method: str, *args: Any) -> None:
         if end in self._up:
             other = self._other(end)
             self._network.scatter(
                 end.process.node, other.process, self._arrive, other, self._epoch, method, args
             )
 
-    def _arrive(self, end, epoch, method, args):
+    def _arrive(self, end: Exchange, epoch: int, method: str, args: tuple[Any, ...]) -> None:
         self._open(end, epoch)
         if epoch != self._epoch or end.closed:
             return
@@ -69,7 +79,7 @@ class Link:
         else:
             end.process.after(0.05, self._arrive, end, epoch, method, args)
 
-    def reset(self):
+    def reset(self) -> None:
         self._epoch += 1
         for end in self._ends:
             if end in self._up:
@@ -77,27 +87,38 @@ class Link:
         self._up.clear()
         self._dial()
 
-    def is_up(self, end):
+    def is_up(self, end: Exchange) -> bool:
         return end in self._up
 
 
 class Exchange:
-    pacer = None
+    pacer: Pacer | None = None
 
-    def __init__(self, network, directory, ticket, rank, host, buffers, events):
+    def __init__(
+        self,
+        network: Network,
+        directory: dict[Address, Exchange],
+        ticket: Ticket,
+        rank: int,
+        host: str,
+        buffers: Buffers,
+        events: Events,
+    ) -> None:
         self._network, self._directory = network, directory
         self.rank, self.buffers, self._events = rank, buffers, events
         self.process = CURRENT.get()
         self.address = Address(host, len(directory))
         directory[self.address] = self
-        self.inbox = Inbox()
-        self.plan = self.grant = self._attempt = None
+        self.inbox: Inbox[Floats] = Inbox()
+        self.plan: Plan | None = None
+        self.grant: Grant | None = None
+        self._attempt: Attempt | None = None
         self.closed = False
-        self._links = {}
+        self._links: dict[int, Link] = {}
         # Peers that may have missed some of this attempt's frames.
-        self._unsent = {}
+        self._unsent: dict[int, tuple[Stamp, Label, Floats]] = {}
 
-    def join(self, generation, plan, addresses):
+    def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         self.plan = plan
         self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
         if self.parent is not None:
@@ -105,54 +126,54 @@ class Exchange:
         self.process.after(SILENCE_S, self._listen_for_silence)
 
     @property
-    def sending_rate(self):
+    def sending_rate(self) -> float:
         """A gateway is taken to use all that it is allowed, while another pod listens."""
-        share = self.plan and self.plan.share(self.rank)
-        if not (share and self._attempt and self.process.running):
+        if not (self.plan and self.grant and self._attempt and self.process.running):
             return 0
         listening = {self.plan.pod_of[p] for p, link in self._links.items() if link.is_alive(self)}
+        share = self.plan.share(self.rank) or 0
         return share * self.grant.ceiling if listening - {self.plan.pod_of[self.rank]} else 0
 
-    def obey(self, grant):
+    def obey(self, grant: Grant) -> None:
         self.grant = grant
 
-    def send(self, peer, message):
+    def send(self, peer: int, message: bytes) -> None:
         if link := self._links.get(peer):
             link.send(self, "hear", self.rank, message)
 
-    def begin(self, stamp, bits):
+    def begin(self, stamp: Stamp, bits: float) -> Attempt:
         self._attempt = Attempt(self, stamp, bits)
         self._unsent = {}
         for frame in self.inbox.begin(stamp):
             self.receive(*frame)
         return self._attempt
 
-    def commit(self):
+    def commit(self) -> None:
         self.inbox.end()
         self._attempt = None
 
     abort = commit
 
-    def scale_residuals(self, share):
+    def scale_residuals(self, share: float) -> None:
         pass
 
-    def close(self):
+    def close(self) -> None:
         self.closed = True
         self.abort()
 
-    def linked(self, peer, link):
+    def linked(self, peer: int, link: Link) -> None:
         self._links[peer] = link
         self._events.on_link(peer)
         if frame := self._unsent.pop(peer, None):
             link.send(self, "receive", *frame)
 
-    def unlinked(self, peer):
+    def unlinked(self, peer: int) -> None:
         self.trouble(peer, "the connection broke")
 
-    def hear(self, peer, message):
+    def hear(self, peer: int, message: bytes) -> None:
         self._events.on_message(peer, message)
 
-    def transmit(self, peer, stamp, kind, values):
+    def transmit(self, peer: int, stamp: Stamp, kind: Kind, values: Floats) -> None:
         frame = stamp, Label(kind, self.rank, peer), values
         link = self._links.get(peer)
         if link and link.is_up(self):
@@ -160,18 +181,19 @@ class Exchange:
         else:
             self._unsent[peer] = frame
 
-    def receive(self, stamp, label, values):
+    def receive(self, stamp: Stamp, label: Label, values: Floats) -> None:
         ruling = self.inbox.offer(stamp, label, values)
         if ruling is Ruling.ACCEPT:
+            assert self._attempt
             self._attempt.merge(stamp, label, values)
         elif ruling is Ruling.CONFLICT:
             self.trouble(label.origin, f"it sent data of version {stamp.version}")
 
-    def trouble(self, peer, why):
+    def trouble(self, peer: int, why: str) -> None:
         if self._attempt:
             self.process.after(0, self._events.on_trouble, self._attempt.stamp, peer, why)
 
-    def _listen_for_silence(self):
+    def _listen_for_silence(self) -> None:
         if not self.closed:
             for peer, link in self._links.items():
                 if not link.is_alive(self):
@@ -180,18 +202,18 @@ class Exchange:
 
 
 class Attempt:
-    def __init__(self, exchange, stamp, bits):
+    def __init__(self, exchange: Exchange, stamp: Stamp, bits: float) -> None:
         self._exchange, self.stamp, self._bits = exchange, stamp, bits
-        self._parts = {}
-        self._foreign = []
+        self._parts: dict[int, Floats] = {}
+        self._foreign: list[Stamp] = []
         self._done = asyncio.get_running_loop().create_future()
 
-    def ready(self, tensors):
+    def ready(self, tensors: int) -> None:
         exchange = self._exchange
         if tensors == len(exchange.buffers.shapes) and exchange.rank not in self._parts:
             self._add(exchange.rank, coded(exchange.buffers.gradient, self._bits))
 
-    def merge(self, stamp, label, values):
+    def merge(self, stamp: Stamp, label: Label, values: Floats) -> None:
         if stamp != self.stamp:
             self._foreign.append(stamp)
         if label.kind is Kind.PARTIAL:
@@ -199,25 +221,25 @@ class Attempt:
         else:
             self._spread(values)
 
-    async def finished(self):
+    async def finished(self) -> Report:
         await self._done
         finite = bool(np.isfinite(self._exchange.buffers.result).all())
-        return SimpleNamespace(
+        return Report(
             codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
         )
 
-    def _add(self, origin, values):
+    def _add(self, origin: int, values: Floats) -> None:
         exchange = self._exchange
         self._parts[origin] = values
         if len(self._parts) <= len(exchange.children):
             return
-        total = sum(self._parts.values())
+        total = reduce(np.add, self._parts.values())
         if exchange.parent is None:
-            self._spread(total / np.float32(self._bits))
+            self._spread(np.divide(total, self._bits, dtype=np.float32))
         else:
             exchange.transmit(exchange.parent, self.stamp, Kind.PARTIAL, total)
 
-    def _spread(self, total):
+    def _spread(self, total: Floats) -> None:
         self._exchange.buffers.result[:] = total
         for child in self._exchange.children:
             self._exchange.transmit(child, self.stamp, Kind.RESULT, total)

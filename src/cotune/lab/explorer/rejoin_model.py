@@ -5,20 +5,24 @@ any may not answer. One replica or all crash at any step, and one disk may be wi
 an older state, more than once. A write reaches any subset of the running members.
 """
 
+from __future__ import annotations
+
 import itertools
 from collections import deque
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
 
 from cotune.storage import rejoin
 from cotune.storage.rejoin import Phase, Position, Report
 
 UNREAD = "unread"
+Log = tuple[int, ...]
 
 
 class Disk(NamedTuple):
     promised: int = 0
     # (epoch, writes), or None.
-    copy: tuple | None = None
+    copy: tuple[int, Log] | None = None
 
 
 class Replica(NamedTuple):
@@ -26,23 +30,23 @@ class Replica(NamedTuple):
     phase: Phase = Phase.STOPPED
     claim: int | None = None
     # The reports read so far in this round; then the decision, until it is carried out.
-    view: tuple | None = None
+    view: tuple[Any, ...] | None = None
     decision: object = None
 
     @property
-    def report(self):
+    def report(self) -> Report:
         copy = self.disk.copy if self.phase is Phase.STOPPED else None
         return Report(self.phase, self.disk.promised, copy and Position(copy[0], len(copy[1])))
 
     @property
-    def votes(self):
+    def votes(self) -> bool:
         return self.phase in (Phase.SERVING, Phase.STRANDED)
 
 
 class Etcd(NamedTuple):
     epoch: int
-    voters: frozenset
-    log: tuple
+    voters: frozenset[int]
+    log: Log
 
 
 class Budget(NamedTuple):
@@ -52,34 +56,34 @@ class Budget(NamedTuple):
 
 
 class World(NamedTuple):
-    replicas: tuple
-    clusters: tuple
-    saved: tuple
+    replicas: tuple[Replica, ...]
+    clusters: tuple[Etcd, ...]
+    saved: Log
     budget: Budget
     # Only this replica's disk goes bad: it becomes empty, or `old_disk`.
     victim: int
     old_disk: Disk
 
-    def with_replica(self, number, replica):
+    def with_replica(self, number: int, replica: Replica) -> World:
         return self._replace(
             replicas=(*self.replicas[:number], replica, *self.replicas[number + 1 :])
         )
 
-    def etcd(self, epoch):
+    def etcd(self, epoch: int) -> Etcd | None:
         return next((each for each in self.clusters if each.epoch == epoch), None)
 
-    def with_etcd(self, etcd):
+    def with_etcd(self, etcd: Etcd) -> World:
         others = (each for each in self.clusters if each.epoch != etcd.epoch)
         return self._replace(clusters=tuple(sorted((*others, etcd))))
 
-    def members(self, etcd):
+    def members(self, etcd: Etcd) -> list[int]:
         running = (n for n in etcd.voters if self.replicas[n].votes)
         return [n for n in running if self.replicas[n].disk.promised == etcd.epoch]
 
-    def has_quorum(self, etcd):
+    def has_quorum(self, etcd: Etcd | None) -> bool:
         return etcd is not None and 2 * len(self.members(etcd)) > len(etcd.voters)
 
-    def spend(self, name):
+    def spend(self, name: str) -> World:
         return self._replace(budget=self.budget._replace(**{name: getattr(self.budget, name) - 1}))
 
 
@@ -90,24 +94,27 @@ class Violation(AssertionError):
 class Model:
     """Tests subclass this to break one rule."""
 
-    def __init__(self, replicas, budget, last_epoch, slow_readers):
+    def __init__(self, replicas: int, budget: Budget, last_epoch: int, slow_readers: int) -> None:
         # How many replicas at once may be halfway through reading the others' reports.
         self.slow_readers = slow_readers
         self.size, self.budget, self.last_epoch = replicas, budget, last_epoch
 
-    def decide(self, number, reports, claim):
+    def decide(
+        self, number: int, reports: Sequence[Report | None], claim: int | None
+    ) -> rejoin.Decision:
         return rejoin.decide(number, reports, claim)
 
-    def holders_needed(self, etcd):
+    def holders_needed(self, etcd: Etcd) -> int:
         return self.size // 2 + 1
 
-    def disk_while_joining(self, disk):
+    def disk_while_joining(self, disk: Disk) -> Disk:
         return disk
 
-    def explore(self, check_recovery=True):
+    def explore(self, check_recovery: bool = True) -> int:
         """Returns the number of states. Raises `Violation`."""
         seen = set(self._first_worlds())
-        queue, recoverable = deque(self._first_worlds()), set()
+        queue = deque(self._first_worlds())
+        recoverable: set[World] = set()
         while queue:
             world = queue.popleft()
             if check_recovery:
@@ -119,13 +126,13 @@ class Model:
                     queue.append(after)
         return len(seen)
 
-    def _first_worlds(self):
+    def _first_worlds(self) -> list[World]:
         disk = Disk(0, (0, ()))
         replicas = (Replica(disk, Phase.SERVING),) * self.size
         etcd = Etcd(0, frozenset(range(self.size)), ())
         return [World(replicas, (etcd,), (), self.budget, n, disk) for n in range(self.size)]
 
-    def _successors(self, world):
+    def _successors(self, world: World) -> Iterator[World]:
         for number, replica in enumerate(world.replicas):
             if replica.phase is Phase.STOPPED and replica.decision is None:
                 yield from self._reads(world, number)
@@ -144,7 +151,7 @@ class Model:
             for etcd in filter(world.has_quorum, world.clusters):
                 yield from self._writes(world.spend("writes"), etcd)
 
-    def _reads(self, world, number):
+    def _reads(self, world: World, number: int) -> Iterator[World]:
         replica = world.replicas[number]
         view = replica.view or tuple(
             replica.report if n == number else UNREAD for n in range(self.size)
@@ -159,13 +166,13 @@ class Model:
             # Those still unread did not answer.
             yield self._conclude(world, number, [None if r is UNREAD else r for r in read])
 
-    def _conclude(self, world, number, reports):
+    def _conclude(self, world: World, number: int, reports: Sequence[Report | None]) -> World:
         replica = world.replicas[number]
         decision = self.decide(number, reports, replica.claim)
-        decision = None if isinstance(decision, rejoin.Wait) else decision
-        return world.with_replica(number, replica._replace(view=None, decision=decision))
+        todo = None if isinstance(decision, rejoin.Wait) else decision
+        return world.with_replica(number, replica._replace(view=None, decision=todo))
 
-    def _step(self, world, number):
+    def _step(self, world: World, number: int) -> World:
         """What the replica does next if nothing goes wrong."""
         replica = world.replicas[number]
         disk, reports = replica.disk, [each.report for each in world.replicas]
@@ -189,19 +196,21 @@ class Model:
                 after = Replica(disk, Phase.SERVING if quorum else Phase.STRANDED)
         return world.with_replica(number, after)
 
-    def _seed(self, world, number):
-        epoch, (_, log) = world.replicas[number].disk
+    def _seed(self, world: World, number: int) -> World:
+        epoch, copy = world.replicas[number].disk
+        assert copy
+        _, log = copy
         if world.etcd(epoch):
             raise Violation(f"epoch {epoch} is seeded twice: {world}")
         _require_saved_writes(world, log)
         world = world.with_etcd(Etcd(epoch, frozenset([number]), log))
         return world.with_replica(number, Replica(Disk(epoch, (epoch, log)), Phase.SERVING))
 
-    def _join(self, world, number):
+    def _join(self, world: World, number: int) -> World:
         """Its old member is removed in one step, and it catches up and votes in another."""
         disk = world.replicas[number].disk
         etcd = world.etcd(disk.promised)
-        if not world.has_quorum(etcd):
+        if etcd is None or not world.has_quorum(etcd):
             return world.with_replica(number, Replica(disk))
         if number in etcd.voters:
             return world.with_etcd(etcd._replace(voters=etcd.voters - {number}))
@@ -210,7 +219,7 @@ class Model:
         disk = disk._replace(copy=(etcd.epoch, etcd.log))
         return world.with_replica(number, Replica(disk, Phase.SERVING))
 
-    def _writes(self, world, etcd):
+    def _writes(self, world: World, etcd: Etcd) -> Iterator[World]:
         log, members = (*etcd.log, world.budget.writes), world.members(etcd)
         for count in range(1, len(members) + 1):
             for holders in itertools.combinations(members, count):
@@ -224,9 +233,9 @@ class Model:
                     after = after._replace(saved=log)
                 yield after
 
-    def _check_recovery(self, world, recoverable):
+    def _check_recovery(self, world: World, recoverable: set[World]) -> None:
         """With no more faults, all replicas come to serve one ledger."""
-        path = []
+        path: list[World] = []
         while world not in recoverable and not _is_whole(world):
             if len(path) > 20 * self.size:
                 raise Violation(f"no recovery from {path[0]}")
@@ -236,17 +245,17 @@ class Model:
         recoverable.update(path)
 
 
-def _require_saved_writes(world, log):
+def _require_saved_writes(world: World, log: Log) -> None:
     if log[: len(world.saved)] != world.saved:
         raise Violation(f"a saved write is lost: {log} follows {world}")
 
 
-def _is_whole(world):
+def _is_whole(world: World) -> bool:
     reports = {replica.report for replica in world.replicas}
     return len(reports) == 1 and reports.pop().phase is Phase.SERVING
 
 
-def _forget_dead_clusters(world):
+def _forget_dead_clusters(world: World) -> World:
     """Merges states that differ only in what can no longer matter."""
     if not world.budget.bad_disks:
         world = world._replace(victim=0, old_disk=Disk())

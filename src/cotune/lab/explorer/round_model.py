@@ -1,50 +1,53 @@
 """Every order of votes, verdicts, aborts, repeats and resets, with a switch at every step."""
 
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Reason, Setting, Stamp
 from cotune.lab.explorer.exhaustive import Catalogue
-from cotune.worker.core.round import Round, Send, Sequel
-from cotune.worker.core.round_messages import Committed, Cut, Ready
+from cotune.worker.core.round import Round, Send, Sequel, Work
+from cotune.worker.core.round_messages import Committed, Cut, Ready, TreeMessage
 
 
-def version(number):
+def version(number: int) -> Configuration:
     """Version n is in force in step n; the ceiling falls and rises in turn."""
     grant = Grant(ceiling=1 + number % 2, floor=0)
     return Configuration("job", 1, number, number, Setting(number, 1), grant, Reason("", ""))
 
 
-def switch_every_step(vote):
+def switch_every_step(vote: Ready) -> Sequel:
     return Sequel(version(vote.stamp.step + 1), snapshot=False)
 
 
 class Voter:
-    def __init__(self, kind, rank, parents):
+    def __init__(self, kind: type[Round], rank: int, parents: Sequence[int | None]) -> None:
         children = [child for child, parent in enumerate(parents) if parent == rank]
         self.rank = rank
         self.round = kind(version(1), parents[rank], children, None if rank else switch_every_step)
-        self.voted = None
+        self.voted: Stamp | None = None
         # For each step: the stamp that it held a result of, and the stamp that was committed.
-        self.applied = []
+        self.applied: list[tuple[Stamp | None, Stamp]] = []
 
-    def vote(self):
+    def vote(self) -> list[Letter]:
         self.voted = self.round.stamp
         return self._perform(self.round.ready(Ready(self.voted, digest=0)))
 
-    def object(self):
+    def object(self) -> list[Letter]:
         return self._perform(self.round.object_to(self.round.stamp, "trouble"))
 
-    def cut(self):
+    def cut(self) -> list[Letter]:
         following = version(self.round.stamp.version + 1)
         return self._perform(self.round.cut(Cut(following.version, following.grant)))
 
-    def receive(self, letter):
+    def receive(self, letter: Letter) -> list[Letter]:
         return self._perform(self.round.receive(letter.sender, letter.message))
 
-    def relink(self, peer):
+    def relink(self, peer: int) -> list[Letter]:
         return self._perform(self.round.relink(peer))
 
-    def _perform(self, work):
+    def _perform(self, work: Work) -> list[Letter]:
         self.applied += [(self.voted, each.stamp) for each in work if isinstance(each, Committed)]
         sends = [each for each in work if isinstance(each, Send)]
         return [Letter(self.rank, peer, send.message) for send in sends for peer in send.peers]
@@ -53,21 +56,23 @@ class Voter:
 class Letter(NamedTuple):
     sender: int
     receiver: int
-    message: object
+    message: TreeMessage
 
 
 class State(NamedTuple):
-    voters: tuple
-    in_flight: frozenset
+    voters: tuple[int, ...]
+    in_flight: frozenset[int]
     # (rank, peer): that end has yet to notice its new connection, and sends nothing over it.
-    down: frozenset
+    down: frozenset[tuple[int, int]]
     faults_left: int
 
 
 class RoundModel:
     """`parents` gives the vote tree. A fault is an objection, a repeated message or a reset."""
 
-    def __init__(self, parents, steps, faults, kind=Round):
+    def __init__(
+        self, parents: Sequence[int | None], steps: int, faults: int, kind: type[Round] = Round
+    ) -> None:
         self._parents, self._steps = parents, steps
         self._catalogue = Catalogue()
         self._values = self._catalogue.values
@@ -75,12 +80,12 @@ class RoundModel:
         voters = tuple(self._catalogue.machine(Voter, kind, rank, parents) for rank in ranks)
         self.initial = State(voters, frozenset(), frozenset(), faults)
 
-    def moves(self, state):
+    def moves(self, state: State) -> Iterator[tuple[str, State]]:
         yield from self._progress(state)
         if state.faults_left:
             yield from self._faults(state._replace(faults_left=state.faults_left - 1))
 
-    def fault(self, state, successors):
+    def fault(self, state: State) -> str | None:
         voters = [self._values[number] for number in state.voters]
         longest = max((voter.applied for voter in voters), key=len)
         for voter in voters:
@@ -98,7 +103,7 @@ class RoundModel:
             return "the job hangs"
         return None
 
-    def _progress(self, state, cuts=True):
+    def _progress(self, state: State, cuts: bool = True) -> Iterator[tuple[str, State]]:
         for rank, number in enumerate(state.voters):
             stamp = self._values[number].round.stamp
             if stamp.step <= self._steps and self._values[number].voted != stamp:
@@ -112,7 +117,7 @@ class RoundModel:
             peer_number = self._catalogue.number(peer)
             yield f"{rank} relinks to {peer}", self._call(up, rank, "relink", peer_number)
 
-    def _faults(self, state):
+    def _faults(self, state: State) -> Iterator[tuple[str, State]]:
         for number in state.in_flight:
             yield self._deliver(state, number)
         for rank, parent in enumerate(self._parents):
@@ -127,7 +132,7 @@ class RoundModel:
                     state._replace(in_flight=kept, down=state.down | ends),
                 )
 
-    def _deliver(self, state, number):
+    def _deliver(self, state: State, number: int) -> tuple[str, State]:
         sender, receiver, message = self._values[number]
         if (receiver, sender) in state.down:  # A connection is noticed before it is read.
             state = state._replace(down=state.down - {(receiver, sender)})
@@ -135,7 +140,7 @@ class RoundModel:
         move = f"{receiver} hears {type(message).__name__} from {sender}"
         return move, self._call(state, receiver, "receive", number)
 
-    def _call(self, state, rank, method, *arguments):
+    def _call(self, state: State, rank: int, method: str, *arguments: int) -> State:
         voter, letters = self._catalogue.call(state.voters[rank], method, *arguments)
         sent = (each for each in letters if self._values[each][:2] not in state.down)
         voters = (*state.voters[:rank], voter, *state.voters[rank + 1 :])

@@ -4,13 +4,14 @@ import logging
 import random
 import re
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
 from cotune.history.check import check
 from cotune.history.events import RoundAborted, RoundApplied
-from cotune.lab.explorer.network import CONTROLLER, STORE
-from cotune.lab.explorer.world import World
+from cotune.lab.explorer.network import CONTROLLER, STORE, Blocks
+from cotune.lab.explorer.world import Worker, World
 from cotune.worker.core.lead import HEALTHY_STEPS
 
 # All that a worker may say when it has been replaced, or when it comes too late for the job's end.
@@ -21,54 +22,54 @@ LEFT_BEHIND = ("out of reach", "has not answered")
 class Faults:
     """Each method is one fault. All of them heal."""
 
-    def __init__(self, world):
+    def __init__(self, world: World) -> None:
         self._world, self._random = world, world.random
-        self.fired = Counter()
+        self.fired: Counter[str] = Counter()
 
-    def fire(self, name):
+    def fire(self, name: str) -> None:
         self.fired[name] += 1
         getattr(self, name)()
 
-    def _a_while(self):
+    def _a_while(self) -> float:
         return self._random.choice([0.05, 0.5, 3, 8]) * self._random.uniform(0.5, 1.5)
 
-    def _a_rank(self):
+    def _a_rank(self) -> int:
         return self._random.choice([0, self._random.randrange(len(self._world.pods))])
 
-    def _cut(self, blocks):
+    def _cut(self, blocks: Blocks) -> None:
         self._world.network.cut(blocks)
         self._world.at(self._a_while(), self._world.network.heal, blocks)
 
-    def kill(self):
+    def kill(self) -> None:
         self._world.kill(self._a_rank(), self._a_while())
 
-    def kill_all(self):
+    def kill_all(self) -> None:
         for rank in self._world.ranks:
             self._world.kill(rank, self._random.random())
 
-    def pause(self):
+    def pause(self) -> None:
         process = self._world.ranks[self._a_rank()].process
         process.pause()
         self._world.at(self._a_while(), process.resume)
 
-    def replace(self):
+    def replace(self) -> None:
         """The launcher gives up on a worker that is only paused."""
         worker = self._world.ranks[self._random.randrange(1, len(self._world.pods))]
         worker.process.pause()
         self._world.at(self._a_while(), worker.process.resume)
         self._world.restart(worker, self._a_while())
 
-    def relaunch(self):
+    def relaunch(self) -> None:
         """A second copy of the whole job starts, with the first still running."""
         self._world.launch += 1
         for rank in self._world.ranks:
             self._world.start(rank)
 
-    def isolate(self):
+    def isolate(self) -> None:
         node = self._world.ranks[self._a_rank()].process.node
         self._cut(lambda source, target: node in (source, target))
 
-    def split(self):
+    def split(self) -> None:
         nodes = [*range(len(self._world.workers)), CONTROLLER, STORE]
         side = {node for node in nodes if self._random.random() < 0.5}
         one_way = self._random.random() < 0.5
@@ -78,32 +79,32 @@ class Faults:
             )
         )
 
-    def reset(self):
+    def reset(self) -> None:
         for connection in self._world.network.connections:
             if self._random.random() < 0.4:
                 connection.reset()
 
-    def fail_over(self):
+    def fail_over(self) -> None:
         self._world.cluster.fail_over(self._a_while(), self._random.choice([0, self._a_while()]))
 
-    def doubtful_writes(self):
+    def doubtful_writes(self) -> None:
         self._set(self._world.cluster, "doubt", 0.5)
 
-    def lost_reports(self):
+    def lost_reports(self) -> None:
         self._set(self._world.cluster, "loss", 0.3)
 
-    def full_store(self):
+    def full_store(self) -> None:
         self._set(self._world.cluster, "store_is_full", True)
 
-    def _set(self, owner, name, value):
+    def _set(self, owner: object, name: str, value: object) -> None:
         setattr(owner, name, value)
         self._world.at(self._a_while(), setattr, owner, name, 0)
 
-    def bad_batch(self):
+    def bad_batch(self) -> None:
         if len(self._world.bad_batches) < 2:
             self._world.bad_batches.add((self._a_rank(), self._world.front[1] + 2))
 
-    def diverge(self):
+    def diverge(self) -> None:
         """The weights go bad, and the loss shows it at once or a little later."""
         generation, step = self._world.front
         if not self._world.poison:
@@ -117,10 +118,12 @@ class Outcome(NamedTuple):
     seed: int
     # Each begins with the promise that was broken, or with "liveness" or "result".
     breaches: list[str]
-    seen: Counter
+    seen: Counter[str]
 
 
-def explore(seed, faults=FAULTS, workers=None, deadline=600.0):
+def explore(
+    seed: int, faults: Sequence[str] = FAULTS, workers: int | None = None, deadline: float = 600.0
+) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
     pods = draw.randint(1, min(workers, 4))
@@ -148,7 +151,7 @@ def explore(seed, faults=FAULTS, workers=None, deadline=600.0):
     return Outcome(seed, breaches, injector.fired + _seen(world))
 
 
-def judge(world, full_store=False):
+def judge(world: World, full_store: bool = False) -> list[str]:
     violations = check(world.events).violations
     breaches = [str(each) for each in violations]
     first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
@@ -167,17 +170,18 @@ def judge(world, full_store=False):
     return breaches + _judge_ledger(world, unsaved)
 
 
-def _is_fair(world, worker, first_return, unsaved):
+def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
     if missing := re.search(r"no copy of \d+/(\d+)/", str(worker.error)):
         # Fair only if it slept through a restore, while a later generation saved newer steps.
-        return int(missing[1]) < world.cluster.entries[worker.entries_at_end - 1].checkpoint.step
+        newest = world.cluster.entries[worker.entries_at_end - 1].checkpoint
+        return newest is not None and int(missing[1]) < newest.step
     stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
     fair = FAIR_ERRORS + (LEFT_BEHIND if stranded or unsaved else ())
     fair += ("is not saved",) if unsaved else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
 
 
-def _judge_ledger(world, unsaved):
+def _judge_ledger(world: World, unsaved: bool) -> list[str]:
     entries = world.cluster.entries
     risky = {entry.configuration.version for entry in entries if entry.configuration.risky}
     versions = {
@@ -186,6 +190,7 @@ def _judge_ledger(world, unsaved):
     }
     breaches = []
     for checkpoint in (entry.checkpoint for entry in entries if entry.kind == "checkpoint"):
+        assert checkpoint
         position = checkpoint.generation, checkpoint.step
         is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
         if versions[position] in risky and not is_last:
@@ -199,7 +204,7 @@ def _judge_ledger(world, unsaved):
     return breaches
 
 
-def _seen(world):
+def _seen(world: World) -> Counter[str]:
     seen = Counter(f"{entry.kind} entries" for entry in world.cluster.entries)
     seen["rounds"] = sum(event.rank == 0 for event in world.of(RoundApplied))
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))

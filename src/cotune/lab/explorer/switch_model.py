@@ -4,16 +4,17 @@ A message, once sent, may arrive at any later time, any number of times, or neve
 as whole here; the round model shows that they are.
 """
 
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
-from cotune.controller.core.work import Send
-from cotune.core.configuration import Grant, Reason, Stamp
-from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.controller.core.work import Send, Work
+from cotune.core.configuration import Configuration, Grant, Reason, Stamp
+from cotune.core.jobs import FleetSpec, LinkSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
 from cotune.core.messages import Report, Update
 from cotune.core.transactions import Outcome, Transaction
@@ -22,7 +23,7 @@ from cotune.history.events import EntrySaved, RoundApplied
 from cotune.lab.explorer.exhaustive import Catalogue
 from cotune.lab.rigs.toy import JOB, toy_spec
 from cotune.tuning.fixed import FixedPolicy
-from cotune.tuning.policy import Decision
+from cotune.tuning.policy import Decision, JobView
 from cotune.worker.core.lead import Begin, Lead
 
 FLEET = FleetSpec((LinkSpec(0, 1e8, monitored=False),), policy="alternating")
@@ -32,33 +33,36 @@ SPEC = replace(toy_spec(), pod_sizes={0: 2})
 class Alternating(FixedPolicy):
     """Wants the other of two settings, until there are `versions` versions."""
 
-    def __init__(self, versions):
+    def __init__(self, versions: int) -> None:
         super().__init__(FLEET, SPEC.default)
         self._versions = versions
 
-    def start(self, now, job, cause, step, jobs):
+    def start(
+        self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
+    ) -> Decision:
         return self._after(0)
 
-    def plan(self, now, jobs):
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> list[Decision]:
         versions = [view.current.version for view in jobs.values() if view.changeable]
         return [self._after(version) for version in versions if version < self._versions]
 
-    def _after(self, version):
+    def _after(self, version: int) -> Decision:
         return Decision(JOB, SPEC.offered[version % 2], Grant(1e8, 1e6), Reason("", ""))
 
 
 class JobSide:
-    def __init__(self, kind, token):
+    def __init__(self, kind: type[Lead], token: int | None) -> None:
         self.lead, self.token = kind(control_interval=0.0), token
-        self.step = self.configuration = self.unreported = None
+        self.step = 0
+        self.configuration: Configuration | None = None
 
-    def connect(self):
+    def connect(self) -> Sequence[object]:
         if self.token:
             token, self.token = self.token, None
             return self.lead.request_generation(0.0, SPEC, "first", token)
         return self.lead.connected(0.0)
 
-    def receive(self, update):
+    def receive(self, update: Update) -> Sequence[object]:
         work = self.lead.receive(0.0, update)
         for item in work:
             if isinstance(item, Begin):
@@ -66,8 +70,9 @@ class JobSide:
                 self.step = item.configuration.effective_step
         return work
 
-    def commit(self):
+    def commit(self) -> Sequence[object]:
         step, ran = self.step, self.configuration
+        assert ran
         self.step, self.configuration = step + 1, self.lead.announce(step + 1)
         measurement = Measurement(
             JOB, ran.generation, step, ran.version, ran.setting, 1.0, 0.0, 0.0, (), Signals(1.0)
@@ -79,29 +84,29 @@ class JobSide:
 
 
 class ControlSide:
-    def __init__(self, kind, versions, stored):
+    def __init__(self, kind: type[Controller], versions: int, stored: dict[str, bytes]) -> None:
         state = {key: value for key, value in stored.items() if key.startswith(records.STATE)}
         self.controller = kind(FLEET, Alternating(versions), state, 0.0)
 
-    def report(self, report):
+    def report(self, report: Report) -> Sequence[object]:
         return _unwrapped(self.controller.report(0.0, JOB, report))
 
-    def tick(self):
+    def tick(self) -> Sequence[object]:
         return _unwrapped(self.controller.tick(0.0))
 
-    def saved(self, transaction):
+    def saved(self, transaction: Transaction) -> Sequence[object]:
         return _unwrapped(self.controller.written(0.0, transaction.id, Outcome.SAVED))
 
 
-def _unwrapped(work):
+def _unwrapped(work: list[Work]) -> Sequence[object]:
     return [item.update if isinstance(item, Send) else item for item in work]
 
 
 class Ledger:
-    def __init__(self):
-        self.stored = {}
+    def __init__(self) -> None:
+        self.stored: dict[str, bytes] = {}
 
-    def write(self, transaction):
+    def write(self, transaction: Transaction) -> list[EntrySaved]:
         assert all(self.stored.get(key) == value for key, value in transaction.expect.items())
         self.stored |= transaction.put
         entries = (records.decode_entry(*item) for item in transaction.put.items())
@@ -114,16 +119,24 @@ class State(NamedTuple):
     ledger: int
     failovers_left: int
     crashes_left: int
-    reports: frozenset = frozenset()
-    updates: frozenset = frozenset()
+    reports: frozenset[int] = frozenset()
+    updates: frozenset[int] = frozenset()
     # A transaction on its way to the ledger; and one whose answer is on its way back.
     writing: int | None = None
     written: int | None = None
-    history: frozenset = frozenset()
+    history: frozenset[int] = frozenset()
 
 
 class SwitchModel:
-    def __init__(self, steps, versions, failovers, crashes, lead=Lead, controller=Controller):
+    def __init__(
+        self,
+        steps: int,
+        versions: int,
+        failovers: int,
+        crashes: int,
+        lead: type[Lead] = Lead,
+        controller: type[Controller] = Controller,
+    ) -> None:
         self._steps = steps
         self._catalogue = catalogue = Catalogue()
         self._values = catalogue.values
@@ -135,15 +148,15 @@ class SwitchModel:
         )
         self._judge = cache(self._breach)
         # The kinds of entry that some state has, to show what the search reached.
-        self.kinds = set()
+        self.kinds: set[str] = set()
         ledger = catalogue.machine(Ledger)
         first = State(self._new_job(crashes + 1), self._elect(ledger), ledger, failovers, crashes)
         self.initial = self._call(first, "job", "connect")
 
-    def fault(self, state, successors):
+    def fault(self, state: State) -> str | None:
         return self._judge(state.history)
 
-    def moves(self, state):
+    def moves(self, state: State) -> Iterator[tuple[str, State]]:
         step = self._values[state.job].step
         if step and step <= self._steps:
             yield f"step {step} commits", self._call(state, "job", "commit")
@@ -170,9 +183,9 @@ class SwitchModel:
             restarted = state._replace(job=self._new_job(left), crashes_left=left - 1)
             yield "the lead restarts", self._call(restarted, "job", "connect")
 
-    def _call(self, state, part, method, *arguments):
+    def _call(self, state: State, part: str, method: str, *arguments: int) -> State:
         machine, outputs = self._catalogue.call(getattr(state, part), method, *arguments)
-        changes = {part: machine}
+        changes: dict[str, Any] = {part: machine}
         for number in outputs:
             match self._values[number]:
                 case Transaction():
@@ -189,7 +202,7 @@ class SwitchModel:
             changes[pile] = changes.get(pile, getattr(state, pile)) | {number}
         return state._replace(**changes)
 
-    def _breach(self, history):
+    def _breach(self, history: frozenset[int]) -> str | None:
         """Judged in every state, so a version that is used before it is saved is caught."""
         events = [self._values[number] for number in history]
         rounds = sorted((e for e in events if isinstance(e, RoundApplied)), key=lambda e: e.stamp)

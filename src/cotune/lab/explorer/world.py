@@ -1,16 +1,20 @@
 """One job, its cluster and its launcher, in virtual time."""
 
+from __future__ import annotations
+
 import asyncio
 import contextlib
 import random
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any, TypeVar
 from unittest import mock
 
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import Address, StoreAccess, Ticket
-from cotune.history.events import FORMAT, RunStarted, SpineCounted
+from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted
 from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink, is_intact
 from cotune.lab.explorer.exchange import Exchange
 from cotune.lab.explorer.loop import Process, VirtualLoop
@@ -18,7 +22,9 @@ from cotune.lab.explorer.network import Network
 from cotune.lab.rigs.toy import JOB, Toy, toy_spec
 from cotune.worker import run_worker
 from cotune.worker.placement import Placement
+from cotune.worker.trainer import Applied, Commit
 
+E = TypeVar("E")
 INTERVAL_S = 0.5
 PATIENCE_S = 60.0
 CAPACITY = 1e8
@@ -29,28 +35,28 @@ TICKET = Ticket(
 
 
 class Model(Toy):
-    def __init__(self, world, rank):
+    def __init__(self, world: World, rank: int) -> None:
         super().__init__(rank, len(world.pods), world.steps, weights=world.first_weights(rank))
         self._world = world
 
-    async def compute(self, step):
+    async def compute(self, step: int) -> None:
         world = self._world
         world.front = max(world.front, (self.configuration.generation, step))
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
-    async def apply(self, commit):
+    async def apply(self, commit: Commit) -> Applied:
         await asyncio.sleep(self._world.network.delay())
         return await super().apply(commit)
 
-    async def snapshot(self, shard):
+    async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())
         return await super().snapshot(shard)
 
-    def is_finite(self, step):
+    def is_finite(self, step: int) -> bool:
         return (self.rank, step) not in self._world.bad_batches
 
-    def doom(self, step):
+    def doom(self, step: int) -> int | None:
         lag = self._world.poison.get((self.configuration.generation, step))
         return None if lag is None else step + lag
 
@@ -58,12 +64,13 @@ class Model(Toy):
 class Worker:
     """One process. `launch` tells apart copies of the whole job, each with its own lead."""
 
-    def __init__(self, world, rank, launch):
+    def __init__(self, world: World, rank: int, launch: int) -> None:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
         self.model = Model(world, rank)
         self._exchange = partial(Exchange, world.network, world.exchanges)
-        self.returned, self.error = False, None
+        self.returned = False
+        self.error: Exception | None = None
         placement = Placement(
             ticket=world.ticket,
             rank=rank,
@@ -77,7 +84,7 @@ class Worker:
         )
         world.loop.create_task(self._run(world, placement), context=self.process.context)
 
-    async def _run(self, world, placement):
+    async def _run(self, world: World, placement: Placement) -> None:
         try:
             await run_worker(placement, toy_spec(), self.model, self._exchange)
             self.returned = True
@@ -92,7 +99,16 @@ class Worker:
 
 
 class World:
-    def __init__(self, seed, pods, steps, *, step_s=0.2, checkpoint_every=2.0, ticket=TICKET):
+    def __init__(
+        self,
+        seed: int,
+        pods: Sequence[int],
+        steps: int,
+        *,
+        step_s: float = 0.2,
+        checkpoint_every: float = 2.0,
+        ticket: Ticket = TICKET,
+    ) -> None:
         self.pods, self.steps, self.step_s = pods, steps, step_s
         self.checkpoint_every, self.ticket = checkpoint_every, ticket
         self.random = random.Random(seed)
@@ -100,46 +116,55 @@ class World:
         self.network = Network(self.loop, self.random)
         links = tuple(LinkSpec(pod, CAPACITY, monitored=False) for pod in sorted(set(pods)))
         fleet = FleetSpec(links, INTERVAL_S, "restless")
-        self.events = [RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))]
+        self.events: list[AnyEvent] = [
+            RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))
+        ]
         self.cluster = Cluster(self.network, fleet, self.events.append)
-        self.exchanges = {}
+        self.exchanges: dict[Address, Exchange] = {}
         # Every process there has been; and by rank, those that the launcher knows of.
-        self.workers, self.ranks = [], {}
+        self.workers: list[Worker] = []
+        self.ranks: dict[int, Worker] = {}
         self.launch = 0
         self.restarts_failed = False
-        self.first_weights = lambda rank: 0
+        self.first_weights: Callable[[int], int] = lambda rank: 0
         # The newest (generation, step) that any worker has begun.
         self.front = (0, 0)
-        self.bad_batches, self.poison, self.long_steps = set(), {}, {}
+        self.bad_batches: set[tuple[int, int]] = set()
+        self.poison: dict[tuple[int, int], int] = {}
+        self.long_steps: dict[tuple[int, int], float] = {}
         self._sent = dict.fromkeys(pods, 0.0)
 
-    def at(self, seconds, callback, *args):
+    def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
         Process(self.loop, None).after(seconds, callback, *args)
 
-    def start(self, rank):
+    def start(self, rank: int) -> None:
         """A launcher starts nothing once some rank has ended well."""
         if not any(worker.returned for worker in self.workers):
             self.ranks[rank] = Worker(self, rank, self.launch)
             self.workers.append(self.ranks[rank])
 
-    def restart(self, worker, delay):
-        self.at(delay, lambda: self.ranks[worker.rank] is worker and self.start(worker.rank))
+    def restart(self, worker: Worker, delay: float) -> None:
+        self.at(delay, self._replace, worker)
 
-    def kill(self, rank, back_after):
+    def _replace(self, worker: Worker) -> None:
+        if self.ranks[worker.rank] is worker:
+            self.start(worker.rank)
+
+    def kill(self, rank: int, back_after: float) -> None:
         worker = self.ranks[rank]
         if worker.process.alive:
             worker.process.kill()
             self.restart(worker, back_after)
 
-    def exited(self, worker):
+    def exited(self, worker: Worker) -> None:
         if worker.error and self.restarts_failed:
             self.restart(worker, self.random.random())
 
-    def run(self, deadline=600.0):
+    def run(self, deadline: float = 600.0) -> bool:
         """Until no process is left. Returns False if the deadline came first."""
-        ended = []
+        ended: list[bool] = []
 
-        def look():
+        def look() -> None:
             self._count_bytes()
             idle = not any(worker.process.alive for worker in self.workers)
             failed = any(worker.error for worker in self.workers) and not self.restarts_failed
@@ -149,25 +174,26 @@ class World:
             self.at(INTERVAL_S / 2, look)
 
         self.cluster.fail_over(0)
-        self.at(0, lambda: [self.start(rank) for rank in range(len(self.pods))])
+        for rank in range(len(self.pods)):
+            self.at(0, self.start, rank)
         self.at(0, look)
         with self._stand_ins(), contextlib.closing(self.loop):
             self.loop.run_until(lambda: ended or self.loop.time() > deadline)
-            self.exited = lambda worker: None
+            self.restarts_failed = False
             self.events = list(self.events)
         return bool(ended)
 
-    def of(self, kind):
+    def of(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
 
-    def _count_bytes(self):
+    def _count_bytes(self) -> None:
         for pod in self._sent:
             senders = (each for each in self.exchanges.values() if self.pods[each.rank] == pod)
             rate = sum(each.sending_rate for each in senders)
             self._sent[pod] += min(rate, CAPACITY) * INTERVAL_S / 2
         self.events += [SpineCounted(self.loop.time(), JOB, *count) for count in self._sent.items()]
 
-    def _stand_ins(self):
+    def _stand_ins(self) -> contextlib.ExitStack:
         writer = SimpleNamespace(write=self.events.append, close=lambda: None)
         generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
         stack = contextlib.ExitStack()

@@ -10,9 +10,11 @@ import json
 import secrets
 import sys
 import time
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
-from cotune.cluster import find_cluster
+from cotune.cluster import Cluster, Node, find_cluster
 from cotune.cluster.calls import answer_calls
 from cotune.cluster.files import make_folder
 from cotune.cluster.ledger_supervisor import LedgerSupervisor
@@ -23,9 +25,10 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.storage.ledger import Ledger
 
 PAUSE_S = 0.02
+Write = dict[str, Any]
 
 
-async def write_while_leading(cluster, replica):
+async def write_while_leading(cluster: Cluster, replica: int) -> None:
     ledger = Ledger(cluster.ledger, replica)
     with (cluster.folder / f"saved-{replica}.jsonl").open("a", buffering=1) as journal:
         while True:
@@ -42,18 +45,18 @@ async def write_while_leading(cluster, replica):
             term.resign()
 
 
-def saved_writes(folder):
+def saved_writes(folder: Path) -> list[Write]:
     lines = [
         line for path in folder.rglob("saved-*.jsonl") for line in path.read_text().split("\n")[:-1]
     ]
     return sorted(map(json.loads, lines), key=lambda write: write["at"])
 
 
-def lost_writes(writes, values):
+def lost_writes(writes: Iterable[Write], values: Mapping[str, bytes]) -> list[Write]:
     return [w for w in writes if values.get(f"log/{w['number']}") != w["value"].encode()]
 
 
-async def main(cluster, node, silent):
+async def main(cluster: Cluster, node: Node, silent: bool) -> None:
     make_folder(cluster.home(node))
     configure_logs(node=str(node))
     await ensure_programs(cluster.file.etcd)

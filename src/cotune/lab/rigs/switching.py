@@ -4,15 +4,21 @@ import asyncio
 import contextlib
 import random
 import time
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import pairwise
+from pathlib import Path
+from typing import Any
 from unittest import mock
 
 from msgspec.structs import replace
 
+from cotune.cluster import Cluster, Node
 from cotune.cluster.node import run_node
 from cotune.collective.arrivals import Arrivals
-from cotune.core.configuration import Grant, Reason
+from cotune.core.configuration import Grant, Reason, Stamp
+from cotune.core.jobs import FleetSpec
+from cotune.core.labels import Label
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, RoundAborted, RoundApplied
 from cotune.history.files import read_history
@@ -20,13 +26,15 @@ from cotune.lab.explorer import broken
 from cotune.lab.rigs.live import LINK, Live
 from cotune.lab.rigs.toy import Toy, toy_spec
 from cotune.tuning.fixed import FixedPolicy
-from cotune.tuning.policy import Decision
+from cotune.tuning.policy import Decision, JobView
 from cotune.worker import run_worker
+from cotune.worker.placement import Placement
 from cotune.worker.rounds import Rounds
+from cotune.worker.trainer import Applied, Commit
 
 VALUES = 1024
 # The error that each precision may make, relative to the sum.
-TOLERANCE = {32: 0.0, 16: 0.01, 8: 0.05, 4: 0.4, 2: 1.0, 1: 2.0}
+TOLERANCE: dict[float, float] = {32: 0.0, 16: 0.01, 8: 0.05, 4: 0.4, 2: 1.0, 1: 2.0}
 SPEC = toy_spec(TOLERANCE, VALUES)
 INTERVAL_S = 0.05
 HANG_S = 90.0
@@ -38,11 +46,11 @@ DELAYS_PER_STEP, LONGEST_DELAY_S, LONGEST_ECHO_S, ABORTS_PER_STEP = 2.0, 0.03, 1
 
 
 class Switching(FixedPolicy):
-    def __init__(self, name, fleet):
+    def __init__(self, name: str, fleet: FleetSpec) -> None:
         super().__init__(fleet, SPEC.default)
         self._random = random.Random(0)
 
-    def plan(self, now, jobs):
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> list[Decision]:
         decisions = []
         for name, view in jobs.items():
             if view.changeable:
@@ -52,17 +60,17 @@ class Switching(FixedPolicy):
         return decisions
 
 
-def switching_node(cluster, node):
+def switching_node(cluster: Cluster, node: Node) -> None:
     with mock.patch("cotune.controller.leader.make_policy", Switching):
         run_node(cluster, node)
 
 
 class Switched(Toy):
-    def __init__(self, rank, workers, switches, wrong_file):
+    def __init__(self, rank: int, workers: int, switches: int, wrong_file: Path) -> None:
         super().__init__(rank, workers, steps=0, values=VALUES)
         self._switches, self._wrong_file = switches, wrong_file
 
-    async def apply(self, commit):
+    async def apply(self, commit: Commit) -> Applied:
         self.tolerance = TOLERANCE[self.configuration.setting.bits]
         applied = await super().apply(commit)
         if self.wrong:
@@ -72,19 +80,21 @@ class Switched(Toy):
 
 
 @contextlib.contextmanager
-def unruly_network(placement):
+def unruly_network(placement: Placement) -> Iterator[None]:
     """Each worker gets about two frames and two messages a step."""
     draw = random.Random(placement.rank).random
     chance = DELAYS_PER_STEP / (4 * placement.workers)
     on_frame, on_message = Arrivals.on_frame, Rounds.on_message
 
-    def later(seconds, call):
+    def later(seconds: float, call: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(seconds * draw(), call)
 
-    def deliver(call):
+    def deliver(call: Callable[[], None]) -> None:
         later(LONGEST_DELAY_S, call) if draw() < chance else call()
 
-    def frame(arrivals, peer, stamp, label, payload):
+    def frame(
+        arrivals: Arrivals, peer: int, stamp: Stamp, label: Label, payload: memoryview
+    ) -> None:
         call = partial(on_frame, arrivals, peer, stamp, label, memoryview(bytearray(payload)))
         deliver(call)
         if draw() < 2 * chance:
@@ -92,7 +102,7 @@ def unruly_network(placement):
         if draw() < ABORTS_PER_STEP / (2 * placement.workers):
             arrivals.on_break(peer, "the test says so")
 
-    def message(*arguments):
+    def message(*arguments: Any) -> None:
         deliver(partial(on_message, *arguments))
 
     with (
@@ -102,13 +112,15 @@ def unruly_network(placement):
         yield
 
 
-def switching_worker(placement, switches, build, wrong_file):
+def switching_worker(
+    placement: Placement, switches: int, build: str | None, wrong_file: Path
+) -> None:
     trainer = Switched(placement.rank, placement.workers, switches, wrong_file)
     with unruly_network(placement), getattr(broken, build)() if build else contextlib.nullcontext():
         asyncio.run(run_worker(placement, SPEC, trainer))
 
 
-async def _fail_over(live, every, done):
+async def _fail_over(live: Live, every: float, done: list[int]) -> None:
     """Kill the leading replica after each `every` switches, and start it again."""
     while True:
         version = live.newest.configuration.version if live.newest else 0
@@ -122,7 +134,7 @@ async def _fail_over(live, every, done):
         await asyncio.sleep(0.05)
 
 
-async def _ends(live, workers, wrong_file):
+async def _ends(live: Live, workers: int, wrong_file: Path) -> bool:
     """False if the job hangs. A wrong sum settles the matter, so it ends the wait."""
     newest, changed_at = None, time.monotonic()
     while any(live.processes[rank].is_alive() for rank in range(workers)):
@@ -137,9 +149,12 @@ async def _ends(live, workers, wrong_file):
     return True
 
 
-async def run_switches(live, workers, switches, failovers, build=None):
+async def run_switches(
+    live: Live, workers: int, switches: int, failovers: int, build: str | None = None
+) -> dict[str, Any]:
     """`build` names a function in `cotune.lab.explorer.broken`."""
-    wrong_file, killed = live.folder / "wrong-sums", []
+    wrong_file = live.folder / "wrong-sums"
+    killed: list[int] = []
     wrong_file.touch()
     async with live.running():
         began = time.monotonic()
@@ -173,9 +188,9 @@ async def run_switches(live, workers, switches, failovers, build=None):
     }
 
 
-def switches_live(folder, **options):
+def switches_live(folder: Path, **options: Any) -> dict[str, Any]:
     return asyncio.run(run_switches(Live(folder, INTERVAL_S, switching_node), **options))
 
 
-def is_clean(result):
+def is_clean(result: Mapping[str, Any]) -> bool:
     return not any(result[key] for key in ("hung", "failed_workers", "wrong_sums", "violations"))

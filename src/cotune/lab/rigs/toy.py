@@ -2,20 +2,22 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 import numpy as np
 import xxhash
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
-from cotune.worker.trainer import Applied, Contribution
+from cotune.worker.trainer import Applied, Commit, Contribution
 
 JOB = "toy"
 
 
-def toy_spec(bits=(32, 16), values=8):
+def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8) -> JobSpec:
     offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
     return JobSpec(
         name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
@@ -35,32 +37,43 @@ class Toy:
 
     shards = 2
 
-    def __init__(self, rank, workers, steps, *, values=8, tolerance=0.0, weights=0):
+    def __init__(
+        self,
+        rank: int,
+        workers: int,
+        steps: int,
+        *,
+        values: int = 8,
+        tolerance: float = 0.0,
+        weights: int = 0,
+    ) -> None:
         self.rank, self.workers, self.steps = rank, workers, steps
-        self.shapes = ((values // 2,), (values - values // 2,))
-        self.gradient = np.zeros(values, np.float32)
-        self.result = np.zeros(values, np.float32)
+        self.shapes: Shapes = ((values // 2,), (values - values // 2,))
+        self.gradient: Floats = np.zeros(values, np.float32)
+        self.result: Floats = np.zeros(values, np.float32)
         self.tolerance, self._first_weights = tolerance, weights
         self.state = State()
-        self.wrong = []
-        self.accumulated = []
-        self.commits = []
-        self.restored = []
+        self.wrong: list[int] = []
+        self.accumulated: list[int] = []
+        self.commits: list[Commit] = []
+        self.restored: list[State] = []
 
-    async def compute(self, step):
+    async def compute(self, step: int) -> None:
         """Tests override this and the next two."""
         await asyncio.sleep(0)
 
-    def is_finite(self, step):
+    def is_finite(self, step: int) -> bool:
         return True
 
-    def doom(self, step):
+    def doom(self, step: int) -> int | None:
         return None
 
-    def _pattern(self):
+    def _pattern(self) -> Floats:
         return (np.arange(self.gradient.size) + self._step) % 3 + np.float32(self._accumulation)
 
-    async def accumulate(self, step, configuration, ready):
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
         assert step == self.state.step + 1
         self._step, self._accumulation = step, configuration.setting.accumulation
         self.configuration = configuration
@@ -71,7 +84,7 @@ class Toy:
         await self.compute(step)
         return Contribution(np.array([1, step], np.float32), finite, 0.01)
 
-    async def apply(self, commit):
+    async def apply(self, commit: Commit) -> Applied:
         state = self.state
         self.commits.append(commit)
         state.step += 1
@@ -90,10 +103,10 @@ class Toy:
         finished = state.updates >= self.steps and state.doomed_from is None
         return Applied(Signals(loss), state.weights, finished)
 
-    async def snapshot(self, shard):
+    async def snapshot(self, shard: int) -> bytes:
         return bytes([shard]) + msgspec.msgpack.encode(self.state)
 
-    async def restore(self, fetch, shards):
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         self.state = State(weights=self._first_weights)
         if fetch:
             parts = [await fetch(index) for index in range(shards)]
@@ -102,14 +115,14 @@ class Toy:
         self.restored.append(msgspec.structs.replace(self.state))
         return self.state.weights
 
-    async def offer_weights(self):
+    async def offer_weights(self) -> None:
         self.gradient[:] = 0 if self.rank else self.state.weights
 
-    async def adopt_weights(self):
+    async def adopt_weights(self) -> None:
         self.state.weights = int(self.result[0])
 
-    async def offer_start(self):
+    async def offer_start(self) -> bytes | None:
         return None
 
-    async def adopt_start(self, offer):
+    async def adopt_start(self, offer: bytes) -> int:
         return self.state.weights
