@@ -112,10 +112,10 @@ class StandInJob:
             measurement = self.measure(configuration, step, cursor)
             await asyncio.sleep(measurement.step_s)
             now = time.monotonic()
-            if lead.snapshot_due(now, step, CHECKPOINT_EVERY_S):
-                self.do(lead.uploaded(now, self.manifest(configuration.generation, step)))
-            configuration = lead.announce(step + 1)
-            self.do(lead.committed(now, measurement) + lead.tick(now))
+            (configuration, snapshot), work = lead.step(now, measurement, CHECKPOINT_EVERY_S)
+            if snapshot:
+                work += lead.uploaded(now, self.manifest(configuration.generation, step))
+            self.do(work + lead.tick(now))
             self.tell("step")
             if not cursor.loss > self.spec.target_loss:
                 return not math.isnan(cursor.loss)

@@ -126,11 +126,12 @@ class LiveJob:
 
     def commit(self):
         ran, step = self.configuration, self.step
-        self.configuration, self.step = self.lead.announce(step + 1), step + 1
         stamp = (self.name, ran.generation, step, ran.version, ran.setting)
         signals = Signals(2.0, None, ((ran.setting.bits, 0.25),), 0.001)
         measurement = Measurement(*stamp, 0.02, 0.01, 0.0, (), signals)
-        self.do(self.lead.committed(time.monotonic(), measurement))
+        (self.configuration, _), work = self.lead.step(time.monotonic(), measurement)
+        self.step += 1
+        self.do(work)
 
     async def reaches(self, setting):
         await until(lambda: self.configuration and self.configuration.setting == setting)

@@ -57,9 +57,7 @@ class Run:
             step = self._measure(floor)
             self.steps.append(step)
             world.now += step.step_s
-            self.snapshots += job.lead.snapshot_due(world.now, step.step, every=1e9)
-            job.configuration, job.step_number = job.lead.announce(step.step + 1), step.step + 1
-            job.do(job.lead.committed(world.now, step))
+            self.snapshots += job.commit(step, every=1e9)
             assert self.health.diverged(step) is None
             for pod in (0, 1):
                 world.controller.link_sample(world.now, LinkSample(pod, 1.0, 0.0, 0.0))

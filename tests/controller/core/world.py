@@ -122,7 +122,6 @@ class Runner:
         for _ in range(times):
             world, step, ran = self.world, self.step_number, self.configuration
             world.now += seconds
-            self.configuration, self.step_number = self.lead.announce(step + 1), step + 1
             self.ran.append((step, ran.version, ran.setting))
             stamp = Stamp(ran.generation, step, 0, ran.version)
             world.note(events.RoundApplied, self.name, 0, stamp, ran.setting, 0)
@@ -140,7 +139,14 @@ class Runner:
                 signals,
                 skipped,
             )
-            self.do(self.lead.committed(world.now, measurement))
+            self.commit(measurement)
+
+    def commit(self, measurement, every=None):
+        """Return whether a snapshot is due."""
+        (self.configuration, snapshot), work = self.lead.step(self.world.now, measurement, every)
+        self.step_number += 1
+        self.do(work)
+        return snapshot
 
     def upload(self):
         """Snapshot the last step, and finish uploading it."""

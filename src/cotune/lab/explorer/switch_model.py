@@ -73,14 +73,15 @@ class JobSide:
     def commit(self) -> Sequence[object]:
         step, ran = self.step, self.configuration
         assert ran
-        self.step, self.configuration = step + 1, self.lead.announce(step + 1)
         measurement = Measurement(
             JOB, ran.generation, step, ran.version, ran.setting, 1.0, 0.0, 0.0, (), Signals(1.0)
         )
         applied = RoundApplied(
             0.0, JOB, 0, Stamp(ran.generation, step, 0, ran.version), ran.setting, 0
         )
-        return [applied, *self.lead.committed(0.0, measurement)]
+        (self.configuration, _), work = self.lead.step(0.0, measurement)
+        self.step += 1
+        return [applied, *work]
 
 
 class ControlSide:

@@ -218,9 +218,8 @@ class JobActor:
             self._perform(lead.committed(now, measurement))
             self._finish()
             return
-        snapshot_due = lead.snapshot_due(now, step, self.job.checkpoint_every)
-        following = lead.announce(step + 1)
-        self._perform(lead.committed(now, measurement))
+        (following, snapshot_due), work = lead.step(now, measurement, self.job.checkpoint_every)
+        self._perform(work)
         if why := self._health.diverged(measurement, wait=lead.would_repeat_setting):
             self._recover(why)
         elif self._setbacks.hopeless:

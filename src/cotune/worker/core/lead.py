@@ -3,7 +3,7 @@
 One `Lead` lasts as long as the process of rank 0, through any number of generations:
 
     request_generation -> Begin
-    for each step s:  snapshot_due(s), announce(s + 1), then committed(measurement of s)
+    for each step s:  decide(s), then committed(measurement of s); or `step`, which is both
     finish -> Stop, or end_generation and request the next
 
 Beside that, call `connected` whenever a controller replica takes the lead, `receive` with what it
@@ -31,6 +31,7 @@ from cotune.core.messages import (
     Update,
 )
 from cotune.worker.core.backlog import Backlog
+from cotune.worker.core.round import Sequel
 from cotune.worker.core.snapshots import Snapshots, first_wait
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
@@ -158,6 +159,20 @@ class Lead:
         """A worker was lost. This also withdraws a request that has not been answered."""
         self._leave_generation()
         return self._report(now)
+
+    def step(
+        self, now: float, measurement: Measurement, every: float | None = None
+    ) -> tuple[Sequel, list[Work]]:
+        """A whole step, for a caller with no update to apply between its commit and its report."""
+        return self.decide(now, measurement.step, every), self.committed(now, measurement)
+
+    def decide(self, now: float, step: int, every: float | None) -> Sequel:
+        """What follows `step`, to go out with its commit. `every` is None for no snapshots.
+
+        The snapshot is settled first: it is of weights that the next step's risk does not touch.
+        """
+        snapshot = every is not None and self.snapshot_due(now, step, every)
+        return Sequel(self.announce(step + 1), snapshot)
 
     def announce(self, step: int) -> Configuration:
         """The configuration of `step`, to go out with the commit before it. It is now final."""
