@@ -3,7 +3,7 @@
 import pytest
 
 from cotune.controller.core.controller import SAVE_EVERY_S, Controller
-from cotune.controller.core.shelf import TRACE_PARTS
+from cotune.controller.core.saved_trace import TRACE_PARTS
 from cotune.controller.core.trace import MAX_SPANS, RECENT_STEPS
 from cotune.worker.core.lead import Lead
 from tests.controller.core.world import BAD, FAST, World, fleet_of

@@ -32,24 +32,20 @@ class Author:
 
         A checkpoint goes first: once a generation or the job has ended, it could not be recorded.
         """
-        if job.adopting:
-            return _adopted(job)
+        if job.testimony.accepted:
+            return job.take_testimony()
         if job.behind:
             return None
         newest = job.newest
-        if newest and job.manifest:
-            kept = (*job.latest.checkpoints, job.manifest)[-KEPT_CHECKPOINTS:]
-            job.manifest = None
+        if newest and (manifest := job.take_manifest()):
+            kept = (*job.latest.checkpoints, manifest)[-KEPT_CHECKPOINTS:]
             return _appended(job, "checkpoint", newest, kept)
-        if newest and job.live and (job.finishing or job.cancelled):
-            ending = Ending("cancelled") if job.cancelled else job.finishing
-            job.finishing, job.missed_entry, job.decision = None, 0, None
+        if newest and job.live and (ending := job.take_ending()):
             return _appended(job, "finish", newest, ending=ending)
         if job.request:
             return self._generation(now, job, job.request, frozen)
-        missed, job.missed_entry = job.missed_entry, 0
-        decision, job.decision = job.decision, None
-        if newest and missed == job.number and job.pending and job.running:
+        missed, decision = job.take_change()
+        if newest and missed and job.pending and job.running:
             job.progress.missed()
             step = max(job.progress.earliest_step(now, write_s), newest.effective_step + 1)
             return _appended(job, "deferral", replace(newest, effective_step=step))
@@ -78,11 +74,10 @@ class Author:
         spec, newest = request.spec, job.newest
         if self._links.may_be_using_grant(job):
             return None
-        if job.opening is None:
-            job.opening = self._open_generation(now, job, request)
+        opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
         step = job.checkpoint.step + 1 if job.checkpoint else 1
-        decision = within_limits(now, job.opening, job, spec, frozen)
+        decision = within_limits(now, opening, job, spec, frozen)
         if spec.mode == "observe":
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
@@ -101,12 +96,7 @@ class Author:
             configuration = _version(job, generation, step, decision, grant)
         if not self._links.lets_start(configuration.grant, job, spec):
             return None
-        job.request = job.opening = job.decision = None
-        job.diverged = job.unhealthy = False
-        job.in_touch = False
-        job.missed_entry, job.lapsed = 0, None
-        job.lease.renew(now)
-        job.progress.announced, job.progress.heard_at = step, now
+        job.generation_opened(now, step)
         return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
 
 
@@ -154,13 +144,3 @@ def _appended(
     kept = checkpoints or job.latest.checkpoints
     entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending)
     return replace(job.latest, entry=entry, checkpoints=kept)
-
-
-def _adopted(job: Job) -> JobRecord:
-    entry = job.witnessed_entry
-    assert entry
-    job.adopting, job.witnessed_entry = False, None
-    job.progress.announced = 0
-    # Earlier checkpoints may have been collected since the ledger's state was current.
-    kept = (entry.checkpoint,) if entry.checkpoint else ()
-    return replace(job.latest, spec=job.witnessed_spec, entry=entry, checkpoints=kept, token=None)

@@ -29,20 +29,19 @@ class Batch:
             self._put(key, value)
         if job.archived:
             self.delete.append(records.archive_key(job.name))
-            job.archived = False
         if job.latest.entry is not job.saved.entry and job.number > KEPT_ENTRIES:
             self.delete.append(records.entry_key(job.name, job.number - KEPT_ENTRIES))
-        self.jobs[job] = job.saved_position
-        self.commands += job.commands
-        job.commands = []
+        self.jobs[job] = job.saved_trace.position
+        self.commands += job.batched()
 
     def put_memory(self, job: Job, memory: Memory) -> None:
         self._put(records.job_prefix(job.name) + "memory", memory)
 
     def put_trace(self, job: Job) -> None:
         """Only with the job's memory, since its lead will forget the steps of both."""
-        if job.trace.position > job.saved_position:
-            self._put(*shelf.trace_part(job))
+        if job.saved_trace.lags:
+            part, value = job.saved_trace.next_part()
+            self._put(records.job_prefix(job.name) + part, value)
             self.jobs[job] = job.trace.position
 
     def put_fleet(self, record: FleetRecord) -> None:

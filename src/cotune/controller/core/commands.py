@@ -17,23 +17,24 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
             if job.latest.checkpoints == (checkpoint,):
                 return
             _require_unused(job)
-            job.seed = checkpoint
+            job.seeded(checkpoint)
         case Adopt():
             if not job.behind:
                 raise InputError(f"the ledger has lost no entry of job {job.name!r}")
-            if job.witnessed_entry is None:
-                raise InputError(f"no lead of job {job.name!r} has sent entry {job.heard_of} yet")
-            job.adopting = True
+            if job.testimony.evidence is None:
+                number = job.testimony.number
+                raise InputError(f"no lead of job {job.name!r} has sent entry {number} yet")
+            job.testimony.accept()
         case Cancel():
             about_to_start = job.request or (job.latest.checkpoints and not job.latest.entry)
             if not (about_to_start or job.cancelled):
                 _require_live(job)
-            job.cancelled, job.request, job.opening = True, None, None
+            job.cancel()
         case Pin(setting=setting):
             _require_live(job)
             if setting:
                 _require_offered(job, setting)
-            job.pinned = setting
+            job.pin(setting)
 
 
 def unknown_job(name: str, known: Iterable[str]) -> InputError:

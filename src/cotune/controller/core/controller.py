@@ -7,8 +7,6 @@ All that is owed goes out in one transaction at a time, and no lead hears of it 
 from collections.abc import Collection, Mapping
 from math import inf
 
-from msgspec.structs import replace
-
 from cotune.controller.core import records
 from cotune.controller.core.admission import MAX_LIVE_JOBS, spec_fault
 from cotune.controller.core.author import Author, switches
@@ -57,7 +55,7 @@ class Controller:
         self._fleet_commands: list[int] = []
         self._fleet_due_at = now + SAVE_EVERY_S
         for index, job in enumerate(self.jobs.values()):
-            job.trace_due_at = now + SAVE_EVERY_S * (index + 1) / len(self.jobs)
+            job.saved_trace.schedule(now + SAVE_EVERY_S * (index + 1) / len(self.jobs))
 
     @property
     def archived(self) -> Collection[str]:
@@ -78,11 +76,11 @@ class Controller:
         if report.entry:  # A late copy: that entry has been adopted since.
             return []
         if report.follows is not None and report.follows > job.trace.position:
-            job.in_touch = False
+            job.lost_touch()
             return [Send(name, job.update(resend=True))]
         self.tuner.observe(now, job, report.measurements)
         if report.more:
-            job.in_touch = False
+            job.lost_touch()
             return []
         owes = job.hear(now, report)
         refusal = report.request and self._hear_request(job, report.request)
@@ -91,7 +89,8 @@ class Controller:
             return [Send(name, job.update(refusal=refusal))]
         work: list[Work] = []
         saved = job.saved
-        evicted = job.evicting = bool(job.request) and self.links.may_be_using_grant(job)
+        evicted = bool(job.request) and self.links.may_be_using_grant(job)
+        job.waits_for_copy(evicted)
         if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
             work.append(Send(name, job.update()))
         if owes or job.request:
@@ -107,8 +106,7 @@ class Controller:
     def disconnected(self, name: str) -> None:
         """No lead of the job is connected any more."""
         if job := self.jobs.get(name):
-            job.in_touch = False
-            job.request = job.opening = None
+            job.disconnected()
             if job.latest == JobRecord() and not job.behind and job not in self._owing:
                 self.tuner.release(job.progress.heard_at, job)
                 del self.jobs[name]
@@ -125,12 +123,10 @@ class Controller:
     def tick(self, now: float) -> list[Work]:
         """Call once every control interval."""
         for job in self.jobs.values():
-            job.review_lease(now)
+            job.tick(now)
         self.links.recount(self.jobs.values())
         self.tuner.plan(now)
         for job in self.jobs.values():
-            if now >= job.trace_due_at and job.trace.position > job.saved_position:
-                job.must_save = True
             if job.decision or job.must_save or job.request or job.finishing:
                 self._owing[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
@@ -156,9 +152,8 @@ class Controller:
         job = self.jobs.get(command.job) or self._blank(now, command.job)
         apply_command(job, command)
         self.jobs[job.name] = job
-        job.commands.append(command_id)
-        job.must_save = True
-        job.decision = self.tuner.correction(now, job)
+        job.commanded(command_id)
+        job.propose(self.tuner.correction(now, job))
         self._owing[job] = None
         return self._write(now)
 
@@ -179,13 +174,11 @@ class Controller:
 
     def _hear_witness(self, job: Job, report: Report) -> list[Work]:
         """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
-        job.in_touch = False
-        job.heard_of = max(job.heard_of, report.witnessed)
-        entry, spec = report.entry, report.spec
+        job.lost_touch()
+        spec = report.spec
         usable = spec and not spec_fault(job.name, spec, self.links.specs)
-        if usable and entry and entry.number == job.heard_of:
-            job.witnessed_entry, job.witnessed_spec = entry, spec
-        return [] if job.witnessed_entry else [Send(job.name, job.update())]
+        job.testimony.hear(report.witnessed, report.entry, spec if usable else None)
+        return [] if job.testimony.evidence else [Send(job.name, job.update())]
 
     def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
         """Note a request for a generation, or return why the job may not run."""
@@ -202,7 +195,7 @@ class Controller:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
             return Reason("refused", fault)
-        job.request, job.opening = request, None
+        job.requested(request)
         return None
 
     def _write(self, now: float) -> list[Work]:
@@ -229,38 +222,25 @@ class Controller:
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
         if record is None and not job.must_save:
             return
-        record = replace(
-            record or job.latest,
-            confirmed=job.confirmed,
-            proven=job.proven,
-            pinned=job.pinned,
-            cancelled=job.cancelled,
-            lapsed=job.lapsed,
-            serial=self._writer.next_serial,
-        )
-        if job.seed:
-            record, job.seed = replace(record, checkpoints=(job.seed,)), None
-        before, job.latest, job.must_save = job.newest, record, False
+        before = job.newest
+        job.staged(record or job.latest, self._writer.next_serial)
         self.links.count(job)
         if not job.live and not job.request:
             self.tuner.release(now, job)
         batch.put_job(job)
-        due = now >= job.trace_due_at or not job.running or not job.live
+        due = job.saved_trace.is_due(now) or not job.running or not job.live
         if due or (before and job.newest and switches(before, job.newest)):
             batch.put_memory(job, self.tuner.memory(job))
         if due:
             batch.put_trace(job)
-            job.trace_due_at = now + SAVE_EVERY_S
+            job.saved_trace.schedule(now + SAVE_EVERY_S)
 
     def _announce(self, now: float) -> list[Work]:
         """The batch is saved, so the world may hear of it."""
         batch = self._batch
         work: list[Work] = []
         for job, position in batch.jobs.items():
-            before, job.saved = job.saved, job.latest
-            job.saved_position = position
-            if job.saved.checkpoints != before.checkpoints and job.saved.entry:
-                job.checkpoint_saved_at = now
+            if job.written(now, position):
                 work.append(Collect(job.name, job.saved.checkpoints))
             work.append(Send(job.name, job.update()))
             if job.request or job.finishing or job.decision or (job.cancelled and job.live):

@@ -1,17 +1,24 @@
-"""One job as the controller knows it: what is saved, what its lead says, and what is still owed."""
+"""One job as the controller knows it: what is saved, what its lead says, and what is still owed.
+
+Other modules read a job's fields, and change them only by telling it of an event.
+"""
 
 from math import inf, isfinite
+
+from msgspec.structs import replace
 
 from cotune.controller.core.lease import Lease
 from cotune.controller.core.progress import Progress
 from cotune.controller.core.records import JobRecord
+from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
+from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.trace import Trace
-from cotune.core.configuration import Configuration, Reason
-from cotune.core.entries import Ending, Entry, JobOutcome, Manifest
+from cotune.core.configuration import Configuration, Reason, Setting
+from cotune.core.entries import Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, GenerationRequest, Report, Update
+from cotune.core.messages import ORIGIN, GenerationRequest, Position, Report, Update
 from cotune.tuning.policy import Decision, JobView
 
 # A checkpoint is fresh enough for a risky change if going back to it would lose no more than this.
@@ -23,24 +30,28 @@ CANCELLED = Reason("cancelled", "an operator cancelled the job")
 
 
 class Job:
-    def __init__(self, name: str, record: JobRecord, now: float, control_interval: float) -> None:
+    def __init__(
+        self,
+        name: str,
+        record: JobRecord,
+        now: float,
+        control_interval: float,
+        archived: bool = False,
+    ) -> None:
         self.name = name
         # Leads hear only of `saved`. `latest` is ahead of it while a write is in flight.
         self.saved = self.latest = record
         # The ledger holds it as one archived record, until it is next written.
-        self.archived = False
-        self.trace = Trace()
-        self.saved_position = self.trace.position
-        # Steps since the trace was last written, and writes since it was last written whole.
-        self.untraced = self.trace_parts = 0
-        # The newest measurement that the policy has been given.
+        self.archived = archived
+        self.saved_trace = SavedTrace(now)
+        # The newest measurement that the policy has been given. It never decreases.
         self.observed = ORIGIN
-        # The policy's memory, while the policy does not hold the job.
-        self.memory: bytes | None = None
+        # The policy holds the job under `admitted`, or the job holds the policy's `memory`.
         self.admitted: JobSpec | None = None
+        self.memory: bytes | None = None
         self.spoilage = Spoilage()
 
-        # These go into the next record.
+        # These go into the next record. Nothing undoes `cancelled`.
         self.confirmed = record.confirmed
         self.proven = record.proven
         self.pinned = record.pinned
@@ -51,32 +62,33 @@ class Job:
         # From the lead.
         self.progress = Progress(now, control_interval)
         self.lease = Lease(now, control_interval)
+        self.testimony = Testimony()
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
-        self.heard_of = 0
-        self.witnessed_entry: Entry | None = None
-        self.witnessed_spec: JobSpec | None = None
         # Its last loss was not finite; that, or its last step was skipped.
-        self.diverged = self.unhealthy = False
+        self._diverged = self.unhealthy = False
 
-        # Owed to the ledger.
+        # Owed to the ledger. `opening` is the policy's answer to `request`, and goes with it.
         self.request: GenerationRequest | None = None
+        self.opening: Decision | None = None
         # The request waits for another copy of the job to stop sending.
         self.evicting = False
-        self.opening: Decision | None = None
         self.decision: Decision | None = None
+        # Of the newest generation, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
-        self.missed_entry = 0
         self.finishing: Ending | None = None
-        self.adopting = False
-        self.commands: list[int] = []
+        self._missed_entry = 0
+        self._commands: list[int] = []
         # A record is due even if no entry is.
         self.must_save = False
-        self.trace_due_at = now
 
-        self.checkpoint_saved_at = -inf
+        self._checkpoint_saved_at = -inf
         self._trial_began_at = now
+
+    @property
+    def trace(self) -> Trace:
+        return self.saved_trace.trace
 
     @property
     def newest(self) -> Configuration | None:
@@ -119,7 +131,7 @@ class Job:
     @property
     def behind(self) -> bool:
         """A lead has seen entries that this ledger lacks, so writing one would fork the log."""
-        return self.heard_of > self.number
+        return self.testimony.number > self.number
 
     @property
     def pending(self) -> Configuration | None:
@@ -168,7 +180,7 @@ class Job:
         if (self.step - step) * self.progress.step_s <= FRESH_CHECKPOINT_S:
             return True
         # Where steps or uploads are slow, no checkpoint is ever fresher than one just saved.
-        return now - self.checkpoint_saved_at <= FRESH_CHECKPOINT_S
+        return now - self._checkpoint_saved_at <= FRESH_CHECKPOINT_S
 
     def on_trial_s(self, now: float) -> float:
         """How long risky settings have been in force. Steps tell of the time before a failover."""
@@ -196,28 +208,29 @@ class Job:
         return Update(
             saved.entry,
             saved.token,
-            self.saved_position,
+            self.saved_trace.position,
             resend,
-            self.heard_of,
+            self.testimony.number,
             self.generation if self.request and self.evicting else 0,
             CANCELLED if saved.cancelled else refusal,
         )
+
+    # What its leads do.
 
     def take_in(self, measurement: Measurement) -> bool:
         """Note a measurement; return whether it is new to the policy."""
         position = (measurement.generation, measurement.step)
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
-            self.trace.add(measurement)
+            self.saved_trace.add(measurement)
             self.spoilage.observe(measurement)
-            self.untraced += 1
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)
-            if diverged and not self.diverged:
+            if diverged and not self._diverged:
                 # The dearest lesson is saved at once, in case lead and leader are both lost.
-                self.must_save, self.trace_due_at = True, -inf
-            self.diverged = diverged
-            self.unhealthy = measurement.skipped or self.diverged
+                self._save_at_once()
+            self._diverged = diverged
+            self.unhealthy = measurement.skipped or self._diverged
         if position <= self.observed:
             return False
         self.observed = position
@@ -235,7 +248,7 @@ class Job:
             return self.must_save
         self.in_touch = True
         if report.announced >= self.progress.announced:
-            self.progress.announced, self.progress.heard_at = report.announced, now
+            self.progress.reached(now, report.announced)
         if report.phase == "running":
             self.lease.renew(now)
             self.must_save |= self.lapsed is not None
@@ -245,30 +258,140 @@ class Job:
             if report.phase == "finished":
                 self.finishing = self.finishing or report.ending or Ending("finished")
         if report.missed and report.witnessed == self.number and report.taken < newest.version:
-            self.missed_entry = report.witnessed
+            self._missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint
         kept_step = kept.step if kept else 0
         if manifest and manifest.generation == newest.generation and manifest.step > kept_step:
             self.manifest = manifest
-        return bool(self.must_save or self.finishing or self.missed_entry or self.manifest)
+        return bool(self.must_save or self.finishing or self._missed_entry or self.manifest)
+
+    def requested(self, request: GenerationRequest) -> None:
+        self._ask(request)
+
+    def waits_for_copy(self, sending: bool) -> None:
+        self.evicting = sending
+
+    def lost_touch(self) -> None:
+        self.in_touch = False
+
+    def disconnected(self) -> None:
+        self.in_touch = False
+        self._ask(None)
 
     def hung_up(self, now: float, last: Report) -> None:
         """The process that sent `last` has exited."""
         token = last.request.token if last.request else None
         if self.request and self.request.token == token:
-            self.request = self.opening = None
+            self._ask(None)
         asked_for_it = last.request and token == self.latest.token
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False
             self.lease.hung_up(now)
 
-    def review_lease(self, now: float) -> None:
+    def tick(self, now: float) -> None:
+        self.must_save |= self.saved_trace.is_due(now) and self.saved_trace.lags
         if not self.live:
             return
         if self.lapsed != "exited" and (lapse := self.lease.lapse(now)) not in (None, self.lapsed):
             self.lapsed, self.must_save = lapse, True
         if self.lapsed == "exited" and now - self.progress.heard_at > FORSAKEN_AFTER_S:
             self.finishing = self.finishing or EXITED
+
+    # What an operator does.
+
+    def commanded(self, command_id: int) -> None:
+        self._commands.append(command_id)
+        self.must_save = True
+
+    def seeded(self, checkpoint: Manifest) -> None:
+        self.seed = checkpoint
+
+    def pin(self, setting: Setting | None) -> None:
+        self.pinned = setting
+
+    def cancel(self) -> None:
+        self.cancelled = True
+        self._ask(None)
+
+    # What the policy does.
+
+    def admit(self, spec: JobSpec) -> None:
+        self.admitted, self.memory = spec, None
+
+    def release(self, memory: bytes | None, observed: Position = ORIGIN) -> None:
+        self.admitted, self.memory = None, memory
+        self.observed = max(self.observed, observed)
+
+    def propose(self, decision: Decision | None) -> None:
+        self.decision = decision
+
+    def propose_opening(self, decision: Decision) -> Decision:
+        self.opening = decision
+        return decision
+
+    # What is written. Each of these settles the debt that it returns.
+
+    def take_manifest(self) -> Manifest | None:
+        manifest, self.manifest = self.manifest, None
+        return manifest
+
+    def take_ending(self) -> Ending | None:
+        ending = Ending("cancelled") if self.cancelled else self.finishing
+        if ending:
+            self.finishing, self._missed_entry, self.decision = None, 0, None
+        return ending
+
+    def take_change(self) -> tuple[bool, Decision | None]:
+        """Whether its lead missed the newest entry's step, and what the policy wants."""
+        missed, self._missed_entry = self._missed_entry, 0
+        decision, self.decision = self.decision, None
+        return missed == self.number, decision
+
+    def take_testimony(self) -> JobRecord:
+        self.progress.announced = 0
+        return self.testimony.adopt(self.latest)
+
+    def generation_opened(self, now: float, step: int) -> None:
+        self._ask(None)
+        self.decision = self.lapsed = None
+        self._diverged = self.unhealthy = self.in_touch = False
+        self._missed_entry = 0
+        self.lease.renew(now)
+        self.progress.reached(now, step)
+
+    def staged(self, record: JobRecord, serial: int) -> None:
+        self.latest = replace(
+            record,
+            checkpoints=(self.seed,) if self.seed else record.checkpoints,
+            confirmed=self.confirmed,
+            proven=self.proven,
+            pinned=self.pinned,
+            cancelled=self.cancelled,
+            lapsed=self.lapsed,
+            serial=serial,
+        )
+        self.seed, self.must_save = None, False
+
+    def batched(self) -> list[int]:
+        """`latest` is in a transaction. Returns the commands that are done once that is saved."""
+        commands, self._commands, self.archived = self._commands, [], False
+        return commands
+
+    def written(self, now: float, position: Position) -> bool:
+        """Return whether its kept checkpoints have changed."""
+        before, self.saved = self.saved, self.latest
+        self.saved_trace.written(position)
+        changed = self.saved.checkpoints != before.checkpoints and self.saved.entry is not None
+        if changed:
+            self._checkpoint_saved_at = now
+        return changed
+
+    def _ask(self, request: GenerationRequest | None) -> None:
+        self.request, self.opening = request, None
+
+    def _save_at_once(self) -> None:
+        self.must_save = True
+        self.saved_trace.schedule()
 
     def _confirm(self, now: float, newest: Configuration, committed: int) -> None:
         confirmed = self.confirmed
@@ -280,6 +403,6 @@ class Job:
         self.progress.landed()
         if newest.risky:
             # Or a failover and a lost lead together would have the trial deferred, and run again.
-            self.must_save, self.trace_due_at = True, -inf
+            self._save_at_once()
         else:
             self.proven = newest.setting

@@ -31,6 +31,9 @@ class Progress:
         steps = (unreported_s + margin_s) / max(self.step_s, _SHORTEST_STEP_S)
         return self.announced + 1 + int(steps)
 
+    def reached(self, now: float, announced: int) -> None:
+        self.announced, self.heard_at = announced, now
+
     def missed(self) -> None:
         self._doublings = min(self._doublings + 1, _MAX_DOUBLINGS)
 

@@ -54,8 +54,7 @@ class Retention:
     def revive(self, name: str, now: float, control_interval: float) -> Job | None:
         if name not in self.archive:
             return None
-        job = Job(name, self._record(name), now, control_interval)
-        job.archived = True
+        job = Job(name, self._record(name), now, control_interval, archived=True)
         del self.archive[name]
         return job
 

@@ -14,9 +14,6 @@ from cotune.controller.core.trace import Span, Trace
 from cotune.core.entries import Entry, Manifest
 from cotune.core.jobs import JobSpec
 
-# A trace is saved whole, and then this many times as only the steps since.
-TRACE_PARTS = 8
-
 
 def record_parts(job: Job) -> Iterator[tuple[str, object]]:
     """The keys and values that take the ledger from `job.saved` to `job.latest`."""
@@ -30,16 +27,6 @@ def record_parts(job: Job) -> Iterator[tuple[str, object]]:
         yield prefix + "checkpoints", new.checkpoints
     if entry and entry is not old.entry:
         yield records.entry_key(job.name, entry.number), _abridged(entry)
-
-
-def trace_part(job: Job) -> tuple[str, object]:
-    """The key and value that save the job's trace up to its newest step."""
-    prefix, unsaved, job.untraced = records.job_prefix(job.name), job.untraced, 0
-    if unsaved >= len(job.trace.recent) or job.trace_parts == TRACE_PARTS:
-        job.trace_parts = 0
-        return prefix + "trace", job.trace
-    job.trace_parts += 1
-    return f"{prefix}steps-{job.trace_parts}", job.trace.last_steps(unsaved)
 
 
 def load_jobs(
@@ -64,18 +51,8 @@ def _load(
     record = replace(record, spec=read("spec", JobSpec), entry=entry, checkpoints=kept)
     job = Job(name, record, now, control_interval)
     if memory := read("memory", Memory):
-        job.observed = memory.observed
-        job.memory = memory.learned if memory.policy == policy else None
-    job.trace = trace = read("trace", Trace) or Trace()
-    for part in range(1, TRACE_PARTS + 1):
-        spans = read(f"steps-{part}", list[Span])
-        # A part that is no newer is left over from before the trace was last saved whole.
-        if not spans or (spans[0].generation, spans[0].last) <= trace.position:
-            break
-        job.trace_parts = part
-        for span in spans:
-            trace.append(span)
-    job.saved_position = trace.position
+        job.release(memory.learned if memory.policy == policy else None, memory.observed)
+    job.saved_trace.load(read("trace", Trace) or Trace(), lambda part: read(part, list[Span]))
     return job
 
 

@@ -58,7 +58,7 @@ class Tuner:
 
     def release(self, now: float, job: Job) -> None:
         if job.admitted:
-            job.memory, job.admitted = self.policy.job_memory(job.name), None
+            job.release(self.policy.job_memory(job.name))
             self.policy.retire(now, job.name)
             self.has_lesson = True
 
@@ -75,7 +75,7 @@ class Tuner:
             self._admit(now, job, request.spec)
         cause, newest = _cause(job, request), job.newest
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
-            job.pinned = None  # Or the job would diverge again and again.
+            job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
         step = job.checkpoint.step if job.checkpoint else 0
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
@@ -86,7 +86,7 @@ class Tuner:
     def plan(self, now: float) -> None:
         """Set each job's `decision`."""
         for job in self._jobs.values():
-            job.decision = None
+            job.propose(None)
             if job.lapsed and not job.request:
                 self.release(now, job)
         views = dict(_Views(self._jobs, self.frozen))
@@ -98,7 +98,7 @@ class Tuner:
             allowed = within_limits(now, decision, job, view.spec, self.frozen)
             held = allowed.risky and not view.current.risky and not job.has_fresh_checkpoint(now)
             if not held:
-                job.decision = allowed
+                job.propose(allowed)
                 self.has_lesson |= switches(view.current, allowed)
         self._overrule(now, views)
 
@@ -116,16 +116,16 @@ class Tuner:
             job = self._jobs[name]
             observed = view.changeable and view.spec.mode == "observe"
             if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
-                job.decision = replace(keeping(view.current, _OBSERVED), grant=due)
-            job.decision = job.decision or self.correction(now, job)
+                job.propose(replace(keeping(view.current, _OBSERVED), grant=due))
+            job.propose(job.decision or self.correction(now, job))
         for job, ceiling in self._links.cuts().items():
             assert job.newest
             decision = job.decision or keeping(job.newest, _CAPPED)
-            job.decision = replace(decision, grant=lowered(decision.grant, ceiling))
+            job.propose(replace(decision, grant=lowered(decision.grant, ceiling)))
 
     def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
         self.policy.admit(now, spec, job.memory or None)
-        job.admitted, job.memory = spec, None
+        job.admit(spec)
 
 
 class _Views(Mapping[str, JobView]):

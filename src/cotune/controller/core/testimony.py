@@ -1,0 +1,31 @@
+"""What leads have said of entries that the ledger has lost."""
+
+from msgspec.structs import replace
+
+from cotune.controller.core.records import JobRecord
+from cotune.core.entries import Entry
+from cotune.core.jobs import JobSpec
+
+
+class Testimony:
+    def __init__(self) -> None:
+        # The highest entry number that any lead has seen. It never decreases.
+        self.number = 0
+        self.evidence: tuple[Entry, JobSpec] | None = None
+        # An operator has said to go on from `evidence`.
+        self.accepted = False
+
+    def hear(self, number: int, entry: Entry | None, spec: JobSpec | None) -> None:
+        self.number = max(self.number, number)
+        if spec and entry and entry.number == self.number:
+            self.evidence = entry, spec
+
+    def accept(self) -> None:
+        self.accepted = True
+
+    def adopt(self, record: JobRecord) -> JobRecord:
+        assert self.evidence
+        (entry, spec), self.evidence, self.accepted = self.evidence, None, False
+        # Earlier checkpoints may have been collected since the ledger's state was current.
+        kept = (entry.checkpoint,) if entry.checkpoint else ()
+        return replace(record, spec=spec, entry=entry, checkpoints=kept, token=None)
