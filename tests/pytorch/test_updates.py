@@ -255,3 +255,10 @@ def test_tensors_are_announced_while_the_last_backward_pass_runs():
     assert (early[:final] == gradients.local[:final]).all()
     assert (early[final:] != gradients.local[final:]).any()
     assert heard[-1][0] == len(gradients.shapes)
+
+
+@pytest.mark.parametrize(("pinned", "updates"), [(1, 10), (2, 5), (8, 2)])
+def test_max_steps_counts_the_owners_batches_at_any_accumulation(pinned, updates):
+    options = {"accumulation": 2, "pin": (32, pinned), "max_steps": 5}
+    steps = line_updates([[1.0]] * 30, options)
+    assert (len(steps), steps[-1][0].samples_seen) == (updates, 10)

@@ -55,12 +55,18 @@ class Limits:
         return harmless_among(self.offered(), self.default, self.min_bits, keeps_batch)
 
     def length(
-        self, max_samples: int | None, epochs: int | None, epoch_batches: int | None
+        self,
+        max_samples: int | None,
+        max_steps: int | None,
+        epochs: int | None,
+        epoch_batches: int | None,
     ) -> int | None:
         """The steps that the job takes at its own setting, where its loader tells."""
         own, ends = self.default.accumulation, []
         if max_samples and self.global_micro_batch:
             ends.append(math.ceil(max_samples / (own * self.global_micro_batch)))
+        if max_steps:
+            ends.append(math.ceil(max_steps * self.accumulation / own))
         if epochs and epoch_batches:
             ends.append(epochs * math.ceil(epoch_batches / own))
         return min(ends, default=None)

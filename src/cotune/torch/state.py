@@ -47,6 +47,11 @@ class Progress(msgspec.Struct):
     noise_scale: float | None = None
     finished: bool = False
 
+    @property
+    def own_steps(self) -> int:
+        """The updates that the owner's own loop would have made on the same data."""
+        return int(round(self.batches_seen, 4))
+
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
             self.epoch, self.position = self.epoch + 1, 0

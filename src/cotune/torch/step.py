@@ -34,7 +34,7 @@ class Step(Generic[Batch]):
         learner.begin()
 
     def __iter__(self) -> Iterator[Batch]:
-        while self._has_more():
+        while self.has_more:
             self._taken += 1
             self._awaits_backward = True
             batch, samples = self._learner.batches.take()
@@ -54,13 +54,13 @@ class Step(Generic[Batch]):
             return  # All padding. Its loss may well be 0/0.
         self._count += float(count)
         self._loss += loss.item()
-        self._engine.backward(self._learner.loss_scale.scale(loss), last=not self._has_more())
+        self._engine.backward(self._learner.loss_scale.scale(loss), last=not self.has_more)
 
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""
         if self.committed:
             raise CotuneError("this step is already committed")
-        if self._has_more():
+        if self.has_more:
             raise CotuneError("commit the step after the loop over its micro-batches, not inside")
         self.committed, self._awaits_backward = True, False
         self._engine.end_backward()
@@ -71,7 +71,8 @@ class Step(Generic[Batch]):
         self._on_commit(result)
         return result
 
-    def _has_more(self) -> bool:
+    @property
+    def has_more(self) -> bool:
         if self.committed or self._learner.state.progress.finished:
             return False
         return self._taken < self.setting.accumulation and self._learner.batches.more

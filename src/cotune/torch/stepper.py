@@ -14,11 +14,12 @@ from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.random import fork_rng
 
 from cotune.codecs.ladder import wire_bits
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
-from cotune.core.errors import CotuneError
+from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
@@ -58,6 +59,7 @@ class Stepper(Generic[Batch]):
         target_loss: float | None = None,
         stop_at_target: bool = True,
         max_samples: int | None = None,
+        max_steps: int | None = None,
         epochs: int | None = None,
         # The update.
         accumulation: int = 1,
@@ -78,6 +80,7 @@ class Stepper(Generic[Batch]):
         seed: int | None = None,
         sharded: bool | None = None,
         state: Mapping[str, Stateful | Generator] | None = None,
+        shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
         resume: str | Path | None = None,
     ) -> None:
@@ -87,6 +90,7 @@ class Stepper(Generic[Batch]):
         require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
         require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
         require_positive(float, checkpoint_every=checkpoint_every)
+        require_positive(int, max_steps=max_steps)
 
         self._launch = launch = Launch.read(os.environ)
         self.rank, self.workers = launch.rank, launch.workers
@@ -96,7 +100,7 @@ class Stepper(Generic[Batch]):
             getattr(loader, "batch_sampler", None), "batch_size", None
         )
         global_micro_batch = batch_size and batch_size * self.workers
-        finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples)
+        finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples, max_steps)
         limits = Limits(
             accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
         )
@@ -110,6 +114,7 @@ class Stepper(Generic[Batch]):
         saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
         saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
+        parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
         given = (state or {}).items()
         extra = {name: part for name, part in given if not isinstance(part, Generator)}
         generators = {name: part for name, part in given if name not in extra}
@@ -127,7 +132,7 @@ class Stepper(Generic[Batch]):
             state=TrainingState(
                 parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
             ),
-            goal=Goal(target_loss, max_samples, epochs, stop_at_target),
+            goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
         self._spec = JobSpec(
             name=self._placement.ticket.job if self._placement else "",
@@ -135,7 +140,7 @@ class Stepper(Generic[Batch]):
             default=limits.default,
             harmless=limits.harmless(finite),
             finite=finite,
-            length=limits.length(max_samples, epochs, self._learner.batches.per_epoch),
+            length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
             own_codecs=True,
@@ -157,6 +162,30 @@ class Stepper(Generic[Batch]):
     def progress(self) -> Progress:
         """The same on every worker. A checkpoint may replace it during `next_step`."""
         return self._learner.state.progress
+
+    @property
+    def batches_done(self) -> int:
+        """Of this epoch, in micro-batches a worker."""
+        return self.progress.position // self._learner.batches.span(1)
+
+    def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
+        """Before `running`, if model, optimizer and scheduler hold a trainer's own checkpoint."""
+        progress, batches = self.progress, self._learner.batches
+        if progress.step:
+            raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
+        progress.batches_seen, progress.epoch = steps, epoch
+        progress.samples = steps * self._learner.updater.schedule.own_batch
+        self._learner.updater.reset()
+        if batches_done:
+            with fork_rng(devices=[]):
+                batches.seek(epoch, 0)  # Draws the order in which to skip.
+            batches.load_state_dict(batches.state_dict())
+            progress.position = batches.span(batches_done)
+
+    def end_epoch(self) -> None:
+        """Drops the rest of the epoch. Call it between steps, on every rank."""
+        self.progress.pass_data(0, epoch_ends=True)
+        self.progress.finished |= self._learner.goal.met(self.progress)
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -181,18 +210,23 @@ class Stepper(Generic[Batch]):
             words = "the job missed its target of %g: its loss is %.4g after %d steps"
             _log.warning(words, target, loss, progress.step)
 
-    def next_step(self) -> Step[Batch] | None:
-        """None once the job has ended. Checkpoints are saved and restored during this call."""
+    def next_step(self, ends: Callable[[], bool] = bool) -> Step[Batch] | None:
+        """None once the job has ended. Checkpoints are saved and restored during this call.
+
+        `ends` is asked after that. If it holds on every rank, there is no further update.
+        """
         assert self._running
         if self._step and not self._step.committed:
             raise CotuneError("the last step was left without step.commit()")
         learner = self._learner
         while (setting := self._running.next_step()) is not None:
-            setting = learner.updater.within(learner.goal.max_samples, self.progress, setting)
+            if ends():
+                self.progress.finished = learner.stop_requested = True
+            setting = learner.updater.within(learner.goal, self.progress, setting)
             self._step = Step(learner, self._running, setting, self._on_commit)
             if not self.progress.finished:
                 return self._step
-            self._step.commit()  # Launched again after its end: an empty round ends it.
+            self._step.commit()  # An empty round ends it.
         return None
 
     def stop(self, *, reached_target: bool = False) -> None:

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
+import msgspec
+
 from cotune.core.configuration import Setting
 from cotune.torch.clipping import Clipping
 from cotune.torch.gradients import Gradients
@@ -113,8 +115,15 @@ class Updater:
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
         self.schedule.advance(before, progress.batches_seen, is_rescaled=scale != 1)
 
-    def within(self, max_samples: int | None, progress: Progress, setting: Setting) -> Setting:
+    def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""
+        if goal.max_steps:
+            most = math.ceil(
+                round((goal.max_steps - progress.batches_seen) * self.own_accumulation, 2)
+            )
+            if 0 < most < setting.accumulation:
+                setting = msgspec.structs.replace(setting, accumulation=most)
+        max_samples = goal.max_samples
         batch = self.schedule.own_batch if self.schedule.batch_is_in_samples else None
         if batch is None and progress.batches_seen:
             batch = round(progress.samples / progress.batches_seen)
@@ -132,6 +141,8 @@ class Goal:
     max_samples: int | None
     epochs: int | None
     stops_at_target: bool
+    # In the owner's own batches.
+    max_steps: int | None = None
 
     def reached_target(self, progress: Progress) -> bool:
         if self.target_loss is None or progress.loss_weight < SETTLED_LOSS_WEIGHT:
@@ -142,5 +153,6 @@ class Goal:
         return (
             (self.stops_at_target and self.reached_target(progress))
             or progress.samples >= (self.max_samples or math.inf)
+            or progress.own_steps >= (self.max_steps or math.inf)
             or progress.epoch >= (self.epochs or math.inf)
         )
