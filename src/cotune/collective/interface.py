@@ -30,6 +30,8 @@ class Report(Struct, frozen=True):
     foreign_stamps: tuple[Stamp, ...]
     # Covers the chunks that this worker owns, so all workers' reports cover the result.
     finite: bool
+    # As `codec_s`, the time in which this worker coded nothing and waited for other pods.
+    spine_s: float = 0.0
 
 
 class Events(Protocol):

@@ -17,6 +17,18 @@ StartCause = Literal["first", "lost-worker", "diverged"]
 HARMLESS_BITS = 4.0
 
 
+class RungCost(Struct, frozen=True, array_like=True):
+    """What one round at a rung takes inside a pod. Times are of one core, measured at start-up."""
+
+    bits: float
+    # Bits a value of each partial sum, on its way up a pod's tree.
+    partial_bits: float
+    # Coding that every worker does: its own partial sums, and the result.
+    each_s: float
+    # Coding that a pod does once, shared among its workers: the payload, and its residual.
+    shared_s: float
+
+
 class JobSpec(Struct, frozen=True, kw_only=True):
     """A job as its owner submits it."""
 
@@ -36,6 +48,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     pod_sizes: dict[int, int] = {}
     # (rung, bits a value that it really sends), where the model's shapes make the two differ.
     wire_bits: tuple[tuple[float, float], ...] = ()
+    # Of each rung, where it was measured; and how many cores a worker codes on.
+    costs: tuple[RungCost, ...] = ()
+    cores: int = 1
     # The rungs are cotune's own ladder. A recording's may be any codecs.
     own_codecs: bool = False
     target_loss: float | None = None

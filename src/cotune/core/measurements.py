@@ -31,6 +31,21 @@ class Signals(Struct, frozen=True, array_like=True):
     slowdown: float | None = None
 
 
+class Parts(Struct, frozen=True, array_like=True):
+    """Where a round's time went. They add up to the whole, so work that was hidden is in none."""
+
+    # The mean worker's micro-batches, slowed by whatever ran beside them.
+    compute_s: float
+    # From then until the slowest worker's are done.
+    stragglers_s: float
+    # Then the exchange: moving bytes inside pods, with the votes; coding; waiting for other pods.
+    pod_s: float
+    coding_s: float
+    spine_s: float
+    # The update, and all else that a worker does by itself, such as the script between steps.
+    update_s: float
+
+
 class Measurement(Struct, frozen=True, array_like=True):
     """One committed step of one job. It holds durations only, as clocks may disagree."""
 
@@ -50,6 +65,8 @@ class Measurement(Struct, frozen=True, array_like=True):
     # A gradient was not finite, so no worker updated its weights.
     skipped: bool = False
     attempts: int = 1
+    # They add up to `step_s`.
+    parts: Parts | None = None
 
     @property
     def is_spoiled(self) -> bool:

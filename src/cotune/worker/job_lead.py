@@ -11,13 +11,14 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import JobSpec
-from cotune.core.measurements import Measurement, Transfer
+from cotune.core.measurements import Measurement, Parts, Transfer
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Address
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core import lead as ledger_side
+from cotune.worker.core.parts import parts_of
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
@@ -146,13 +147,14 @@ class JobLead:
             self._uploads.expect(step)
         return Sequel(self._lead.announce(step + 1), snapshot)
 
-    def applied(self, setting: Setting, step_s: float, applied: Applied) -> None:
+    def applied(self, setting: Setting, step_s: float, update_s: float, applied: Applied) -> None:
         """Rank 0 has applied the step that was decided last."""
         assert self._vote
         self._trained, self._reached = applied.finished, applied.reached
         if not self._roster.running:
             return
-        measurement = _measure(self._spec.name, self._vote, setting, step_s, applied)
+        parts = parts_of(self._vote, self._placement.workers, step_s, update_s)
+        measurement = _measure(self._spec.name, self._vote, setting, step_s, parts, applied)
         self._recorder.measured(measurement)
         self._perform(self._lead.committed(self._clock(), measurement))
         self._share_setback(measurement)
@@ -311,7 +313,7 @@ class JobLead:
 
 
 def _measure(
-    job: str, vote: Ready, setting: Setting, step_s: float, applied: Applied
+    job: str, vote: Ready, setting: Setting, step_s: float, parts: Parts, applied: Applied
 ) -> Measurement:
     stamp = vote.stamp
     return Measurement(
@@ -327,6 +329,7 @@ def _measure(
         applied.signals,
         skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
         attempts=stamp.attempt + 1,
+        parts=parts,
     )
 
 

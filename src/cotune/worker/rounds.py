@@ -148,6 +148,8 @@ class Rounds:
             report.codec_s,
             (report.transfer,) if report.transfer else (),
             self._signed(contribution.offer),
+            all_compute_s=contribution.compute_s,
+            compute_and_spine_s=contribution.compute_s + report.spine_s,
         )
         self._perform(self._round.ready(vote))
 

@@ -71,7 +71,9 @@ class Generation:
         step, configuration = rounds.stamp.step, rounds.configuration
         rounds.begin(configuration.setting.bits)
         contribution = await self._trainer.accumulate(step, configuration, rounds.ready)
+        contributed = self._clock()
         verdict, foreign_stamps = await rounds.settle(contribution, self._digest)
+        waited_s = self._clock() - contributed
 
         commit = self._as_commit(verdict)
         applied = await self._trainer.apply(commit)
@@ -88,7 +90,9 @@ class Generation:
             warrant=configuration.warrant,
         )
         if self._lead:
-            self._lead.applied(configuration.setting, self._clock() - began, applied)
+            step_s = self._clock() - began
+            update_s = step_s - waited_s - contribution.compute_s
+            self._lead.applied(configuration.setting, step_s, update_s, applied)
         return verdict
 
     def _as_commit(self, verdict: Committed) -> Commit:

@@ -3,6 +3,8 @@
 from collections.abc import Container
 from math import inf
 
+from msgspec.structs import astuple
+
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
@@ -45,6 +47,9 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
     sizes = (spec.gradient_bytes, spec.weight, *(bits for _, bits in spec.wire_bits))
     if not all(0 < size < inf for size in sizes):
         return "a job's gradient size, weight and bits must be above zero"
+    costs = [spec.cores - 1, *(amount for cost in spec.costs for amount in astuple(cost))]
+    if len(spec.costs) > _MAX_RUNGS or not all(0 <= amount < _MAX_COUNT for amount in costs):
+        return "a job's cores, or the costs of its rungs, are out of range"
     if not 1 / MAX_WEIGHT <= spec.weight <= MAX_WEIGHT:
         return f"a job's weight is from {1 / MAX_WEIGHT:g} to {MAX_WEIGHT:g}"
     if spec.gradient_bytes > MAX_GRADIENT_BYTES:
@@ -98,6 +103,7 @@ def _is_setting(setting: Setting) -> bool:
 
 def _is_plausible(m: Measurement) -> bool:
     amounts = [m.generation, m.step, m.version, m.attempts, m.step_s, m.compute_s, m.codec_s]
+    amounts += astuple(m.parts) if m.parts else ()
     for transfer in m.transfers:
         amounts += (transfer.sent_bytes, transfer.busy_s, transfer.capped_s)
     return (

@@ -197,4 +197,6 @@ def combine(votes: Sequence[Ready]) -> Ready:
         max(vote.codec_s for vote in votes),
         tuple(chain.from_iterable(vote.transfers for vote in votes)),
         min((vote.offer for vote in votes if vote.offer), default=None),
+        sum(vote.all_compute_s for vote in votes),
+        max(vote.compute_and_spine_s for vote in votes),
     )

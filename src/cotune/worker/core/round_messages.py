@@ -32,6 +32,10 @@ class Ready(Message, frozen=True):
     transfers: tuple[Transfer, ...] = ()
     # The lowest rank of the subtree that has something for all workers, and what it has.
     offer: tuple[int, bytes] | None = None
+    # The sum of what `compute_s` is the largest of.
+    all_compute_s: float = 0.0
+    # The most that one worker spent on its micro-batches and then on waiting for other pods.
+    compute_and_spine_s: float = 0.0
 
 
 class Objection(Message, frozen=True):
