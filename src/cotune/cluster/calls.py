@@ -12,7 +12,7 @@ from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
 from cotune.storage import rejoin
 from cotune.storage.checkpoints.witnesses import NAME_BYTES, STORE_KEY, Copy
-from cotune.transport import Channel, Server, connect, serve
+from cotune.transport import Channel, Server, ask, serve
 
 # Supervisors work together only if this is equal. Adding a field with a default needs no change.
 CALLS_FORMAT = 1
@@ -99,12 +99,8 @@ async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -
     address, identity = cluster.table(node).supervisor, _identity(node)
     try:
         async with asyncio.timeout(timeout):
-            channel = await connect(address, identity, cluster.key(identity))
-            try:
-                channel.send(_seal(request))
-                return msgspec.msgpack.decode(_open(await channel.receive()), type=NodeReport)
-            finally:
-                channel.abort()
+            reply = await ask(address, identity, cluster.key(identity), _seal(request))
+        return msgspec.msgpack.decode(_open(reply), type=NodeReport)
     except CotuneError:
         raise
     except ConnectionRefusedError:

@@ -17,6 +17,7 @@ from cotune.cluster.etcd import Etcd, await_snapshot
 from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
+from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage import rejoin
 from cotune.storage.ledger.members import Members
@@ -55,14 +56,16 @@ class LedgerSupervisor:
         self._failure, self._resting = "", False
 
     async def run(self) -> None:
-        pause = _FIRST_RETRY_S
+        waits, pause = pauses(_FIRST_RETRY_S, _LONGEST_RETRY_S), _FIRST_RETRY_S
         while True:
             try:
                 self._position = await self._copies.position(self._cluster.file.etcd)
                 self._enter(Phase.STOPPED)
                 await self._run_member(await self._await_turn())
             except (CotuneError, OSError) as error:
-                pause = min(2 * pause, _LONGEST_RETRY_S) if self._failure else _FIRST_RETRY_S
+                if not self._failure:
+                    waits = pauses(_FIRST_RETRY_S, _LONGEST_RETRY_S)
+                pause = next(waits)
                 self._failure = str(error) or "timed out"
                 _log.warning("member_stopped", why=self._failure)
             self._enter(Phase.STARTING)

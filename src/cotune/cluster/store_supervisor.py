@@ -25,6 +25,7 @@ from cotune.cluster.garage import (
 from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
+from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Copy
 
@@ -185,7 +186,8 @@ class StoreSupervisor:
         self._serving, self._failure = garage, ""
         _log.info("serving")
         clock = asyncio.get_running_loop().time
-        in_step, audited_at, pause = {self._number}, clock(), _RETRY_S
+        waits = pauses(_RETRY_S, _AUDIT_S)
+        in_step, audited_at, pause = {self._number}, clock(), next(waits)
         while True:
             in_step &= (nodes := self._connected)
             if nodes - in_step and len(nodes) >= _QUORUM:
@@ -196,8 +198,8 @@ class StoreSupervisor:
                     in_step = set(nodes)
             elif clock() - audited_at > (pause if self._is_damaged else _AUDIT_S):
                 await self._audit(garage)
-                audited_at = clock()
-                pause = min(2 * pause, _AUDIT_S) if self._is_damaged else _RETRY_S
+                waits = waits if self._is_damaged else pauses(_RETRY_S, _AUDIT_S)
+                audited_at, pause = clock(), next(waits)
             await asyncio.sleep(_POLL_S)
 
     @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """What the controller asks of the ledger, which knows only keys and bytes."""
 
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 
 from msgspec import Struct
@@ -13,6 +14,13 @@ class Transaction(Struct, frozen=True):
     expect: dict[str, bytes | None]
     put: dict[str, bytes]
     delete_prefixes: tuple[str, ...] = ()
+
+    def holds(self, values: Mapping[str, bytes]) -> bool:
+        return all(values.get(key) == value for key, value in self.expect.items())
+
+    def deletes(self, keys: Iterable[str]) -> list[str]:
+        prefixes = self.delete_prefixes
+        return [key for key in keys if key.startswith(prefixes)] if prefixes else []
 
 
 class Outcome(StrEnum):

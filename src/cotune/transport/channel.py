@@ -163,6 +163,16 @@ async def connect(
     return await Channel.open(await dial(address, identity, key, timeout, dscp), calling=True)
 
 
+async def ask(address: Address, identity: str, key: bytes, message: bytes, dscp: int = 0) -> bytes:
+    """The reply to one message, over a connection of its own. The caller bounds the wait."""
+    channel = await connect(address, identity, key, dscp=dscp)
+    try:
+        channel.send(message)
+        return await channel.receive()
+    finally:
+        channel.abort()
+
+
 async def serve(
     address: Address,
     key_for: KeyFinder,

@@ -12,6 +12,7 @@ from typing import Protocol
 import numpy as np
 from xxhash import xxh32_intdigest
 
+from cotune.core.backoff import pauses
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Label
 from cotune.core.tickets import Address, Ticket
@@ -190,7 +191,7 @@ class Mesh:
             await asyncio.sleep(next_call - time.monotonic())
 
     async def _reach(self, peer: int, address: Address, identity: str) -> socket.socket:
-        ticket, pause = self._ticket, _FIRST_REDIAL_S
+        ticket, waits = self._ticket, pauses(_FIRST_REDIAL_S, _LAST_REDIAL_S)
         warn_at = time.monotonic() + SILENT_TICKS * TICK_S
         while True:
             try:
@@ -202,8 +203,7 @@ class Mesh:
                     _log.warning(text, self._rank, peer, address, error)
             else:
                 return session.socket
-            await asyncio.sleep(pause)
-            pause = min(2 * pause, _LAST_REDIAL_S)
+            await asyncio.sleep(next(waits))
 
     async def _watch(self, links: Collection[Link]) -> None:
         while self._early:

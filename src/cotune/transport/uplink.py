@@ -8,11 +8,13 @@ import asyncio
 import logging
 import random
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Self
 
 import msgspec
 
 from cotune.core import messages
+from cotune.core.backoff import pauses
 from cotune.core.messages import SILENCE_S, Presence, Reading, Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.channel import Channel, connect
@@ -76,7 +78,8 @@ class Uplink:
                 task.cancel()
 
     async def _keep_open(self, address: Address) -> None:
-        pause = _FIRST_PAUSE_S
+        afresh = partial(pauses, _FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._random)
+        waits = afresh()
         while True:
             try:
                 channel = await connect(
@@ -84,14 +87,14 @@ class Uplink:
                 )
             except Refused as refusal:
                 self._note_refusal(address, refusal)
-                pause = _REFUSED_PAUSE_S
+                waits = pauses(_REFUSED_PAUSE_S, _LONGEST_PAUSE_S, self._random)
             except OSError:
-                pause = min(2 * pause, _LONGEST_PAUSE_S)
+                pass
             else:
                 self._accepted = True
                 await self._listen(channel)
-                pause = _FIRST_PAUSE_S
-            await asyncio.sleep(pause * self._random.uniform(0.5, 1.0))
+                waits = afresh()
+            await asyncio.sleep(next(waits))
 
     def _note_refusal(self, address: Address, refusal: Refused) -> None:
         is_new = address not in self._refusals

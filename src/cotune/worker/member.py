@@ -5,6 +5,7 @@ import logging
 
 import msgspec
 
+from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.transport import Channel, ChannelClosed, Refused
@@ -70,7 +71,8 @@ class Member:
 
     async def _reach(self, lead: Address) -> Channel | None:
         ticket, clock = self._placement.ticket, asyncio.get_running_loop().time
-        deadline, pause = clock() + self._placement.patience, _FIRST_PAUSE_S
+        deadline = clock() + self._placement.patience
+        waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
         remind_at = clock() + REMINDER_S
         addresses = [lead] if self._lead else self._placement.lead_addresses
         while clock() < deadline:
@@ -82,8 +84,7 @@ class Member:
                 if clock() > remind_at:
                     _log.warning("waiting for the job's lead at %s: %r", lead, error)
                     remind_at = clock() + REMINDER_S
-                await asyncio.sleep(pause * self._context.randomness.uniform(0.5, 1.0))
-                pause = min(2 * pause, _LONGEST_PAUSE_S)
+                await asyncio.sleep(next(waits))
         return None
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:

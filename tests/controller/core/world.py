@@ -4,7 +4,6 @@ from itertools import count
 
 import msgspec
 
-from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.work import Collect, Done, Send, StepDown
 from cotune.core.configuration import Grant, Reason, Setting, Stamp
@@ -14,6 +13,7 @@ from cotune.core.measurements import Measurement, Signals
 from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history import events
+from cotune.lab.ledger import write
 from cotune.tuning.policy import Assessment, Decision
 from cotune.worker.core.lead import Acknowledged, Begin, Lead, Stop
 
@@ -252,14 +252,10 @@ class World:
                 runner.do(runner.lead.receive(self.now, send.update))
 
     def apply(self, transaction):
-        if any(self.ledger.get(key) != value for key, value in transaction.expect.items()):
+        if not transaction.holds(self.ledger):
             return Outcome.CONFLICT
-        for key in [key for key in self.ledger if key.startswith(transaction.delete_prefixes)]:
-            del self.ledger[key]
-        self.ledger.update(transaction.put)
-        for key, value in transaction.put.items():
-            if entry := records.decode_entry(key, value):
-                self.note(events.EntrySaved, entry)
+        for entry in write(self.ledger, transaction):
+            self.note(events.EntrySaved, entry)
         return Outcome.SAVED
 
     def save(self):

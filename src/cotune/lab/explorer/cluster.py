@@ -19,6 +19,7 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import AnyEvent, EntrySaved
 from cotune.lab.explorer.loop import CURRENT, Process
 from cotune.lab.explorer.network import CONTROLLER, STORE, Network
+from cotune.lab.ledger import write
 from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
@@ -94,21 +95,14 @@ class Cluster:
     def commit(self, term: int, transaction: Transaction) -> Outcome:
         if term != self.term:
             return Outcome.DEPOSED
-        if any(self.stored.get(key) != value for key, value in transaction.expect.items()):
+        if not transaction.holds(self.stored):
             return Outcome.CONFLICT
         doubtful = self.random.random() < self.doubt
         if not doubtful or self.random.random() < 0.5:
-            self._apply(transaction)
-        return Outcome.UNKNOWN if doubtful else Outcome.SAVED
-
-    def _apply(self, transaction: Transaction) -> None:
-        gone = transaction.delete_prefixes
-        self.stored = {key: value for key, value in self.stored.items() if not key.startswith(gone)}
-        self.stored |= transaction.put
-        for key, value in transaction.put.items():
-            if entry := records.decode_entry(key, value):
+            for entry in write(self.stored, transaction):
                 self.entries.append(entry)
                 self._record(EntrySaved(self.loop.time(), entry))
+        return Outcome.UNKNOWN if doubtful else Outcome.SAVED
 
     def collect(self, keep: Iterable[Manifest]) -> None:
         kept = {(each.generation, each.step) for each in keep}

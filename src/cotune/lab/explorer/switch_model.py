@@ -21,6 +21,7 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history.check import check
 from cotune.history.events import EntrySaved, RoundApplied
 from cotune.lab.explorer.exhaustive import Catalogue
+from cotune.lab.ledger import write
 from cotune.lab.rigs.toy import JOB, toy_spec
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
@@ -108,10 +109,8 @@ class Ledger:
         self.stored: dict[str, bytes] = {}
 
     def write(self, transaction: Transaction) -> list[EntrySaved]:
-        assert all(self.stored.get(key) == value for key, value in transaction.expect.items())
-        self.stored |= transaction.put
-        entries = (records.decode_entry(*item) for item in transaction.put.items())
-        return [EntrySaved(0.0, entry) for entry in entries if entry]
+        assert transaction.holds(self.stored)
+        return [EntrySaved(0.0, entry) for entry in write(self.stored, transaction)]
 
 
 class State(NamedTuple):

@@ -12,6 +12,7 @@ from cotune.core.measurements import LinkSample
 from cotune.core.messages import Report, Update
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved, LeaderElected
+from cotune.lab.ledger import write
 from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.world import Nodes, World
 from cotune.tuning.policy import Policy
@@ -170,15 +171,8 @@ class ControlPlane:
         self._perform(self.controller.written(self._now, transaction.id, outcome))
 
     def _apply(self, transaction: Transaction) -> Outcome:
-        ledger = self.ledger
-        if any(ledger.get(key) != value for key, value in transaction.expect.items()):
+        if not transaction.holds(self.ledger):
             return Outcome.CONFLICT
-        for prefix in transaction.delete_prefixes:
-            doomed = [prefix] if prefix in ledger else [k for k in ledger if k.startswith(prefix)]
-            for key in doomed:
-                del ledger[key]
-        ledger.update(transaction.put)
-        for key, value in transaction.put.items():
-            if entry := records.decode_entry(key, value):
-                self._world.record(EntrySaved(self._clock.now, entry))
+        for entry in write(self.ledger, transaction):
+            self._world.record(EntrySaved(self._clock.now, entry))
         return Outcome.SAVED

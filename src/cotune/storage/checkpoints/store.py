@@ -12,6 +12,7 @@ from typing import TypeVar
 import aiohttp
 import xxhash
 
+from cotune.core.backoff import pauses
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.bucket import Bucket, Pacer
@@ -137,7 +138,7 @@ class Store:
         self, action: str, attempt: Callable[[Bucket], Awaitable[T]], patient: bool = True
     ) -> T:
         clock, patience = asyncio.get_running_loop().time, self._patience if patient else 0.0
-        pause, warn_at = _FIRST_PAUSE_S, clock() + _WARN_EVERY_S
+        waits, warn_at = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S), clock() + _WARN_EVERY_S
         deadline = refused_until = math.inf
         while True:
             failures: dict[str, Failure] = {}
@@ -163,8 +164,7 @@ class Store:
             if clock() >= warn_at:
                 warn_at = clock() + _WARN_EVERY_S
                 _log.warning("still trying to %s: %s", action, answers)
-            await asyncio.sleep(pause)
-            pause = min(2 * pause, _LONGEST_PAUSE_S)
+            await asyncio.sleep(next(waits))
 
 
 async def is_intact(shard: Shard, data: bytes) -> bool:

@@ -15,7 +15,7 @@ import yarl
 from cotune.core.tickets import Address, StoreAccess
 from cotune.storage.checkpoints.bucket import REQUEST_OVERHEAD_BYTES, SILENCE_S, Pacer
 from cotune.storage.checkpoints.failures import Failure, Final, Full
-from cotune.transport import Refused, connect
+from cotune.transport import Refused, ask
 
 # Garage stores an object in blocks of this size, each in a file named by its hash.
 BLOCK_BYTES = 8_000_000
@@ -92,9 +92,5 @@ class Witnesses:
             await self._pacer.spend(REQUEST_OVERHEAD_BYTES + len(message))
         identity, key = STORE_KEY + self._access.job, bytes.fromhex(self._access.secret)
         async with asyncio.timeout(SILENCE_S + len(names) * BLOCK_BYTES / _SLOW_DISK_RATE):
-            channel = await connect(node, identity, key, dscp=self._dscp)
-            try:
-                channel.send(message)
-                return msgspec.msgpack.decode(await channel.receive(), type=list[Copy])
-            finally:
-                channel.abort()
+            reply = await ask(node, identity, key, message, self._dscp)
+        return msgspec.msgpack.decode(reply, type=list[Copy])

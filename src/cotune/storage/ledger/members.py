@@ -9,6 +9,7 @@ import grpc
 from aetcd import rpc
 from msgspec import Struct
 
+from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 
@@ -88,8 +89,7 @@ class Member:
         The supervisor runs etcd so that it syncs each revision before reporting it. A learner does
         not count, since its copy is discarded if it crashes.
         """
-        pause = _FIRST_POLL_S
-        while True:
+        for pause in pauses(_FIRST_POLL_S, _RETRY_S):
             # grpc.aio leaks about a kilobyte for each call that is cancelled, so let this one end.
             status = await asyncio.shield(self.status())
             if status is not None and not status.isLearner:
@@ -97,7 +97,6 @@ class Member:
                 if held.cluster_id == point.cluster_id and held.revision >= point.revision:
                     return
             await asyncio.sleep(pause)
-            pause = min(2 * pause, _RETRY_S)
 
 
 class Members:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from cotune.core.transactions import Outcome, Transaction
@@ -114,17 +113,12 @@ class Term:
             if _touches(transaction, batch):
                 break
             self._waiting.popleft()
-            holds = all(self.values.get(key) == value for key, value in transaction.expect.items())
-            if holds:
-                changes = self._changes(transaction)
+            if holds := transaction.holds(self.values):
+                changes = {**dict.fromkeys(transaction.deletes(self.values)), **transaction.put}
                 batch |= changes
                 size += _size(changes)
             verdicts.append((outcome, Outcome.SAVED if holds else Outcome.CONFLICT))
         return batch, verdicts
-
-    def _changes(self, transaction: Transaction) -> Changes:
-        deleted = _under(transaction.delete_prefixes, self.values)
-        return {**dict.fromkeys(deleted), **transaction.put}
 
     def _remember(self, changes: Changes) -> None:
         for key, value in changes.items():
@@ -140,11 +134,7 @@ class Term:
 
 def _touches(transaction: Transaction, batch: Changes) -> bool:
     named = any(key in batch for key in (*transaction.put, *transaction.expect))
-    return named or bool(_under(transaction.delete_prefixes, batch))
-
-
-def _under(prefixes: tuple[str, ...], keys: Iterable[str]) -> list[str]:
-    return [key for key in keys if key.startswith(prefixes)] if prefixes else []
+    return named or bool(transaction.deletes(batch))
 
 
 def _size(changes: Changes | dict[str, bytes]) -> int:
