@@ -65,5 +65,7 @@ def test_the_error_is_as_theory_says_even_for_heavy_tails(bits, scale):
 def test_errors_average_out_over_seeds(bits):
     values, seeds = np.random.default_rng(0).standard_normal(1024, np.float32), 400
     error = np.mean([round_trip(values, bits, seed) for seed in range(seeds)], axis=0)
-    error -= values * (2 / np.pi if bits == 1 else 1)
-    assert error @ error / (values @ values) < 1.3 * RELATIVE_ERRORS[bits] / seeds
+    kept = 2 / np.pi if bits == 1 else 1
+    error -= values * kept
+    variance = RELATIVE_ERRORS[bits] - (1 - kept) ** 2
+    assert error @ error / (values @ values) < 1.3 * variance / seeds

@@ -39,6 +39,8 @@ class Endpoint:
 
     async def __call__(self, request):
         self.requests += 1
+        # Errors quote URLs, so none may be signed.
+        assert "signature" not in request.raw_path.lower()
         self.heard += f"{request.raw_path} {request.headers}"
         key, now = request.path.removeprefix("/bucket/"), time.time() + self.ahead_s
         signed = datetime.fromisoformat(request.headers["x-amz-date"]).timestamp()

@@ -22,7 +22,7 @@ def pick(rng, queue):
     return queue[index] if rng.random() < 0.15 else queue.pop(index)
 
 
-def act(world, rng):
+def act(world, rng, survivors):
     job = rng.choice(world.runners)
     dice = rng.random()
     if dice < 0.25 and job.configuration:
@@ -45,10 +45,10 @@ def act(world, rng):
         world.now += 1
         job.do(job.lead.tick(world.now))
     elif dice >= 0.95:
-        disturb(world, rng, job)
+        disturb(world, rng, job, survivors)
 
 
-def disturb(world, rng, job):
+def disturb(world, rng, job, survivors):
     match rng.randrange(7):
         case 0:
             if world.writes and rng.random() < 0.5:
@@ -60,7 +60,7 @@ def disturb(world, rng, job):
             job.request("lost-worker")
         case 2:
             world.kill(job)
-            world.submit(job.name, after=job.last_report.generation * (rng.random() < 0.8))
+            world.submit(job.name, after=job.last_report.generation * (rng.random() < survivors))
         case 3:
             try:
                 world.command(rng.choice((Pin(job.name, FAST), Pin(job.name, None))))
@@ -72,9 +72,8 @@ def disturb(world, rng, job):
             job.upload()
 
 
-def calm(world):
-    # A lead whose death no leader saw is waited for until its lease ends.
-    for _ in range(int(LEASE_S) + 12):
+def calm(world, seconds):
+    for _ in range(seconds):
         world.now += 1
         world.tick()
         for job in world.runners:
@@ -84,22 +83,27 @@ def calm(world):
         world.settle()
 
 
-def play(seed, actions=1500):
+def play(seed, survivors, actions=1500):
     rng, world = random.Random(seed), World(fleet_of(cap=CAP))
     for name in NAMES:
         world.submit(name)
     for _ in range(actions):
-        act(world, rng)
+        act(world, rng, survivors)
         running = [job.configuration for job in world.runners if job.configuration]
         assert sum(each.grant.ceiling for each in running) <= CAP * (1 + 1e-6)
     world.wishes.clear()
-    calm(world)
+    calm(world, 12)
+    # Only a lead whose death no leader saw is waited for, until its lease ends.
+    if any(job.request and job.evicting for job in world.controller.jobs.values()):
+        calm(world, int(LEASE_S))
     return world
 
 
+@pytest.mark.parametrize("survivors", [0.0, 0.8])
 @pytest.mark.parametrize("seed", range(40))
-def test_promises_hold_and_every_job_ends_up_running(seed):
-    world = play(seed)
+def test_promises_hold_and_every_job_ends_up_running(seed, survivors):
+    """`survivors` is the share of kills that leave a worker who knows the generation."""
+    world = play(seed, survivors)
     assert not check(world.history).violations
     for job in world.runners:
         assert job.configuration and not job.heard_of(Alarm)

@@ -196,7 +196,9 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
-    if not ends and not world.launch and not unsaved:
+    # A job that could not save is recorded as failed, unless it was started again and ended well.
+    gave_up = unsaved and not any(worker.returned for worker in world.workers)
+    if not (ends or world.launch or (gave_up and entries[-1].ending)):
         breaches.append("liveness: the ledger never recorded the job's end")
     for end in ends:
         if end.checkpoint is None or end.checkpoint.step < world.steps:
