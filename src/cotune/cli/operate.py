@@ -62,16 +62,18 @@ def pin(
     accumulation: Annotated[
         int | None, typer.Option(min=1, max=_MAX_STEP, show_default="as now")
     ] = None,
+    local_steps: Annotated[int, typer.Option(min=1, max=_MAX_STEP)] = 1,
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
-    """Hold a job at one precision and accumulation. Its send rate is still tuned."""
+    """Hold a job at one setting. Its send rate is still tuned."""
     import asyncio
 
     from cotune.cluster import find_cluster, jobs
 
-    setting = asyncio.run(jobs.pin(find_cluster(folder), job, bits, accumulation))
+    setting = asyncio.run(jobs.pin(find_cluster(folder), job, bits, accumulation, local_steps))
     pinned = {"bits": setting.bits, "accumulation": setting.accumulation}
+    pinned |= {"local_steps": local_steps} if local_steps > 1 else {}
     _tell({"job": job, "pinned": pinned}, f"Pinned {job} at {setting}.", json)
 
 

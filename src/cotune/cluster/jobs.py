@@ -58,8 +58,14 @@ async def overview(cluster: Cluster) -> Overview:
     return Overview(*await asyncio.gather(health(cluster), fleet()))
 
 
-async def pin(cluster: Cluster, job: str, bits: float | None, accumulation: int | None) -> Setting:
-    """What is not given stays as it is."""
+async def pin(
+    cluster: Cluster,
+    job: str,
+    bits: float | None,
+    accumulation: int | None,
+    local_steps: int = 1,
+) -> Setting:
+    """Bits and accumulation stay as they are unless given. Local steps can hurt, so they end."""
     if bits is None or accumulation is None:
         status = (await operator(cluster).ask(Explain(job, 0, 0), Explanation)).job
         newest = status.pending or status.current
@@ -68,7 +74,7 @@ async def pin(cluster: Cluster, job: str, bits: float | None, accumulation: int 
         held = status.pinned or newest.setting
         bits = held.bits if bits is None else bits
         accumulation = accumulation or held.accumulation
-    setting = Setting(bits, accumulation)
+    setting = Setting(bits, accumulation, local_steps)
     await operator(cluster).command(Pin(job, setting))
     return setting
 

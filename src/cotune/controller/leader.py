@@ -191,6 +191,7 @@ class Leader:
             step=configuration.effective_step,
             bits=configuration.setting.bits,
             accumulation=configuration.setting.accumulation,
+            local_steps=configuration.setting.local_steps,
             ceiling=configuration.grant.ceiling,
             reason=configuration.reason.code,
             why=configuration.reason.text,

@@ -26,6 +26,7 @@ _JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
 _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] = {
     "bits": ("Precision in force", lambda current: current.setting.bits),
     "accumulation": ("Micro-batches a step", lambda current: current.setting.accumulation),
+    "local_steps": ("Updates a round", lambda current: current.setting.local_steps),
     "ceiling_bytes_per_second": ("Grant in force", lambda current: current.grant.ceiling),
     "version": ("Version in force", lambda current: current.version),
 }

@@ -57,6 +57,11 @@ def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> Ro
     return RoundCost(fill_s, crossing, fill_s, least_s, codec_s)
 
 
+def local_step_s(stand_in: StandIn, pod_sizes: Collection[int], overlap_s: float) -> float:
+    """What the sum inside the largest pod adds to the compute of a local step."""
+    return max(round_cost(stand_in, FULL_BITS, [max(pod_sizes)]).least_s - overlap_s, 0.0)
+
+
 def _busiest_worker_bytes(stand_in: StandIn, pod_size: int, relayed: float) -> float:
     """What a gateway sends (and receives): its part in the trees, and its relaying both ways."""
     pod = Pod(range(pod_size))

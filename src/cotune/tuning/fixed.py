@@ -3,6 +3,8 @@
 import math
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import astuple
+
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
@@ -14,9 +16,8 @@ def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     """The offered setting fewest doublings from `wanted`; of equals, the more precise."""
 
     def distance(setting: Setting) -> tuple[float, float]:
-        doublings = abs(math.log2(setting.bits / wanted.bits)) + abs(
-            math.log2(setting.accumulation / wanted.accumulation)
-        )
+        knobs = zip(astuple(setting), astuple(wanted), strict=True)
+        doublings = sum(abs(math.log2(mine / other)) for mine, other in knobs)
         return round(doublings, 9), -setting.bits
 
     return min(offered, key=distance)

@@ -22,6 +22,7 @@ SEARCHES = {
     "joint-no-families": Levers(families=False),
     "joint-no-learning": Levers(learning=False, trials=False),
 }
+_FIXED = "fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"
 
 
 def make_policy(name: str, fleet: FleetSpec) -> Policy:
@@ -38,21 +39,19 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
     if name in added.names:
         policy: Policy = added[name].load()(fleet)
         return policy
-    known = ", ".join(
-        [*SEARCHES, *sorted(added.names), "untuned", "fixed:BITS:ACCUMULATION", "oracle"]
-    )
+    known = ", ".join([*SEARCHES, *sorted(added.names), "untuned", _FIXED, "oracle"])
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 
 def _fixed_setting(name: str) -> Setting:
     try:
-        _, bits, accumulation = name.split(":")
-        setting = Setting(float(bits), int(accumulation))
-    except ValueError:
+        _, bits, *counts = name.split(":")
+        setting = Setting(float(bits), *map(int, counts))
+    except (ValueError, TypeError):
         setting = None
-    if setting is None or not 0 < setting.bits <= FULL_BITS or setting.accumulation < 1:
+    if setting is None or not 0 < setting.bits <= FULL_BITS or min(map(int, counts)) < 1:
         raise InputError(
-            f"policy {name!r} should be fixed:BITS:ACCUMULATION, such as fixed:2:4, "
-            "with bits above 0 and at most 32, and a whole accumulation of at least 1"
+            f"policy {name!r} should be {_FIXED}, such as fixed:2:4, "
+            "with bits above 0 and at most 32, and whole numbers from 1 after them"
         )
     return setting

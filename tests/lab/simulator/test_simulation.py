@@ -51,6 +51,16 @@ def test_a_lone_job_takes_the_time_worked_out_by_hand(tmp_path, parts, policy, e
     assert time_to_loss(sample(tmp_path, **parts), policy) == pytest.approx(expected, rel=0.03)
 
 
+@pytest.mark.parametrize(("load_share", "round_s"), [(0, 4), (0.9, 10 * WIRE_OVERHEAD)])
+def test_a_round_of_local_steps_hides_the_shorter_of_compute_and_crossing(
+    tmp_path, load_share, round_s
+):
+    recording = "bits,accumulation,local_steps,step,loss\n32,1,,1,3\n32,1,,9,1\n"
+    recording += "32,1,4,1,3\n32,1,4,100,1\n"
+    scenario = sample(tmp_path, recording=recording, rest=background((0, load_share)))
+    assert time_to_loss(scenario, "fixed:32:1:4") == pytest.approx(25 * round_s, rel=0.03)
+
+
 def test_jobs_that_fill_a_link_end_when_it_has_carried_all_their_bytes(tmp_path):
     outcome = run_policy(sample(tmp_path, job="count = 8", rest=background((0, 0.5))), "untuned")
     assert outcome.worst_job.time_to_loss_s == pytest.approx(16 * STEPS * WIRE_OVERHEAD, rel=0.04)

@@ -38,7 +38,7 @@ class Herding(Struct, frozen=True):
 class Move(NamedTuple):
     at: float
     job: str
-    knob: Literal["precision", "accumulation", "rate", "priority"]
+    knob: Literal["precision", "accumulation", "local steps", "rate", "priority"]
     # Whether the job will send more for it: more bits, less accumulation or a higher grant.
     heavier: bool
 
@@ -65,6 +65,8 @@ def _moves(job: JobTimeline) -> Iterator[Move]:
             yield Move(at, job.name, "precision", new.setting.bits > old.setting.bits)
         if (accumulation := new.setting.accumulation) != old.setting.accumulation:
             yield Move(at, job.name, "accumulation", accumulation < old.setting.accumulation)
+        if (local_steps := new.setting.local_steps) != old.setting.local_steps:
+            yield Move(at, job.name, "local steps", local_steps < old.setting.local_steps)
         if new.grant.ceiling != old.grant.ceiling:
             yield Move(at, job.name, "rate", new.grant.ceiling > old.grant.ceiling)
         if new.grant.priority != old.grant.priority:

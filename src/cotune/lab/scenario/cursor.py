@@ -28,7 +28,7 @@ class Cursor(Struct, frozen=True, array_like=True, gc=False):
 
 
 def advance(cursor: Cursor, recording: Recording, setting: Setting) -> Cursor:
-    """One step under `setting`."""
+    """One optimizer update under `setting`."""
     run = recording.by_setting[setting]
     position, loss, best, idle = cursor.position, cursor.loss, cursor.best_loss, cursor.idle_steps
     if math.isnan(loss):

@@ -80,11 +80,12 @@ class ReplayJob(Job, frozen=True, kw_only=True, tag="replay"):
 
     @property
     def offered(self) -> tuple[Setting, ...]:
-        return tuple(run.setting for run in self.recording.runs if self.allows(run.setting))
+        allowed = (run.setting for run in self.recording.runs if self.allows(run.setting))
+        return tuple(each for each in allowed if each.local_steps == 1 or len(self.pods_used) > 1)
 
     def spec(self) -> JobSpec:
         offered = self.offered
-        default = max(offered, key=lambda each: (each.bits, -each.accumulation))
+        default = max(offered, key=lambda each: (-each.local_steps, each.bits, -each.accumulation))
         if len(self.pods_used) == 1:  # No codec runs inside a pod.
             offered = tuple(each for each in offered if each.bits == default.bits)
         return JobSpec(

@@ -19,7 +19,7 @@ MAX_RECORDING_BYTES = 32_000_000
 MAX_SETTINGS = 1024
 MAX_TITLE_LINES = 50
 
-COLUMNS = ("bits", "accumulation", "step", "loss", "noise_scale", "codec_error")
+COLUMNS = ("bits", "accumulation", "step", "loss", "noise_scale", "codec_error", "local_steps")
 REQUIRED_COLUMNS = COLUMNS[:4]
 SEPARATORS = ",;\t| "
 # Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
@@ -63,18 +63,22 @@ def read_recording(path: Path) -> Recording:
 
 
 def write_recording(path: Path, runs: Iterable[Run]) -> None:
+    runs = list(runs)
+    width = len(COLUMNS) - all(run.setting.local_steps == 1 for run in runs)
     with path.open("w", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(COLUMNS)
+        writer.writerow(COLUMNS[:width])
         for run in runs:
             setting = (f"{run.setting.bits:g}", run.setting.accumulation)
+            local_steps = run.setting.local_steps
             for step, *values in zip(
                 run.steps, run.losses, run.noise_scales, run.codec_errors, strict=True
             ):
                 cells = ("" if math.isnan(value) else f"{value:.6g}" for value in values)
-                writer.writerow((*setting, int(step), *cells))
+                writer.writerow((*setting, int(step), *cells, local_steps)[:width])
             if run.diverges_at < math.inf:
-                writer.writerow((*setting, int(run.diverges_at), "nan", "", ""))
+                last = (*setting, int(run.diverges_at), "nan", "", "", local_steps)
+                writer.writerow(last[:width])
 
 
 def _column_name(cell: str) -> str:
@@ -122,18 +126,22 @@ def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, _Row]:
     if any(cells[len(header.names) :]):
         raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
     named = dict(zip(header.names, cells, strict=False))
-    bits, accumulation, step, loss, noise_scale, codec_error = (
+    bits, accumulation, step, loss, noise_scale, codec_error, local_steps = (
         _parse_cell(column, named.get(column, "")) for column in COLUMNS
     )
     if not 0 < bits <= FULL_BITS:
         raise ValueError(f"bits must be above 0 and at most 32, not {bits:g}")
-    if not (accumulation >= 1 and accumulation.is_integer()):
-        raise ValueError(f"accumulation must be a whole number from 1, not {accumulation:g}")
+    if named.get("local_steps", "").lower() in ABSENT:
+        local_steps = 1.0
+    for column, count in ("accumulation", accumulation), ("local_steps", local_steps):
+        if not (count >= 1 and count.is_integer()):
+            raise ValueError(f"{column} must be a whole number from 1, not {count:g}")
     if not (step >= 0 and step.is_integer()):
         raise ValueError(f"step must be a whole number from 0, not {step:g}")
     if noise_scale < 0 or codec_error < 0:
         raise ValueError(f"{'noise_scale' if noise_scale < 0 else 'codec_error'} is negative")
-    return Setting(bits, int(accumulation)), _Row(step, loss, noise_scale, codec_error)
+    setting = Setting(bits, int(accumulation), int(local_steps))
+    return setting, _Row(step, loss, noise_scale, codec_error)
 
 
 def _parse_cell(column: str, text: str) -> float:
@@ -148,7 +156,7 @@ def _parse_cell(column: str, text: str) -> float:
         value = parse_number(text if column == "step" else text.replace(",", "."))
     except ValueError as error:
         raise ValueError(f"{column}: {error}") from None
-    return math.nan if math.isinf(value) and column not in COLUMNS[:3] else value
+    return math.nan if math.isinf(value) and column in COLUMNS[3:6] else value
 
 
 def _loss_at_origin(rows: list[_Row]) -> float:

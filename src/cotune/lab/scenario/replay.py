@@ -47,6 +47,7 @@ class Replay:
         self.cursor = Cursor()
         self.job = job
         self._last_setting: Setting | None = None
+        self._mean_loss = math.nan
         self._precisions = sorted({setting.bits for setting in job.offered}, reverse=True)
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.
@@ -71,19 +72,25 @@ class Replay:
         return failure(self.cursor, self.job.recording.by_setting[setting])
 
     def advance(self, setting: Setting) -> None:
-        self._last_setting = setting
-        self.cursor = advance(self.cursor, self.job.recording, setting)
+        """One round."""
+        self._last_setting, losses = setting, 0.0
+        for _ in range(setting.local_steps):
+            self.cursor = advance(self.cursor, self.job.recording, setting)
+            losses += self.cursor.loss
+        self._mean_loss = losses / setting.local_steps
 
     def signals(self) -> Signals:
-        """What the workers report of the last step."""
-        setting, loss = self.cursor.setting, self.cursor.loss
+        """What the workers report of the last round."""
+        setting, loss = self.cursor.setting, self._mean_loss
         if setting is None or math.isnan(loss):
             return Signals(math.nan)
         self._look_up(setting)
         deviation, factors = next(self._draws)
         errors = zip(self._codec_errors, factors, strict=False)
+        # Under local steps the lead hears the loss of its own pod alone.
+        batches = setting.batches / (len(self.job.pods_used) if setting.local_steps > 1 else 1)
         return Signals(
-            loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
+            loss + deviation * self.job.loss_noise / math.sqrt(batches),
             None if math.isnan(self._noise_scale) else self._noise_scale * factors[-1],
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
         )
@@ -107,7 +114,10 @@ class Replay:
         if accumulation not in self._probed:
             farthest_first = sorted(
                 (run for run in self.job.recording.runs if run.steps),
-                key=lambda run: -abs(math.log(run.setting.accumulation / accumulation)),
+                key=lambda run: (
+                    -run.setting.local_steps,
+                    -abs(math.log(run.setting.accumulation / accumulation)),
+                ),
             )
             nearest = {run.setting.bits: run for run in farthest_first}
             self._probed[accumulation] = [nearest[b] for b in self._precisions if b in nearest]

@@ -13,6 +13,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
+from msgspec.structs import astuple
+
 from cotune.core.configuration import Setting
 from cotune.history.events import Event, TargetReached
 from cotune.lab.costs import round_cost
@@ -66,7 +68,8 @@ def best_fixed(scenario: Scenario) -> Setting:
 
 
 def _name(setting: Setting) -> str:
-    return f"fixed:{setting.bits:g}:{setting.accumulation}"
+    local = f":{setting.local_steps}" if setting.local_steps > 1 else ""
+    return f"fixed:{setting.bits:g}:{setting.accumulation}{local}"
 
 
 def _candidates(scenario: Scenario) -> Iterator[tuple[Setting, list[Demand]]]:
@@ -74,7 +77,7 @@ def _candidates(scenario: Scenario) -> Iterator[tuple[Setting, list[Demand]]]:
     jobs = replay_jobs(scenario)
     menus = [job.offered for job in jobs]
     offered = set(itertools.chain(*menus))
-    grid = itertools.product({s.bits for s in offered}, {s.accumulation for s in offered})
+    grid = itertools.product(*map(set, zip(*map(astuple, offered), strict=True)))
     seen = set()
     for setting in sorted(itertools.starmap(Setting, grid), key=lambda s: (s not in offered, s)):
         choices = {menu: nearest(menu, setting) for menu in dict.fromkeys(menus)}
@@ -92,9 +95,10 @@ def _demand(job: ReplayJob, setting: Setting, scenario: Scenario) -> Demand:
     compute_s = job.compute * setting.accumulation * (1 - luck)
     crossing_s = cost.before_s + cost.wire_bytes / scenario.network.spine + cost.after_s
     round_s = max(cost.least_s, crossing_s) - job.overlap * job.compute
-    return Demand(
-        job, steps if run.steps else math.inf, compute_s + max(round_s, 0), cost.wire_bytes
-    )
+    step_s = compute_s + max(round_s, 0)
+    if (updates := setting.local_steps) > 1:
+        steps, step_s = steps / updates, max(updates * compute_s, cost.least_s, crossing_s)
+    return Demand(job, steps if run.steps else math.inf, step_s, cost.wire_bytes)
 
 
 class _Supply:

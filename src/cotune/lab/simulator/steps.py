@@ -1,11 +1,14 @@
-"""How long a job's steps take: its workers compute, and then a round crosses the spine."""
+"""How long a job's steps take: its workers compute, and then a round crosses the spine.
+
+Under local steps the last round's changes cross while they compute.
+"""
 
 from collections.abc import Callable
 from functools import cache, partial
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Transfer
-from cotune.lab.costs import RoundCost, round_cost
+from cotune.lab.costs import RoundCost, local_step_s, round_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
 from cotune.lab.simulator.clock import Timer
@@ -30,8 +33,9 @@ class Steps:
         self._overlap_s = job.overlap * job.compute
         self._compute_times = ComputeTimes(job, world.scenario.seed)
         self._cost_of = cache(partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
+        self._local_step_s = local_step_s(job.stand_in, job.pod_sizes.values(), self._overlap_s)
         self._timer: Timer | None = None
-        self._ready_at = self._crossing_since = 0.0
+        self._computed_at = self._trained_at = self._ready_at = self._crossing_since = 0.0
         self.cost: RoundCost
         self.began = self.compute_s = 0.0
         self.attempts = 1
@@ -40,8 +44,14 @@ class Steps:
     def begin(self, setting: Setting) -> None:
         self.began, self.attempts = self._clock.now, 1
         self.cost = self._cost_of(setting.bits)
-        self.compute_s = self._compute_times.slowest_worker(setting.accumulation)
-        self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
+        slowest, updates = self._compute_times.slowest_worker, setting.local_steps
+        self.compute_s = sum([slowest(setting.accumulation) for _ in range(updates)])
+        if updates > 1:
+            self._trained_at = self.began + self.compute_s + updates * self._local_step_s
+            self._attempt(self.began)
+        else:
+            self._computed_at = self.began + self.compute_s
+            self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
 
     def abort(self) -> None:
         self._clock.cancel(self._timer)
@@ -71,7 +81,7 @@ class Steps:
         summed_at = max(
             self._clock.now + self.cost.after_s,
             self._ready_at + self.cost.least_s,
-            self.began + self.compute_s,
+            self._computed_at,
         )
         verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
-        self._timer = self._clock.at(summed_at + verdict_s, self._done)
+        self._timer = self._clock.at(max(summed_at + verdict_s, self._trained_at), self._done)
