@@ -41,6 +41,8 @@ class Design:
     momentum: float = 0
     # Streaming DiLoCo's merge: the share of its own weights that a pod keeps. 0: correct them.
     keep: float = 0
+    # The share of its difference from the mean, as it was when sent, that a pod gives up.
+    pull: float = 1
     average_state: float = 0
 
 
@@ -111,6 +113,7 @@ class Fragment:
             self.velocity = design.momentum * self.velocity + mean
             mean += design.momentum * self.velocity
         unsent = weights[:, span] - self.anchor[span] - self.sent
+        unsent += (1 - design.pull) * (self.sent - mean)
         self.anchor[span] += mean
         if design.keep:
             unsent = design.keep * (weights[:, span] - self.anchor[span])

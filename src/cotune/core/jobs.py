@@ -81,14 +81,23 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
 
 def harmless_among(
-    offered: Iterable[Setting], default: Setting, min_bits: float | None, keeps_batch: bool
+    offered: Iterable[Setting],
+    default: Setting,
+    min_bits: float | None,
+    keeps_batch: bool,
+    local_steps: int = 1,
 ) -> tuple[Setting, ...]:
-    """`min_bits`, where the owner gave it, is their word for every rung that it allows."""
+    """`min_bits`, where the owner gave it, is their word for every rung that it allows.
+
+    So is `local_steps`, for up to that many.
+    """
     least = min(HARMLESS_BITS, default.bits) if min_bits is None else min_bits
     return tuple(
         each
         for each in offered
-        if each.bits >= least and (each.accumulation == default.accumulation or not keeps_batch)
+        if each.bits >= least
+        and each.local_steps <= local_steps
+        and (each.accumulation == default.accumulation or not keeps_batch)
     )
 
 
