@@ -11,9 +11,8 @@ from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
-from scipy.optimize import linear_sum_assignment
-
 from msgspec.structs import astuple
+from scipy.optimize import linear_sum_assignment
 
 from cotune.core.configuration import Setting
 from cotune.history.events import Event, TargetReached
