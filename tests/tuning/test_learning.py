@@ -2,15 +2,17 @@ import math
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
 from cotune.core.configuration import Setting
-from cotune.tuning import priors
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid
-from cotune.tuning.efficiency import Efficiency, Points
 from cotune.tuning.failures import Failure, suspicion
-from cotune.tuning.knowledge import Knowledge, encode
+from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
 from cotune.tuning.levers import Levers
-from cotune.tuning.trace import MAX_BLOCKS, Block, Trace
+from cotune.tuning.policies import make_policy
+from cotune.tuning.trace import MOST_BLOCKS, Trace
 from tests.tuning.toy import OFFERED, Model, Student, spec
 
 SAFE, COARSE = Setting(8.0, 4), Setting(1.0, 4)
@@ -19,29 +21,45 @@ STALLS = Model(steps=150, stalls=lambda setting: 0.4 if setting.bits <= 1 else m
 GRID = Grid(OFFERED)
 
 
-def test_the_efficiency_models_derivatives_match_finite_differences():
-    random, model = np.random.default_rng(0), Efficiency(GRID, own_codecs=False)
-    count = len(GRID)
-    points = Points(np.arange(count), *random.uniform((2, -1, -4), (9, 3, 2), (count, 3)).T)
-    corrections, way = random.normal(0, 0.5, (2, model.size))
-    rates, derivatives = model.linearise(corrections, points)
-    moved = model.log_rates(corrections + 1e-6 * way, points)
-    assert (moved - rates) / 1e-6 == pytest.approx(derivatives @ way, abs=1e-4)
+def test_before_any_evidence_each_step_away_from_the_recipe_is_expected_to_cost_more():
+    ladder = [Setting(bits, 1) for bits in (32.0, 4.0, 1.0, 0.25)]
+    batches = [Setting(32.0, size) for size in (1, 2, 8)]
+    rounds = [Setting(32.0, 1, steps) for steps in (1, 4, 32)]
+    belief = Student(Model(), offered=(*ladder, *batches, *rounds)).belief
+    belief.outlook()
+    for settings in ladder, batches, rounds:
+        at = [belief.grid.index[each] for each in settings]
+        assert (np.diff(belief.slowdown[at]) > 0).all() and belief.slowdown[at[0]] == 0
+        assert (np.diff(belief.worst_slowdown[at]) > 0).all()
+    assert belief.slowdown[belief.grid.index[Setting(4.0, 1)]] < 0.02
 
 
-def test_a_noise_scale_that_is_absurd_moves_the_critical_batch_less_than_tenfold():
-    readings = np.log([1e-4, np.nan, 1e5])
-    (low, absent, high), spreads = priors.critical_batch(readings, np.full(3, 5.5))
-    assert absent - math.log(10) < low < absent < high < absent + math.log(10)
-    assert spreads.min() > priors.critical_batch(np.log([5.0]), np.array([5.5]))[1]
+def test_signals_move_the_prior_but_absurd_ones_not_far():
+    def large_over_small(honesty):
+        student = Student(Model(honesty=honesty))
+        student.train(SAFE, until=0.3)
+        return student.steps_over(Setting(8.0, 16), SAFE)
+
+    absurdly_low, low, high, absurdly_high = map(large_over_small, (1e-6, 0.2, 4, 1e6))
+    assert high < low - 0.1
+    assert 0.28 < absurdly_high < absurdly_low < 0.95
 
 
-@pytest.mark.parametrize("factor", [0.01, 100])
-def test_the_quantisers_reveal_a_codec_error_that_is_off_by_a_factor(factor):
-    honest = {2.0: 0.48, 4.0: 0.014, 8.0: 6e-5, 0.5: 0.7}
-    reported = {bits: math.log(error * factor) for bits, error in honest.items()}
-    assert priors.error_bias(reported) == pytest.approx(math.log(factor), abs=0.01)
-    assert priors.error_bias({bits: math.log(error) for bits, error in honest.items()}) == 0
+@pytest.mark.parametrize("slowdown", [0.0, math.log(1.5)])
+def test_what_workers_measure_is_believed_long_before_a_noisy_loss_could_tell(slowdown):
+    student = Student(Model(steps=600, cost=lambda bits: math.exp(slowdown * (bits <= 1))), 0.25)
+    student.train(SAFE, steps=200)
+    student.train(COARSE, steps=30, slowdown=slowdown)
+    assert student.steps_over(COARSE, SAFE) == pytest.approx(math.exp(slowdown), rel=0.12)
+
+
+def test_a_decaying_rate_is_no_stall_and_no_slowdown():
+    student = Student(Model(steps=200), finite=True)
+    student.train(SAFE, steps=300, rate=1.0)
+    for step in range(300):
+        student.train(COARSE, steps=1, rate=(1 + math.cos(math.pi * min(step / 250, 1))) / 2)
+    assert not student.belief.memory.failures
+    assert student.steps_over(COARSE, SAFE) < 1.35
 
 
 def test_one_job_learns_from_its_own_switches_what_no_signal_warns_of():
@@ -62,11 +80,13 @@ def test_the_loss_overrules_a_noise_scale_that_reads_far_too_low():
 @pytest.mark.parametrize(("family", "learns"), [("same", True), (None, False)])
 def test_relatives_learn_from_each_other_through_loud_noise_and_strangers_do_not(family, learns):
     knowledge = Knowledge(Levers())
-    students = [Student(COSTLY, 0.22, knowledge, n, name=str(n), family=family) for n in range(4)]
+    students = [
+        Student(COSTLY, 0.22, knowledge, n, name=str(n), recipe=family or str(n)) for n in range(4)
+    ]
     for _ in range(12):
         for number, student in enumerate(students):
             student.train((SAFE, COARSE)[number % 2], steps=25)
-    assert students[0].steps_over(COARSE, SAFE) == pytest.approx(2.5 if learns else 1.1, rel=0.25)
+    assert students[0].steps_over(COARSE, SAFE) == pytest.approx(2.5 if learns else 1.2, rel=0.25)
 
 
 def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
@@ -74,8 +94,8 @@ def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
     student.train(COARSE, until=0.4)
     assert not student.belief.memory.failures
     student.train(COARSE, steps=120 / 1.2)
-    assert dict(student.belief.hazards.objections())[COARSE].code == "stalled"
-    assert SAFE not in dict(student.belief.hazards.objections())
+    assert dict(student.belief.objections())[COARSE].code == "stalled"
+    assert SAFE not in dict(student.belief.objections())
 
 
 @pytest.mark.parametrize("noise", [0.02, 0.25])
@@ -84,7 +104,7 @@ def test_ordinary_noise_rules_out_nothing(noise):
         student = Student(Model(), noise, seed=seed)
         for turn, until in enumerate(np.linspace(0.1, 1, 7)):
             student.train((SAFE, Setting(2.0, 2))[turn % 2], until)
-        assert not list(student.belief.hazards.objections())
+        assert not list(student.belief.objections())
 
 
 def test_what_was_learned_survives_in_a_few_kilobytes():
@@ -94,7 +114,6 @@ def test_what_was_learned_survives_in_a_few_kilobytes():
     before, memory = student.steps_over(COARSE, SAFE), encode(student.belief.memory)
     student.knowledge = Knowledge(Levers())
     student.belief = student.knowledge.admit(spec(), memory)
-    assert not student.belief.is_ready
     student.knowledge.learn()
     assert student.steps_over(COARSE, SAFE) == pytest.approx(before, rel=0.1)
     assert before > 1.8 and len(memory) < 4000
@@ -105,22 +124,34 @@ def test_memory_in_another_format_is_learned_again(memory):
     assert Knowledge(Levers()).admit(spec(), memory).memory.step == 0
 
 
-def block(step, setting=SAFE, loss=1.0):
-    return Block(setting, step, 10, loss, 10, 0.0, 0.0, 10.0)
+def test_what_the_first_release_learned_is_kept():
+    block = [[1.0, 4], 30, 10, 2.5, 10, math.log(8), math.nan, 9.0]
+    failure = ["job", [1.0, 4], "diverged", 30, 2.5, 0.5, 0.0, None]
+    trace, mean = [[block], 0.0, 0.01, 3.0], [8.0, 10]
+    job = [[], trace, None, mean, {}, mean, [failure], {}, None, None, None, 0, None, 30, 12.0]
+    belief = Knowledge(Levers()).admit(spec(), b"\x01" + msgpack.encode(job))
+    assert dict(belief.objections())[COARSE].code == "diverged"
+    assert (belief.memory.step, belief.loss) == (30, 2.5)
+
+    policy = make_policy("joint", FleetSpec((LinkSpec(0, 1e9), LinkSpec(1, 1e9))))
+    policy.restore_shared(0.0, b"\x01" + msgpack.encode([{"old": [[trace], [failure]]}, {}]))
+    kept = decode(policy.shared_memory(), SharedMemory).families["old"]
+    assert kept.failures[0].setting == COARSE and kept.traces[0][1].blocks[0].rounds == 10
 
 
 def test_a_trace_stays_bounded_and_keeps_its_progress_through_merges_and_rewinds():
     trace = Trace()
-    for number in range(1, 501):
-        trace.append(block(10 * number, (SAFE, COARSE)[number // 7 % 2]))
-    assert len(trace.blocks) == MAX_BLOCKS and trace.progress == pytest.approx(5000)
-    trace.rewind(4985)
-    assert trace.progress == pytest.approx(4985) and trace.blocks[-1].losses == 0
+    for step in range(1, 5001):
+        setting = (SAFE, COARSE)[step // 70 % 2]
+        trace.add(Measurement("job", 1, step, 1, setting, 1, 1, 0, (), Signals(1.0)), 1.0)
+    assert len(trace.blocks) == MOST_BLOCKS and trace.progress == pytest.approx(5000)
+    assert trace.rewind(4985) == 15 * 4
+    assert trace.progress == pytest.approx(4985) and trace.blocks[-1].loss.count == 0
 
 
-def chances(failed, traces=(), after=None):
-    failures = [Failure("job", each, "diverged", 100, 2.5, 0.5, 0.0, after) for each in failed]
-    return dict(zip(GRID.settings, suspicion(GRID, failures, traces), strict=True))
+def chances(failed, healthy=None):
+    failures = [Failure("job", each, "diverged", 100, 2.0) for each in failed]
+    return dict(zip(GRID.settings, suspicion(GRID, failures, healthy or {}), strict=True))
 
 
 def test_failures_cast_suspicion_on_the_cause_that_explains_them_all():
@@ -130,14 +161,7 @@ def test_failures_cast_suspicion_on_the_cause_that_explains_them_all():
     assert by_batch[Setting(8.0, 16)] > 0.8 and by_batch[Setting(2.0, 1)] < 0.2
 
 
-def test_a_setting_that_was_doing_well_until_the_switch_is_not_suspected():
-    before = Setting(1.0, 2)
-    assert chances([COARSE], after=before)[before] < 0.2 < chances([COARSE])[before]
-
-
-def test_only_a_relative_whose_loss_goes_on_falling_clears_a_setting():
-    def relative(losses):
-        return Trace([block(10 * n, COARSE, loss) for n, loss in enumerate(losses)], 0.0, 0.01)
-
-    assert chances([COARSE], [relative([2.1, 1.9, 1.7, 1.5])])[COARSE] < 0.1
-    assert chances([COARSE], [relative([2.1, 2.0, 2.0, 2.0])])[COARSE] > 0.9
+def test_only_a_setting_seen_to_work_below_the_failure_is_cleared():
+    neighbour = Setting(1.0, 2)
+    assert chances([COARSE], {neighbour: 1.8})[neighbour] < 0.25
+    assert chances([COARSE], {neighbour: 2.2})[neighbour] == chances([COARSE])[neighbour] > 0.4

@@ -6,7 +6,7 @@ from cotune.core.jobs import LinkSpec
 from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
 from cotune.tuning.arrays import Grid
 from cotune.tuning.forecast import LinkForecast
-from cotune.tuning.priorities import priorities
+from cotune.tuning.granting import priorities
 from cotune.tuning.queueing import Demand, implied_capacity, solve
 from cotune.tuning.timing import Timing
 from tests.tuning.toy import spec
@@ -28,13 +28,13 @@ def settled(demand):
 
 def test_a_lone_job_waits_for_nobody_and_pays_nothing():
     congestion = settled(demand([0.5]))
-    assert congestion.step_s == pytest.approx([1.5]) and congestion.price == pytest.approx([0])
+    assert congestion.round_s == pytest.approx([1.5]) and congestion.price == pytest.approx([0])
 
 
 @pytest.mark.parametrize("size", [0.01, 0.05, 0.3, 10.0])
 def test_jobs_never_get_more_than_the_link_and_fill_it_when_they_ask_for_more(size):
     asked = demand([size] * 30)
-    used = (size / settled(asked).step_s).sum()
+    used = (size / settled(asked).round_s).sum()
     assert min((size / (asked.own_s + size)).sum(), 1) * 0.8 < used <= 1.001
 
 
@@ -45,8 +45,8 @@ def test_the_price_is_what_the_other_jobs_really_lose(size, links):
     before = settled(demand(sizes, links=links))
     sizes[0] *= 1.02
     after = settled(demand(sizes, links=links))
-    lost = (demand(sizes).value * np.log(after.step_s / before.step_s))[1:].sum()
-    more = (sizes[0] / after.step_s[0] - size / before.step_s[0]) * before.price[0]
+    lost = (demand(sizes).value * np.log(after.round_s / before.round_s))[1:].sum()
+    more = (sizes[0] / after.round_s[0] - size / before.round_s[0]) * before.price[0]
     assert more == pytest.approx(lost, rel=0.2)
 
 
@@ -59,7 +59,7 @@ def test_jobs_held_to_their_floors_cost_each_other_nothing():
 def test_a_links_capacity_can_be_read_back_from_the_transfers_that_it_gives():
     asked = demand(np.linspace(0.01, 0.2, 20))
     congestion = settled(asked)
-    rates = asked.sent_bytes / congestion.step_s
+    rates = asked.sent_bytes / congestion.round_s
     assert implied_capacity(asked.pace, congestion.shares[:, 0], rates) == pytest.approx([1], 0.01)
 
 
@@ -89,13 +89,13 @@ def test_the_forecast_learns_to_ride_out_spikes_and_still_follows_a_lasting_chan
 
 
 def timed(exchange_s, crossings):
-    timing, setting = Timing.unmeasured(), Setting(2.0, 1)
+    timing, setting = Timing(), Setting(2.0, 1)
     for number, busy_s in enumerate(crossings):
         transfers, step_s = (Transfer(0, 100, busy_s),), 1 + exchange_s(busy_s)
         step = Measurement("job", 1, number, 1, setting, step_s, 1.0, 0.0, transfers, Signals(1.0))
-        timing.observe(step, 100)
-    own_s, hidden_s = timing.own_and_hidden(Grid([setting]), spec(), 1.0)
-    return own_s[0], hidden_s
+        timing.observe(step, spec())
+    own_s, hidden_s, _ = timing.predict(Grid([setting]), spec())
+    return own_s[0], hidden_s[0]
 
 
 def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds_to_it():

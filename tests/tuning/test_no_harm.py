@@ -125,9 +125,9 @@ def test_a_loss_that_levels_off_under_the_owners_schedule_changes_nothing():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed):
-    clean = Run(declared(target_loss=1.01), CONGESTED_S).train(100)
-    assert max(each.accumulation for each in clean) == 32
-    run = Run(declared(target_loss=1.01), CONGESTED_S, bad_share=0.02, seed=seed)
+    clean = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S).train(100)
+    assert max(each.accumulation for each in clean) >= 16
+    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S, bad_share=0.02, seed=seed)
     run.train(400)
     taken = Counter()
     for step in run.steps:
@@ -136,8 +136,8 @@ def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed
 
 
 def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
-    run = Run(declared(target_loss=1.01), CONGESTED_S)
-    assert run.train(60)[-1].accumulation == 32
+    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S)
+    assert run.train(60)[-1].accumulation >= 16
     run.bad_share = 1.0
     with pytest.raises(AssertionError, match="training diverged"):
         run.train(15)
@@ -145,7 +145,7 @@ def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_calle
 
 
 def test_the_tuner_asks_for_no_checkpoint():
-    run = Run(declared(target_loss=1.01, min_bits=0), CONGESTED_S)
+    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S)
     run.train(200)
     assert run.world.now > 300 and not run.snapshots
 

@@ -62,10 +62,9 @@ class Model(NamedTuple):
 
 def play(folder, policy="joint", model=None, loads=((0, 0.9),), jobs=({},), faults=(), **network):
     """Simulate groups of jobs. Returns the results and each job's timeline."""
-    word = {} if network.pop("by_default", False) else {"min_bits": 0}
     write_recording(folder / "toy.csv", map((model or Model()).run, OFFERED))
     job = {"workers": 32, "gradient": "1.5 GB", "compute": "300 ms", "compute_jitter": 0.03}
-    job |= {"recording": "toy.csv", "target_loss": round(loss_at(1), 4)} | word
+    job |= {"recording": "toy.csv", "target_loss": round(loss_at(1), 4)}
     tables = [
         ("", {"name": "toy", "seed": 1}),
         ("[network]", {"pods": 2, "spine": "100 Gb/s"} | network),
@@ -86,7 +85,7 @@ def settings_of(job):
 
 def spec(name="job", **changes):
     usual = {"offered": OFFERED, "default": Setting(32.0, 1), "gradient_bytes": 1_500_000_000}
-    usual["harmless"] = changes.get("offered", OFFERED)
+    usual["harmless"] = tuple(s for s in changes.get("offered", OFFERED) if s.bits >= 4)
     return JobSpec(name=name, **usual | {"pod_sizes": {0: 8, 1: 8}, "target_loss": 2.2} | changes)
 
 
@@ -99,26 +98,26 @@ class Student:
         self.model, self.noise, self.random = model, noise, random.Random(seed)
         self.progress, self.step, self.seconds = 0.0, 0, 0.0
 
-    def train(self, setting, until=math.inf, steps=math.inf):
+    def train(self, setting, until=math.inf, steps=math.inf, rate=None, slowdown=None):
         last = self.step + steps
         while self.progress < until and self.step < last:
             if self.progress < self.model.stalls(setting):
-                self.progress += 1 / self.model.needed(setting)
-            self._report(setting)
+                self.progress += (1 if rate is None else rate) / self.model.needed(setting)
+            self._report(setting, rate, slowdown)
             self.knowledge.learn()
             if self.belief.staleness >= 1:
-                self.belief.outlook(0.3)
+                self.belief.outlook()
 
     def steps_over(self, setting, base):
         """The belief's ratio of the steps that two settings need."""
-        log_steps, index = self.belief.outlook(0.3).log_steps, self.belief.grid.index
+        log_steps, index = self.belief.outlook().log_rounds, self.belief.grid.index
         return math.exp(log_steps[index[setting]] - log_steps[index[base]])
 
-    def _report(self, setting):
+    def _report(self, setting, rate, slowdown):
         compute_s = 0.3 * setting.accumulation
         self.step, self.seconds = self.step + 1, self.seconds + compute_s
         loss = self.random.gauss(loss_at(self.progress), self.noise / setting.accumulation**0.5)
-        signals = Signals(loss, self.model.critical * self.model.honesty)
+        signals = Signals(loss, self.model.critical * self.model.honesty, (), rate, slowdown)
         name = self.belief.spec.name
         step = Measurement(name, 1, self.step, 1, setting, compute_s, compute_s, 0, (), signals)
-        self.knowledge.observe(step)
+        self.belief.observe(step)

@@ -1,160 +1,250 @@
 """What the tuner believes about one job, and the outlook that it hands to the planner."""
 
 import math
+from collections import Counter
+from collections.abc import Iterator
 
 import numpy as np
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
-from cotune.tuning.arrays import Grid, Reals
-from cotune.tuning.efficiency import Points
-from cotune.tuning.failures import Failure
+from cotune.tuning.arrays import Grid, Mask, Reals, knobs
+from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
-from cotune.tuning.hazards import Hazards
-from cotune.tuning.observer import JobMemory, Observer
+from cotune.tuning.fit import REFERENCES, RIPPLE_PHASE, estimate
+from cotune.tuning.memory import JobMemory, Observer
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.timing import nominal_bytes
+from cotune.tuning.slowdown import Points
+from cotune.tuning.stalls import find_stall, lowest_falling
+from cotune.tuning.timing import Timing
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
-# A choice lasts a while, so it is made for a phase this far ahead.
-_LOOK_AHEAD = 0.1
-# Without a curve or a target, a job is expected to make this much progress, or as much again.
+# Each knob that leaves the owner's recipe must save this share of the job's time.
+LEAST_GAIN = 0.015
+# A failure costs this share of a run, and a setting this likely to fail is ruled out.
+_FAILURE_COST, _RULED_OUT = 0.3, 0.8
+# The harm still possible is this many deviations above the harm expected.
+_DEVIATIONS = 1.5
+# A finite schedule may end this share above its loss: half of what the promise allows.
+_TOLERANCE = 0.01
+# Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
-_LEAST_SHARE_LEFT = 0.03
-# The mean of a log-normal exceeds its median by half its variance. So doubt is settled by trials,
-# in a few jobs, and not by a whole family moving on a guess.
-_CAUTION = 0.5
-# A change of rung may drop the error-feedback residual, under low rank this many steps' worth.
-_RESIDUAL_STEPS = 5.0
-# A real job's first steps are far slower than the rest.
-_WARM_UP_STEPS = 5
-# An outlook is renewed after one in this many of the steps so far, or this long; sooner on a fit.
-_OUTLOOK_STEPS, _OUTLOOK_S, _NEW_FIT_URGENCY = 5.0, 40.0, 2.5
-# A trial is considered once in this much phase, and dropped if it has not begun within this long.
-_TRIAL_SPACING, _TRIAL_WAIT_S = 0.2, 30.0
 
 
 class Belief:
     def __init__(self, spec: JobSpec, family: Family, memory: JobMemory) -> None:
-        self.spec = spec
-        self.family = family
-        self.memory = memory
-        self.grid = Grid(spec.offered)
+        self.spec, self.family, self.memory = spec, family, memory
+        self.grid = grid = Grid(spec.offered)
+        self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
-        self._bytes = np.array([nominal_bytes(spec, bits) for bits in self.grid.bits.tolist()])
-        self._rates: list[float] = []
-        # What the last outlook took in: the family's failures and fits, and the job's own steps.
+        self._can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
+        self._harmless_reach = grid.knobs[~self._can_hurt].max(axis=0, initial=-np.inf)
+        self._departures = (grid.knobs != knobs([spec.default])).sum(axis=1)
+        self._codes = np.array([hash(each) for each in grid.settings], dtype=float)
+        # Of each setting: its slowdown over the owner's, and the most that this may be.
+        self.slowdown = self.worst_slowdown = np.zeros(len(grid))
+        self._progress_made: list[float] = grid.batches.tolist()
+        # What the last outlook took in: the family's failures and fits, and the job's own rounds.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
-        self._next_trial_phase = 0.0
-        family.join(spec, memory.trace)
-        self.hazards = Hazards(spec, self.grid, family, memory)
+        self._checked_at = 0
+        family.join(spec.name, spec.recipe, memory.trace)
+        family.heritage.timings.setdefault(spec.recipe, memory.timing)
+        for failure in memory.failures:
+            family.blame(failure)
 
     @property
     def staleness(self) -> float:
         """At 1 or more, the outlook is due to be renewed; if infinite, it must not be used."""
         if self._alarms != self.family.alarms:
             return math.inf
-        return self._unseen * (1 if self._fits == self.family.fits else _NEW_FIT_URGENCY)
+        return self._unseen + (self._fits != self.family.fits)
 
     @property
-    def is_ready(self) -> bool:
-        """Whether the job may be moved: its outlook misses nothing vital, and its loss is calm."""
-        is_informed = not self.family.is_unfitted and self.staleness < math.inf
-        is_timed = self.memory.timing.step_s.count >= _WARM_UP_STEPS * self.spec.own_codecs
-        return (
-            is_informed and is_timed and not (self.memory.first_skipped or self.hazards.is_on_hump)
-        )
+    def timing(self) -> Timing:
+        """Its own; until it has one, a relative's."""
+        own = self.memory.timing
+        return own if own.is_measured else self.family.heritage.timings.get(self.spec.recipe, own)
 
-    def observe(self, step: Measurement) -> bool:
-        """Returns whether the step ended a block."""
+    @property
+    def loss(self) -> float:
+        blocks = reversed(self.memory.trace.blocks)
+        return next((block.loss.value for block in blocks if block.loss.count), math.inf)
+
+    def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
         if index is None:
-            return False
-        memory.timing.observe(step, self._bytes[index])
-        if not self._rates:
-            self._predict(self._points())
-        rate = self._rates[index]
-        self._unseen += step.setting != memory.setting
-        closed = self._observer.observe(step, rate)
-        if closed:
-            self.family.news += closed / (memory.trace.progress + PROGRESS_OFFSET)
-        self._unseen += max(_OUTLOOK_STEPS / (step.step + 2), step.step_s / _OUTLOOK_S)
-        memory.wariness.pop(step.setting, 0.0)
-        if trial := memory.trial:
-            trial.observe(step, rate)
-            if trial.progress <= 0 or trial.waited_s > _TRIAL_WAIT_S + 3 * step.step_s:
-                self.end_trial()
-        return closed > 0
+            return
+        memory.timing.observe(step, self.spec)
+        self.family.heritage.timings[self.spec.recipe] = memory.timing
+        self._unseen += (step.setting != memory.setting) + 4 / (step.step + 2)
+        cooling = (step.signals.learning_rate or 0.0) / (memory.trace.highest_rate or math.inf)
+        made = self._progress_made[index] * (cooling if 0 < cooling < 1 else 1.0)
+        self.family.news += self._observer.observe(step, made)
+        if (trial := memory.trial) and trial.setting == step.setting:
+            trial.begun = True
+            trial.rounds_left -= 1
+            if trial.rounds_left <= 0:
+                self.family.note_tried(trial.setting)
+                memory.trial = None
 
     def check_for_stall(self) -> None:
-        if self.hazards.check_for_stall():
-            self._unseen += 1
+        memory, trace = self.memory, self.memory.trace
+        if abs(memory.step - self._checked_at) < 2 + memory.step / 30:
+            return
+        self._checked_at = memory.step
+        if memory.setting == self.spec.default and (
+            self.spec.finite or self.spec.target_loss is None
+        ):
+            return  # The owner's own run may well level off.
+        if stall := find_stall(
+            trace, self.spec.target_loss, self.family.fit.roughness if self.family.fit else 1
+        ):
+            flat = trace.blocks[stall.onset :]
+            # Those rounds made no progress, so the fit must not take them for the curve's end.
+            del trace.blocks[stall.onset :]
+            trace.revise([])
+            spent = Counter[Setting]()
+            for block in flat:
+                spent[block.setting] += block.batches
+            for setting, batches in spent.items():
+                if batches * 4 >= spent.total() or setting == memory.setting:
+                    self._fail(setting, "stalled", stall.loss)
 
     def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
-        failure = self.hazards.restarted(cause, given)
+        memory, failure = self.memory, None
+        if cause == "diverged" and (culprit := memory.first_skipped or memory.setting or given):
+            failure = self._fail(culprit, "diverged", self.loss)
+        elif (trial := memory.trial) and (trial.begun or trial.setting == given):
+            failure = self._fail(trial.setting, "interrupted", self.loss)
         self._observer.rewind(step)
-        self.memory.trial, self._alarms = None, -1
+        self._alarms = -1
         return failure
 
-    def may_try(self) -> bool:
-        """Whether a trial is worth considering: once for each stretch of progress."""
-        phase = phase_of(self.memory.progress)
-        if phase < self._next_trial_phase:
-            return False
-        self._next_trial_phase = phase + _TRIAL_SPACING
-        return True
-
-    def end_trial(self) -> None:
-        self._next_trial_phase = phase_of(self.memory.progress) + _TRIAL_SPACING
-        self.memory.trial = None
-        self._observer.close_block()
-        self.family.news, self._unseen = math.inf, self._unseen + 1
-
-    def outlook(self, micro_batch_s: float) -> Outlook:
-        memory, timing, points = self.memory, self.memory.timing, self._points()
-        own_s, hidden_s = timing.own_and_hidden(self.grid, self.spec, micro_batch_s)
-        compute_s = timing.compute_s(self.grid, self.spec, micro_batch_s, hidden_s)
-        log_rates, progress = self._predict(points), memory.progress
-        progress_left = max(self._final_progress() - progress, _LEAST_SHARE_LEFT * (progress + 10))
-        seconds_left = progress_left * float(((own_s + hidden_s) / np.exp(log_rates)).min())
-        doubt = np.zeros(len(self.grid))
-        if memory.setting and memory.setting in self.grid.index:
-            doubt = self.family.learner.doubt(points, self.grid.index[memory.setting])
-        holds_residual = (
-            self.spec.own_codecs and memory.setting is not None and memory.setting.bits < 1
+    def outlook(self) -> Outlook:
+        grid, family, progress = self.grid, self.family, self.memory.trace.progress
+        present = grid.index.get(self.memory.setting or self.spec.default, self.default)
+        rows = np.r_[present, self.default, : len(grid)]
+        each = np.ones(len(rows))
+        # A choice lasts a while, so it is made for a phase a little ahead.
+        phase, noise_scale = phase_of(progress) + RIPPLE_PHASE, self.memory.noise_scale.value
+        errors = np.array([self.memory.trace.codec_error(bits) for bits in grid.rungs.tolist()])
+        points = Points(
+            grid.knobs[rows],
+            self._codes[rows],
+            each * phase,
+            each * noise_scale,
+            errors[grid.rung_of[rows]],
         )
-        self._alarms, self._fits, self._unseen = self.family.alarms, self.family.fits, 0.0
+        _, values, doubts = estimate(points, family.fit)
+        slowdown, (doubt, doubt_of_harm) = values.sum(axis=0)[REFERENCES:], doubts[:, REFERENCES:]
+        self.slowdown = slowdown - slowdown[self.default]
+        self.worst_slowdown = self.slowdown + _DEVIATIONS * doubt_of_harm
+        self._progress_made = (grid.batches * np.exp(-slowdown)).tolist()
+        self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
+
+        chance, progress_left = family.suspicion_of(grid), self._progress_left()
+        unproven, longest_stay = self._evidence_needed(progress_left)
+        own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
+        compute_s = self.timing.compute_s(grid.batches[self.default])
         return Outlook(
-            log_steps=self.hazards.allowance(seconds_left) + _CAUTION * doubt**2 - log_rates,
+            log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,
+            reluctance=doubt**2
+            + LEAST_GAIN * self._departures
+            + _FAILURE_COST * chance / (1.05 - chance),
             own_s=own_s,
             hidden_s=hidden_s,
-            sent_bytes=self._bytes * (timing.overhead.value if timing.overhead.count else 1.0),
-            ruled_out=self.hazards.ruled_out(),
-            leaving_steps=_RESIDUAL_STEPS * holds_residual,
+            sent_bytes=sent_bytes,
+            recipe=self.default,
+            recipe_compute_s=float(compute_s),
+            ruled_out=self._ruled_out(chance),
+            unproven=unproven,
+            longest_stay=longest_stay,
             progress=progress,
             progress_left=progress_left,
-            recipe_compute_s=compute_s[self.grid.index.get(self.spec.default, 0)],
         )
 
-    def _points(self) -> Points:
-        errors, rungs = self._observer.log_errors(), self.grid.rungs.tolist()
-        return Points(
-            self.family.learner.grid.indices(self.grid.settings),
-            np.array([phase_of(self.memory.progress) + _LOOK_AHEAD]),
-            np.array([self._observer.log_noise_scale]),
-            np.array([errors.get(bits, math.nan) for bits in rungs])[self.grid.rung_of],
-        )
+    def objections(self) -> Iterator[tuple[Setting, Reason]]:
+        """Why each setting that is ruled out is so."""
+        failures = [*self.family.heritage.failures, *self.memory.failures]
+        direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
+        names = " and ".join(sorted(map(str, direct)))
+        for index in np.flatnonzero(self._ruled_out(self.family.suspicion_of(self.grid))):
+            setting = self.grid.settings[index]
+            related = Reason("suspect", f"{setting} may share the fault of {names}")
+            yield setting, direct.get(setting, related)
 
-    def _predict(self, points: Points) -> Reals:
-        log_rates = self.family.learner.log_rates(points)
-        self._rates = np.exp(log_rates).tolist()
-        return log_rates
+    def _ruled_out(self, chance: Reals) -> Reals:
+        """Should all be ruled out, suspects come before failures, and old ones before new."""
+        memory, index = self.memory, self.grid.index
+        bars = np.where(chance > _RULED_OUT, chance, 0.0)
+        if stalls := [
+            each.loss for each in self.family.heritage.failures if each.kind == "stalled"
+        ]:
+            # It may have stalled unnoticed in a setting that it left before any fall showed.
+            falling = lowest_falling(memory.trace)
+            for block in memory.trace.blocks:
+                is_unseen = falling.get(block.setting, math.inf) > block.loss.value
+                if is_unseen and block.loss.value < max(stalls) and block.setting in index:
+                    at = index[block.setting]
+                    bars[at] = max(
+                        bars[at], chance[at] * (block.setting != memory.setting) > 1 - _RULED_OUT
+                    )
+        for age, failure in enumerate(memory.failures):
+            if failure.kind != "interrupted" and failure.setting in index:
+                bars[index[failure.setting]] = 2 + age
+        return bars
 
-    def _final_progress(self) -> float:
-        learner, target = self.family.learner, self.spec.target_loss
-        if learner.curve is None or target is None:
-            return max(_USUAL_PROGRESS, 2 * self.memory.progress)
-        return math.exp(learner.curve.final_phase(target, learner.seen)) - PROGRESS_OFFSET
+    def _evidence_needed(self, progress_left: float) -> tuple[Mask, Reals]:
+        """Which settings may be run only on trial, and for how much progress at most."""
+        grid, memory, fit = self.grid, self.memory, self.family.fit
+        reach = np.maximum(self._harmless_reach, self.family.heritage.tried or -np.inf)
+        unproven = self._can_hurt & (grid.knobs > reach + 1e-9).any(axis=1)
+        longest = np.full(len(grid), np.inf)
+        if self.spec.finite:
+            # Lost progress is not made up, but shows in the final loss. So it has a budget.
+            slope = (
+                fit.slope(self.spec.recipe, phase_of(memory.trace.progress)) if fit else math.nan
+            )
+            usual = (memory.first_loss - self.loss) / phase_of(memory.trace.progress)
+            allowed = _TOLERANCE * abs(self.loss) / max(slope, usual, 1e-30)
+            budget = min(allowed, 10 * _TOLERANCE) * (memory.trace.progress + progress_left)
+            harm = -np.expm1(-np.maximum(self.worst_slowdown, 1e-9)) * self._can_hurt
+            spent = sum(
+                harm[grid.index[block.setting]] * block.batches
+                for block in memory.trace.blocks
+                if block.setting in grid.index
+            )
+            left = max(budget - spent, 0.0) if math.isfinite(budget) else 0.0
+            # The loss alone cannot show so small a harm, and workers do not measure a batch's.
+            is_measured = any(block.slowdown.count for block in memory.trace.blocks)
+            can_show = is_measured & (grid.accumulation == self.spec.default.accumulation)
+            longest = np.where(self._can_hurt, can_show * left / (harm + 1e-9), np.inf)
+        for failure in memory.failures:
+            if failure.setting in grid.index:
+                longest[grid.index[failure.setting]] = 0.0
+        return unproven, longest
+
+    def _progress_left(self) -> float:
+        """By the schedule, or the curve; failing those, as much again, or a few hundred steps."""
+        spec, memory, fit = self.spec, self.memory, self.family.fit
+        made = memory.trace.progress + PROGRESS_OFFSET
+        left = math.nan
+        if fit and spec.target_loss is not None and math.isfinite(self.loss):
+            final = fit.phase_reaching(spec.recipe, math.log(made), self.loss, spec.target_loss)
+            left = min(math.exp(min(final, 30.0)) - made, max(5 * made, _USUAL_PROGRESS * 4))
+        if spec.length:
+            left = np.fmin(left, spec.length * spec.default.accumulation - memory.batches)
+        if math.isnan(left):
+            left = max(made, _USUAL_PROGRESS)
+        return max(left, LEAST_GAIN * made)
+
+    def _fail(self, setting: Setting, kind: FailureKind, loss: float) -> Failure:
+        memory = self.memory
+        failure = Failure(self.spec.name, setting, kind, memory.step, loss)
+        others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
+        memory.failures, memory.trial = [*others, failure], None
+        self.family.blame(failure)
+        return failure

@@ -13,86 +13,88 @@ from cotune.tuning.outlook import Outlook
 
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
-_OFF_LIMITS = 100
-# A job trains as written until the exchange adds this share to its step, and again from half that.
-_FREE_EXCHANGE = 0.05
 # Outweighs any gain in time, but not a failure of the owner's own setting.
-_NEEDLESS = 10.0
-# The weight that a job gives to its step's time in a surge of load.
-_SURGE_SHARE = 0.006
-
-# The board's arrays, each with the value that a new row starts from. Tables are jobs by settings.
-_TABLES = {"log_steps": 0.0, "barred": np.inf, "own_s": 1.0, "sent_bytes": 0.0, "batch": 0.0}
-_COLUMNS = {
-    **dict.fromkeys(("uses", "shares", "hidden_s", "leaving_steps", "floor", "choice"), 0.0),
-    **dict.fromkeys(("recipe", "recipe_compute_s"), 0.0),
-    **dict.fromkeys(("progress_left", "value"), 1.0),
-    **dict.fromkeys(("ceiling", "largest_batch"), np.inf),
-}
+AS_WRITTEN = 10.0
+# A job trains as written until the exchange adds this share to its round, and again from half that.
+_FREE_EXCHANGE = 0.05
 
 
 @dataclass
 class Seat:
-    """One job's place on the board."""
+    """One job's place on the board, which outlasts any one board."""
 
     name: str
     grid: Grid
+    # 1 for each link that the job crosses.
+    uses: Reals
     off_limits: Mask
+    outlook: Outlook
     momentum: Momentum = field(default_factory=Momentum)
-    outlook: Outlook | None = None
+
+    def barred(self) -> Reals:
+        """What keeps the job from staying at each setting."""
+        outlook = self.outlook
+        bars = outlook.ruled_out + RULED_OUT * self.off_limits
+        return RULED_OUT * bars + self.lack_of_evidence()
+
+    def first_choice(self, costs: Reals) -> Setting:
+        """A generation never opens with a trial."""
+        charges = self.outlook.reluctance + self.barred() + RULED_OUT / 2 * self.outlook.unproven
+        return self.grid.settings[(costs + charges).argmin()]
+
+    def lack_of_evidence(self) -> Reals:
+        """Does not hold for a trial. Without one, the time saved must outweigh any likely harm."""
+        outlook = self.outlook
+        is_too_long = outlook.longest_stay < outlook.progress_left
+        return RULED_OUT * is_too_long + outlook.unproven * outlook.doubt
+
+
+def round_times(outlook: Outlook, pace: float) -> Reals:
+    """At each setting, where a byte takes `pace` to cross."""
+    return queueing.round_time(outlook.own_s, outlook.hidden_s, pace * outlook.sent_bytes)
+
+
+def is_free(round_s: Reals, compute_s: Reals | float, is_at_recipe: Mask | bool) -> Mask:
+    """Whether the exchange costs the owner's own setting no time."""
+    return np.asarray(round_s <= compute_s * (1 + _FREE_EXCHANGE / (2 - np.asarray(is_at_recipe))))
+
+
+def costs(log_rounds: Reals, round_s: Reals, sent_bytes: Reals, price: Reals | float) -> Reals:
+    """The logarithm of a job's time for a unit of progress, and what its bytes cost the others."""
+    return log_rounds + np.log(round_s) + price * sent_bytes / round_s
 
 
 class Board:
-    def __init__(self, pods: Sequence[int]) -> None:
-        self._pods = tuple(pods)
-        self.seats: list[Seat] = []
-        self.row: dict[str, int] = {}
-        self.log_steps = self.barred = self.own_s = self.sent_bytes = np.zeros((0, 1))
-        # Jobs by links: 1 where the job crosses the link, and its share at the last equilibrium.
-        self.uses = self.shares = np.zeros((0, len(pods)))
-        self.hidden_s = self.leaving_steps = self.progress_left = np.zeros(0)
-        self.floor = self.ceiling = np.zeros(0)
+    """Holds for one set of jobs; make another when a job arrives or leaves."""
+
+    def __init__(self, seats: Sequence[Seat], before: "Board | None") -> None:
+        self.seats = list(seats)
+        self.row = {seat.name: row for row, seat in enumerate(seats)}
+        shape = len(seats), max(len(seat.grid) for seat in seats)
+        self.log_rounds, self.hidden_s, self.sent_bytes = np.zeros((3, *shape))
+        self.own_s, self.charges = np.ones(shape), np.full(shape, np.inf)
+        # Jobs by links: whether the job crosses the link, and its share at the last equilibrium.
+        self.uses = np.array([seat.uses for seat in seats])
+        self.shares = np.zeros_like(self.uses)
+        self.progress_left, self.floor, self.recipe_compute_s = np.zeros((3, len(seats)))
+        self.ceiling = np.full(len(seats), np.inf)
         # What a second of each job's time is worth.
-        self.value = np.zeros(0)
-        # The setting that each job has been given, as an index into its grid.
-        self.choice = np.zeros(0, dtype=np.intp)
-        # The owner's own setting, likewise, and a step's compute there; 0 if it counts for nothing.
-        self.recipe, self.recipe_compute_s = np.zeros(0, dtype=np.intp), np.zeros(0)
-        # Each setting's accumulation, and the largest that the job's data bears.
-        self.batch, self.largest_batch = np.zeros((0, 1)), np.zeros(0)
+        self.value = np.full(len(seats), 1 / len(seats))
+        # The setting that each job has been given, and its owner's, as indices into its grid.
+        self.choice, self.recipe = np.zeros((2, len(seats)), dtype=np.intp)
+        for row, seat in enumerate(seats):
+            self.update(row)
+            if before and seat.name in before.row:
+                self.shares[row] = before.shares[before.row[seat.name]]
 
-    def add(self, seat: Seat, pods: Sequence[int]) -> None:
-        width = max(len(seat.grid), self.own_s.shape[1])
-        for name, fill in (_TABLES | _COLUMNS).items():
-            old = getattr(self, name)
-            row_shape = (width,) if name in _TABLES else old.shape[1:]
-            new = np.full((len(old) + 1, *row_shape), fill, dtype=old.dtype)
-            new[tuple(map(slice, old.shape))] = old
-            setattr(self, name, new)
-        self.uses[-1] = [pod in pods for pod in self._pods]
-        self.barred[-1, : len(seat.grid)] = 0.0
-        self.batch[-1, : len(seat.grid)] = seat.grid.accumulation
-        self.row[seat.name] = len(self.seats)
-        self.seats.append(seat)
-
-    def remove(self, job: str) -> None:
-        row = self.row[job]
-        for name in _TABLES | _COLUMNS:
-            setattr(self, name, np.delete(getattr(self, name), row, axis=0))
-        del self.seats[row]
-        self.row = {seat.name: index for index, seat in enumerate(self.seats)}
-
-    def update(self, row: int, outlook: Outlook) -> None:
-        seat, width = self.seats[row], len(outlook.own_s)
-        seat.outlook = outlook
-        self.log_steps[row, :width] = outlook.log_steps
-        self.barred[row, :width] = RULED_OUT * (outlook.ruled_out + _OFF_LIMITS * seat.off_limits)
-        self.own_s[row, :width] = outlook.own_s
-        self.sent_bytes[row, :width] = outlook.sent_bytes
-        self.hidden_s[row] = outlook.hidden_s
-        self.recipe_compute_s[row] = outlook.recipe_compute_s
-        self.leaving_steps[row] = outlook.leaving_steps
+    def update(self, row: int) -> None:
+        seat = self.seats[row]
+        outlook, cells = seat.outlook, (row, slice(len(seat.grid)))
+        self.log_rounds[cells], self.sent_bytes[cells] = outlook.log_rounds, outlook.sent_bytes
+        self.own_s[cells], self.hidden_s[cells] = outlook.own_s, outlook.hidden_s
+        self.charges[cells] = outlook.reluctance + seat.barred()
         self.progress_left[row] = outlook.progress_left
+        self.recipe[row], self.recipe_compute_s[row] = outlook.recipe, outlook.recipe_compute_s
 
     def setting(self, row: int) -> Setting:
         return self.seats[row].grid.settings[int(self.choice[row])]
@@ -103,28 +105,22 @@ class Board:
 
     def congestion(self, capacity: Reals) -> queueing.Congestion:
         pace = self.uses / np.minimum(capacity, self.ceiling[:, None])
-        own_s, sent_bytes = self.chosen(self.own_s), self.chosen(self.sent_bytes)
-        demand = queueing.Demand(own_s, self.hidden_s, sent_bytes, self.value, pace, self.floor)
+        own_s, hidden_s, sent = map(self.chosen, (self.own_s, self.hidden_s, self.sent_bytes))
+        demand = queueing.Demand(own_s, hidden_s, sent, self.value, pace, self.floor)
         congestion = queueing.solve(demand, self.shares)
         self.shares = congestion.shares
         return congestion
 
-    def costs(self, pace: Reals, price: Reals, rows: slice = slice(None)) -> Reals:
-        """For each setting: the log of the job's own time, plus what it costs the other jobs."""
-        sent_bytes = self.sent_bytes[rows]
-        crossing_s = sent_bytes * pace[rows, None]
-        step_s = queueing.step_time(self.own_s[rows], self.hidden_s[rows, None], crossing_s)
-        toll = (price[rows] / self.value[rows])[:, None] * sent_bytes / step_s
-        # A surge in load would catch the job at this setting, and hold it to its floor.
-        toll += _SURGE_SHARE * np.log1p(sent_bytes / (step_s * self.floor[rows, None] + 1.0))
-        barred = self.barred[rows] + RULED_OUT * (self.batch[rows] > self.largest_batch[rows, None])
-        barred += _NEEDLESS * self._is_needless(step_s, rows)
-        return np.asarray(self.log_steps[rows] + np.log(step_s) + toll + barred)
-
-    def _is_needless(self, step_s: Reals, rows: slice) -> Mask:
-        """Every setting but the owner's own, where the exchange costs that one no time."""
-        recipe = self.recipe[rows]
-        bearable = np.where(self.choice[rows] == recipe, _FREE_EXCHANGE, _FREE_EXCHANGE / 2)
-        at_recipe = step_s[np.arange(len(recipe)), recipe]
-        is_free = at_recipe <= (1 + bearable) * self.recipe_compute_s[rows]
-        return np.asarray(is_free[:, None] & (np.arange(step_s.shape[1]) != recipe[:, None]))
+    def costs(self, pace: Reals, price: Reals, rows: slice) -> Reals:
+        sent = self.sent_bytes[rows]
+        round_s = queueing.round_time(
+            self.own_s[rows], self.hidden_s[rows], pace[rows, None] * sent
+        )
+        prices = (price / self.value)[rows, None]
+        cost = costs(self.log_rounds[rows], round_s, sent, prices) + self.charges[rows]
+        recipe, each = self.recipe[rows], np.arange(len(sent))
+        at_recipe = self.choice[rows] == recipe
+        cost[each, recipe] -= AS_WRITTEN * is_free(
+            round_s[each, recipe], self.recipe_compute_s[rows], at_recipe
+        )
+        return np.asarray(cost)

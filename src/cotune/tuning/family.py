@@ -1,115 +1,103 @@
-"""Jobs that learn together. A job without a family is a family of one."""
+"""Jobs that learn together: those that their owner names as one, or that share model and recipe."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
-from cotune.core.jobs import JobSpec
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.failures import Failure, suspicion
-from cotune.tuning.learner import MAX_ROWS, Learner, most_telling
-from cotune.tuning.trace import Trace
+from cotune.tuning.fit import Fit, History
+from cotune.tuning.stalls import lowest_falling
+from cotune.tuning.timing import Timing
+from cotune.tuning.trace import MOST_BLOCKS, Trace
 
-_MAX_FAILURES = 24
-# A refit is due when the members have, on average, advanced this far in phase.
-_REFIT_PHASE = 0.12
+# A fit takes time as the cube of its blocks, so it takes the most telling jobs' and no more.
+MOST_FITTED = 6 * MOST_BLOCKS
+_KEPT_TRACES, _KEPT_FAILURES = 3, 32
 
 
 class Heritage(Struct, array_like=True):
-    """What a family keeps of jobs that have ended."""
+    """What a family keeps for its later jobs."""
 
-    traces: list[Trace] = []
+    # Of jobs that have ended, each with its recipe.
+    traces: list[tuple[str, Trace]] = []
     failures: list[Failure] = []
+    # The furthest that each knob has been through a whole trial.
+    tried: list[float] = []
+    # By recipe.
+    timings: dict[str, Timing] = {}
 
 
 class Family:
     def __init__(self, heritage: Heritage | None = None) -> None:
         self.heritage = heritage or Heritage()
-        self.traces: dict[str, Trace] = {}
-        self.failures = list(self.heritage.failures)
-        self.target: float | None = None
-        self._settings = {block.setting for t in self.heritage.traces for block in t.blocks}
-        self._settings |= {failure.setting for failure in self.failures}
-        self._own_codecs = False
-        self._learner: Learner | None = None
-        self._suspicion: Reals = np.zeros(0)
-        # Which settings some member has trained under for a while.
-        self.tried: set[Setting] = set()
-        # Phase that members have advanced since the last fit; infinite if a refit cannot wait.
-        self.news = 0.0
-        # Members look again when these rise: in good time after a fit, at once after an alarm.
+        self.histories: dict[str, History] = {}
+        self.fit: Fit | None = None
+        # These count, so that a job can tell whether it has missed any.
         self.fits = self.alarms = 0
-        # True from when history is loaded until it has been fitted.
-        self.is_unfitted = bool(self.heritage.traces)
+        # Blocks begun since the last fit; infinite when a trial has ended.
+        self.news = 0.0
+        self._suspicions: dict[tuple[Setting, ...], Reals] = {}
 
-    @property
-    def learner(self) -> Learner:
-        if self._learner is None:
-            self._learner = Learner(self._settings, self._own_codecs)
-            self._suspicion = suspicion(self._learner.grid, self.failures, self._all_traces())
-        return self._learner
+    def join(self, job: str, recipe: str, trace: Trace) -> None:
+        self.histories[job] = History(recipe, trace)
+        if trace.blocks or (self.heritage.traces and not self.fit):
+            self.news = math.inf
+
+    def leave(self, job: str) -> None:
+        recipe, trace = self.histories.pop(job)
+        if trace.blocks:
+            kept = [*self.heritage.traces, (recipe, trace)]
+            self.heritage.traces = sorted(kept, key=lambda each: _worth(each[1]))[-_KEPT_TRACES:]
+
+    def blame(self, failure: Failure) -> None:
+        if failure not in self.heritage.failures:
+            self.heritage.failures = [*self.heritage.failures, failure][-_KEPT_FAILURES:]
+            self.alarms += 1
+            self._suspicions.clear()
+
+    def note_tried(self, setting: Setting) -> None:
+        reach = knobs([setting])[0]
+        self.heritage.tried = np.maximum(reach, self.heritage.tried or reach).tolist()
+        self.news = math.inf
 
     @property
     def urgency(self) -> float:
-        """At 1 or more, a refit is due."""
-        if self.is_unfitted:
-            return math.inf
-        return self.news / (_REFIT_PHASE * math.pow(len(self.traces) or 1, 0.75))
+        """At 1 or more, a new fit is due."""
+        return self.news / max(2, len(self.histories))
 
-    def suspicion_of(self, settings: Collection[Setting]) -> Reals:
-        """The chance that each would fail."""
-        if not self.failures:
-            return np.zeros(len(settings))
-        indices = self.learner.grid.indices(settings)
-        return self._suspicion[indices]
+    def refit(self) -> int:
+        """Returns the blocks that it took."""
+        self.news, self.fits = 0.0, self.fits + 1
+        self._suspicions.clear()
+        chosen, blocks = [], 0
+        for history in sorted(self.all_histories(), key=lambda each: -_worth(each.trace)):
+            if history.trace.blocks and blocks + len(history.trace.blocks) <= MOST_FITTED:
+                chosen.append(history)
+                blocks += len(history.trace.blocks)
+        if sum(block.loss.count > 0 for each in chosen for block in each.trace.blocks) > 2:
+            self.fit = Fit(chosen, self.fit)
+        return blocks
 
-    def join(self, spec: JobSpec, trace: Trace) -> None:
-        self.traces[spec.name] = trace
-        self._own_codecs = spec.own_codecs
-        if self.target is None:
-            self.target = spec.target_loss
-        settings = {*spec.offered, *(block.setting for block in trace.blocks)}
-        if not settings <= self._settings:
-            self._settings |= settings
-            self._learner = None
-            self.is_unfitted = self.is_unfitted or self.fits > 0
-        self.is_unfitted = self.is_unfitted or bool(trace.blocks)
+    def suspicion_of(self, grid: Grid) -> Reals:
+        if not self.heritage.failures:
+            return np.zeros(len(grid))
+        if grid.settings not in self._suspicions:
+            healthy: dict[Setting, float] = {}
+            for history in self.all_histories():
+                for setting, loss in lowest_falling(history.trace).items():
+                    healthy[setting] = min(loss, healthy.get(setting, loss))
+            self._suspicions[grid.settings] = suspicion(grid, self.heritage.failures, healthy)
+        return self._suspicions[grid.settings]
 
-    def leave(self, job: str) -> None:
-        traces = [*self.heritage.traces, self.traces.pop(job)]
-        self.heritage = Heritage(most_telling(traces, MAX_ROWS * 2 // 3), list(self.failures))
+    def all_histories(self) -> Iterable[History]:
+        return [*self.histories.values(), *(History(*each) for each in self.heritage.traces)]
 
-    def blame(self, failure: Failure) -> None:
-        """Keep one failure of each kind for each setting, with the least doubt of any witness."""
-        others = []
-        for other in self.failures:
-            if (other.setting, other.kind) != (failure.setting, failure.kind):
-                others.append(other)
-            elif other.job != failure.job:
-                failure = replace(failure, doubt=min(failure.doubt, other.doubt))
-        self.failures = [*others, failure][-_MAX_FAILURES:]
-        if failure.setting not in self._settings:
-            self._settings.add(failure.setting)
-            self._learner = None
-        self._suspicion = suspicion(self.learner.grid, self.failures, self._all_traces())
-        self.alarms += 1
 
-    def refit(self, learning: bool) -> int:
-        """Returns the number of blocks that it took in. Without `learning`, the prior stands."""
-        traces, learner = self._all_traces(), self.learner
-        if learning:
-            learner.fit(traces, self.target)
-        if self.failures:
-            self._suspicion = suspicion(learner.grid, self.failures, traces)
-        self.tried = {block.setting for trace in traces for block in trace.blocks[:-2]}
-        self.fits += 1
-        self.alarms += self.is_unfitted
-        self.news, self.is_unfitted = 0.0, False
-        return min(MAX_ROWS, sum(len(trace.blocks) for trace in traces))
-
-    def _all_traces(self) -> list[Trace]:
-        return [*self.heritage.traces, *self.traces.values()]
+def _worth(trace: Trace) -> float:
+    """A trace tells more the further it goes, and the more settings it has lately been through."""
+    recent = {block.setting for block in trace.blocks[-MOST_BLOCKS // 3 :]}
+    return math.log1p(trace.progress) + len(recent) / 2

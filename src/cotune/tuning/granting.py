@@ -1,14 +1,18 @@
-"""Turns a plan into decisions: each job's setting with its grant."""
+"""Turns a plan into decisions: each job's setting with its grant.
 
-from collections.abc import Iterator, Mapping
+Ceilings stay open, as senders yield by themselves. Priority follows Smith's rule: the job whose
+waiting costs most for each byte goes first.
+"""
+
+import math
+from collections.abc import Container, Iterator, Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from cotune.core.configuration import Grant, Reason
 from cotune.core.jobs import FleetSpec, JobSpec
-from cotune.tuning import priorities
-from cotune.tuning.belief import Belief
+from cotune.tuning.arrays import Reals
 from cotune.tuning.damping import MoveBudget
 from cotune.tuning.grants import EqualGrants, is_stale
 from cotune.tuning.planner import Planner
@@ -16,43 +20,53 @@ from cotune.tuning.policy import Decision, JobView
 
 # New versions in one pass that change only a grant. The rest wait for the next.
 _MOST_REGRANTS = 32
+# Real senders were measured to hold ratios of priority up to about the square of this.
+_HIGHEST = 16.0
+_GOLDEN = (math.sqrt(5) - 1) / 2
 
 
 class Granter:
-    """Holds for one set of jobs; make another when a job arrives or leaves."""
+    def __init__(self, fleet: FleetSpec, ranked: bool) -> None:
+        self._ranked, self._openings = ranked, -1
+        self.shares = EqualGrants(fleet, ())
 
-    def __init__(self, fleet: FleetSpec, beliefs: Mapping[str, Belief], ranked: bool) -> None:
-        self._beliefs = beliefs
-        self._ranked = ranked
-        self._shares = EqualGrants(fleet, (belief.spec for belief in beliefs.values()))
-
-    def opening(self, spec: JobSpec) -> Grant:
-        return self._shares.of(spec)
+    def opening(self, spec: JobSpec, is_guess: bool) -> Grant:
+        """A job's first, exact steps are its heaviest by far, so they go last, and in turns."""
+        self._openings += is_guess
+        place = self._openings * _GOLDEN % 1 if is_guess and self._ranked else 0.0
+        return replace(self.shares.of(spec), priority=_HIGHEST**-place)
 
     def decisions(
-        self, planner: Planner, jobs: Mapping[str, JobView], moves: Mapping[str, Reason]
+        self,
+        planner: Planner,
+        jobs: Mapping[str, JobView],
+        moves: Mapping[str, Reason],
+        held_back: Container[str],
     ) -> Iterator[Decision]:
         board, regrants = planner.board, 0
-        ranks = np.ones(len(board.seats))
-        if self._ranked:
-            ranks = priorities.priorities(board.value, board.chosen(board.sent_bytes))
+        ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked)
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
-            view, belief = jobs.get(seat.name), self._beliefs[seat.name]
-            # A version that is pending when a job diverges carries its setting into the restart.
-            if not view or not view.changeable or belief.memory.first_skipped:
+            view = jobs.get(seat.name)
+            if not view or not view.changeable or seat.name in held_back:
                 continue
-            held, trial = view.current, belief.memory.trial
-            setting = view.pinned or board.setting(row)
-            grant, reason = held.grant, moves.get(seat.name)
-            risky = trial is not None and trial.is_risky and trial.setting == setting
-            if reason is None and held.risky and not risky:
-                reason = Reason("kept", f"{held.setting} has done no harm on trial")
+            grant, reason = view.current.grant, moves.get(seat.name)
             if view.spec.mode != "observe" and (reason or regrants < _MOST_REGRANTS):
-                grant = _regrant(planner.budget, row, grant, self._shares.of(view.spec), priority)
-            if reason is None and grant is not held.grant:
-                reason, regrants = _explain(held.grant, grant), regrants + 1
+                grant = _regrant(planner.budget, row, grant, self.shares.of(view.spec), priority)
+            if reason is None and grant is not view.current.grant:
+                reason, regrants = _explain(view.current.grant, grant), regrants + 1
             if reason:
-                yield Decision(seat.name, setting, grant, reason, risky)
+                setting = view.pinned or board.setting(row)
+                yield Decision(seat.name, setting, grant, reason, warrant="evidence")
+
+
+def priorities(value: Reals, sent_bytes: Reals) -> Reals:
+    """Senders share in proportion to priority, so a spread of them comes nearer to an order."""
+    sends = sent_bytes > 0
+    if not sends.any():
+        return np.ones(len(value))
+    index = np.log(value / np.where(sends, sent_bytes, 1.0))
+    place = (index - index[sends].mean()) / max(1.5 * index[sends].std(), 1.0)
+    return np.where(sends, _HIGHEST ** np.clip(place, -1.0, 1.0), 1.0)
 
 
 def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: float) -> Grant:
@@ -62,8 +76,8 @@ def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: fl
         is_raise = due.ceiling > held.ceiling or due.floor > held.floor
         if not is_raise or budget.take(row, False, True):
             grant = replace(due, priority=held.priority)
-    rises = priority > held.priority
-    if priorities.is_outdated(held.priority, priority) and budget.take(row, not rises, rises):
+    change = math.log(priority / held.priority, _HIGHEST)
+    if abs(change) > 0.4 and budget.take(row, change < 0, change > 0):
         grant = replace(grant, priority=priority)
     return grant
 

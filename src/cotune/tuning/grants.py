@@ -23,6 +23,14 @@ class EqualGrants:
         self._jobs_on = Counter(pod for spec in specs for pod in spec.pod_sizes)
         self._by_pods: dict[tuple[int, ...], Grant] = {}
 
+    def add(self, spec: JobSpec) -> None:
+        self._jobs_on.update(spec.pod_sizes.keys())
+        self._by_pods.clear()
+
+    def remove(self, spec: JobSpec) -> None:
+        self._jobs_on.subtract(spec.pod_sizes.keys())
+        self._by_pods.clear()
+
     def of(self, spec: JobSpec) -> Grant:
         pods = tuple(spec.pod_sizes)
         if pods not in self._by_pods:

@@ -2,26 +2,31 @@
 
 from typing import NamedTuple
 
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Mask, Reals
 
 
 class Outlook(NamedTuple):
     """Arrays have a value for each offered setting, in the order of the job's grid."""
 
-    # Steps for a unit of progress, with an allowance for the risk of failure.
-    log_steps: Reals
+    # The logarithm of the rounds that a unit of progress is expected to take.
+    log_rounds: Reals
     # The standard deviation of that, less its value at the job's present setting.
     doubt: Reals
-    # A step's time apart from crossing the spine, and how much of the crossing runs beside that.
+    # Added to it for doubt, for the chance of a failure, and for leaving the owner's recipe.
+    reluctance: Reals
+    # A round's time apart from crossing the spine, and how much of the crossing runs beside that.
     own_s: Reals
-    hidden_s: float
-    # Over each of the job's links, in one step.
+    hidden_s: Reals
+    # Over each of the job's links, in one round.
     sent_bytes: Reals
+    # The owner's own setting, and the time of a round's compute there.
+    recipe: int
+    recipe_compute_s: float
     # Above 0 for a setting that is ruled out, and higher the more firmly.
     ruled_out: Reals
-    # Lost on leaving the present rung.
-    leaving_steps: float
+    # Can hurt, and goes beyond anything that the family has been through a trial of.
+    unproven: Mask
+    # The most progress that may be made there, lest the harm show in the final loss.
+    longest_stay: Reals
     progress: float
     progress_left: float
-    # A step's compute at the owner's own setting.
-    recipe_compute_s: float

@@ -47,6 +47,13 @@ class Assessment(Struct, frozen=True):
     # Predicted time to the target over that of the preferred setting; None if it is not known.
     relative_time: float | None
     ruled_out: Reason | None = None
+    # Predicted for the links as they are now: a round's time, and that of the rest of the run.
+    round_s: float | None = None
+    left_s: float | None = None
+    # The batches that it needs, over those of the owner's own setting: expected, and at worst.
+    batches: tuple[float, float] | None = None
+    # What that rests on.
+    evidence: str = ""
 
 
 class Policy(Protocol):

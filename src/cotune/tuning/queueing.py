@@ -39,12 +39,12 @@ class Congestion(NamedTuple):
     pace: Reals
     # For each job: the cost to the others of each byte a second that it sends.
     price: Reals
-    step_s: Reals
+    round_s: Reals
     # Jobs by links: how far each link is what the job waits for. Rows sum to 1, or to 0.
     blame: Reals
 
 
-def step_time(own_s: Reals, hidden_s: Reals, crossing_s: Reals) -> Reals:
+def round_time(own_s: Reals, hidden_s: Reals, crossing_s: Reals) -> Reals:
     """Waits vary from step to step, which rounds the corner where a crossing stops being hidden."""
     return np.asarray(own_s + np.sqrt(np.hypot(hidden_s * hidden_s, crossing_s * crossing_s)))
 
@@ -60,11 +60,11 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
         paces *= np.sqrt(np.sqrt(np.sqrt(yielding)))
         pace = paces.max(axis=1, initial=0.0)
         crossing_s = pace * demand.sent_bytes
-        step_s = step_time(demand.own_s, demand.hidden_s, crossing_s)
-        updated = paces * (demand.sent_bytes / step_s)[:, None]
+        round_s = round_time(demand.own_s, demand.hidden_s, crossing_s)
+        updated = paces * (demand.sent_bytes / round_s)[:, None]
         blame = _eighth_power(paces / (pace[:, None] + _TINY))
         # The share by which a step slows, for each share by which its crossing does.
-        exposed = (crossing_s / (step_s - demand.own_s + _TINY)) ** 3 * crossing_s / step_s
+        exposed = (crossing_s / (round_s - demand.own_s + _TINY)) ** 3 * crossing_s / round_s
         # How a job's share grows with the other jobs' shares, and then with the link's total.
         growth = updated / stretch * yielding * (1 - blame * exposed[:, None])
         follows = growth / (1 + growth)
@@ -79,7 +79,7 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
     harm = blame * yielding * (demand.value * exposed)[:, None] * (1 - follows) / stretch
     # A job's own part is left out of each sum: it weighs its own waiting directly.
     link_price = (harm.sum(axis=0) - harm) / (give + follows)
-    return Congestion(shares, pace, (link_price * paces).sum(axis=1), step_s, blame)
+    return Congestion(shares, pace, (link_price * paces).sum(axis=1), round_s, blame)
 
 
 def _eighth_power(values: Reals) -> Reals:

@@ -1,18 +1,17 @@
 """The model-based search: `joint`, and with levers taken away, its rivals."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
-from cotune.core.configuration import Reason, Setting, Warrant
+from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
-from cotune.tuning.arrays import Mask, Reals
+from cotune.tuning.arrays import Reals
+from cotune.tuning.assessing import assess
 from cotune.tuning.belief import Belief
-from cotune.tuning.board import RULED_OUT, Board, Seat
-from cotune.tuning.damping import is_dwelling
+from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, is_free, round_times
 from cotune.tuning.granting import Granter
 from cotune.tuning.grants import spine_pods
 from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
@@ -21,43 +20,44 @@ from cotune.tuning.network import Network, Traffic
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
-from cotune.tuning.trials import begin_trials, continue_trials
+from cotune.tuning.trials import TRYING_SHARE, best_trial, shortest_trial
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
-_MOST_OUTLOOKS = 18
+_MOST_OUTLOOKS = 24
 
 
 class SearchPolicy:
     def __init__(self, fleet: FleetSpec, levers: Levers) -> None:
-        self._fleet = fleet
-        self._levers = levers
+        self._fleet, self._levers = fleet, levers
         self._knowledge = Knowledge(levers)
         self._beliefs = self._knowledge.beliefs
         self._network = Network(fleet)
-        self._board = Board(self._network.pods)
+        self._granter = Granter(fleet, levers.priority)
+        self._seats: dict[str, Seat] = {}
         # Jobs that have restarted since the last pass.
         self._restarted: set[str] = set()
-        # Both hold only until a job arrives or leaves.
-        self._granter: Granter | None = None
         self._planner: Planner | None = None
+        self._is_reseated = False
 
     def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self.retire(now, spec.name)
-        grid = self._knowledge.admit(spec, memory).grid
-        self._board.add(
-            Seat(spec.name, grid, self._levers.off_limits(grid, spec)), spine_pods(spec)
-        )
-        self._board.recipe[-1] = grid.index.get(spec.default, 0)
-        self._granter = self._planner = None
+        belief = self._knowledge.admit(spec, memory)
+        uses = np.isin(self._network.pods, spine_pods(spec)).astype(float)
+        off_limits = self._levers.off_limits(belief.grid)
+        seat = Seat(spec.name, belief.grid, uses, off_limits, self._outlook(belief))
+        self._seats[spec.name], self._is_reseated = seat, True
+        self._granter.shares.add(spec)
 
     def retire(self, now: float, job: str) -> None:
         if job in self._beliefs:
+            self._granter.shares.remove(self._beliefs[job].spec)
             self._knowledge.retire(job)
-            self._board.remove(job)
-            self._granter = self._planner = None
+            del self._seats[job]
+            self._is_reseated = True
 
     def observe_step(self, now: float, measurement: Measurement) -> None:
-        self._knowledge.observe(measurement)
+        if belief := self._beliefs.get(measurement.job):
+            belief.observe(measurement)
 
     def observe_link(self, now: float, sample: LinkSample) -> None:
         self._network.observe_sample(now, sample)
@@ -66,48 +66,41 @@ class SearchPolicy:
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
         belief, view = self._beliefs[job], jobs.get(job)
-        failure = self._knowledge.restart(job, cause, step, view.current.setting if view else None)
-        self._follow(jobs)
+        failure = belief.restart(cause, step, view.current.setting if view else None)
         if view:
             self._restarted.add(job)
+        self._seats[job].outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view) or self._opening(now, belief)
-        reason = Reason("opening", f"{setting} is the best guess for the first steps")
-        if setting == belief.spec.default:
-            reason = Reason("opening", f"{setting} is the owner's own setting")
+        why = "its owner's recipe" if setting == belief.spec.default else "best by what is known"
+        reason = Reason("opening", f"{setting} is {why}")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
-        grant, warrant = self._grants().opening(belief.spec), self._warrant(belief)
-        return Decision(job, setting, grant, reason, warrant=warrant)
+        grant = self._granter.opening(belief.spec, is_guess=not belief.timing.is_measured)
+        return Decision(job, setting, grant, reason, warrant="evidence")
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
         if not self._beliefs:
             return []
         self._knowledge.learn()
-        renewed = self._renew_outlooks()
-        self._follow(jobs)
-        planner = self._planner = self._survey(now)
-        planner.budget.reserve(self._restarting())
-        self._restarted.clear()
-        board, beliefs = self._board, self._beliefs
-        tunable = {
-            name: beliefs[name]
-            for name, view in jobs.items()
-            if name in beliefs and view.changeable and not _forced(view.spec, view)
-            if beliefs[name].is_ready
-        }
-        moves = dict(continue_trials(planner, tunable.values()))
-        free = [
-            seat.name in tunable and not beliefs[seat.name].memory.trial for seat in board.seats
-        ]
-        news_at = self._network.news_at(board.uses)
-        for move in planner.improve(now, np.array(free), news_at):
-            moves[board.seats[move.row].name] = self._explain(move)
-        if self._levers.trials:
-            calm = ~is_dwelling(now, news_at)
-            idle = [n for n in renewed if n in tunable and n not in moves and calm[board.row[n]]]
-            moves.update(begin_trials(planner, self._knowledge, idle))
-        decisions = self._grants().decisions(planner, jobs, moves)
-        return [replace(each, warrant=self._levers.warrant) for each in decisions]
+        board = self._board()
+        renewed = self._renew_outlooks(board)
+        self._follow(board, jobs)
+        planner = self._planner = self._survey(now, board)
+        tunable = {name for name, view in jobs.items() if self._is_tunable(name, view)}
+        moves = dict(self._continue_trials(planner, tunable))
+        free = [s.name in tunable and not self._beliefs[s.name].memory.trial for s in board.seats]
+        for move in planner.improve(now, np.array(free), self._network.news_at(board.uses)):
+            seat, index = board.seats[move.row], board.choice[move.row]
+            moves[seat.name] = self._explain(board, move)
+            if seat.outlook.unproven[index]:
+                self._beliefs[seat.name].memory.trial = shortest_trial(
+                    seat.grid, seat.outlook, index
+                )
+        idle = [name for name in renewed if name in tunable and name not in moves]
+        moves.update(self._begin_trials(planner, idle))
+        # A version that is pending when a job diverges carries its setting into the restart.
+        diverging = {name for name, each in self._beliefs.items() if each.memory.first_skipped}
+        return list(self._granter.decisions(planner, jobs, moves, diverging))
 
     def job_memory(self, job: str) -> bytes:
         return encode(self._beliefs[job].memory)
@@ -121,92 +114,140 @@ class SearchPolicy:
             self._network.restore(shared.links)
 
     def assess(self, job: str) -> Sequence[Assessment]:
-        if job not in self._beliefs or self._planner is None:
+        if job not in self._beliefs or self._planner is None or job not in self._planner.board.row:
             return []
-        belief, costs = self._beliefs[job], self._planner.costs(self._board.row[job])
-        objections, extra = dict(belief.hazards.objections()), (costs - costs.min()).tolist()
-        return [
-            Assessment(each, math.exp(cost) if cost < RULED_OUT / 2 else None, objections.get(each))
-            for cost, each in sorted(zip(extra, belief.grid.settings, strict=True))
-        ]
+        return assess(self._beliefs[job], self._planner)
 
     def _capacity(self, now: float) -> Reals:
         return self._network.capacity(now)
 
     def _outlook(self, belief: Belief) -> Outlook:
-        return belief.outlook(self._knowledge.micro_batch_s(belief))
+        return belief.outlook()
+
+    def _board(self) -> Board:
+        before = self._planner.board if self._planner else None
+        if before is None or self._is_reseated:
+            self._is_reseated = False
+            return Board(list(self._seats.values()), before)
+        return before
+
+    def _terms(self, now: float, seat: Seat) -> tuple[float, float]:
+        """What a byte takes to cross for a job, and the price of a byte a second."""
+        alone = float((seat.uses / self._capacity(now)).max(initial=0.0))
+        if self._planner:
+            board, congestion = self._planner.board, self._planner.congestion
+            if (alike := (board.uses == seat.uses).all(axis=1)).any():
+                price = (congestion.price / board.value)[alike].mean() * self._levers.prices
+                return max(alone, float(congestion.pace[alike].mean())), float(price)
+        return alone, 0.0
 
     def _opening(self, now: float, belief: Belief) -> Setting:
-        board, row = self._board, self._board.row[belief.spec.name]
-        board.update(row, self._outlook(belief))
-        costs = Planner(board, self._capacity(now), self._levers.prices).costs(row)
-        is_new = not (belief.memory.timing.step_s.count or self._levers.warrant)
-        recipe = board.recipe[row]
-        board.choice[row] = recipe if is_new and costs[recipe] < RULED_OUT / 4 else costs.argmin()
-        return board.setting(row)
+        """The owner's recipe or the nearest allowed, unless the job or a relative has been run."""
+        if belief.timing.is_measured:
+            return self._best_opening(now, belief)
+        seat = self._seats[belief.spec.name]
+        distance = np.abs(seat.grid.knobs - seat.grid.knobs[belief.default]).sum(axis=1)
+        return seat.first_choice(distance)
 
-    def _warrant(self, belief: Belief) -> Warrant | None:
-        """For opening at another setting than the owner's, though only at a harmless one."""
-        board, row = self._board, self._board.row[belief.spec.name]
-        if board.seats[row].off_limits[board.recipe[row]]:
-            return "rival"
-        failed = belief.hazards.ruled_out()[board.recipe[row]]
-        return "evidence" if failed else self._levers.warrant
+    def _best_opening(self, now: float, belief: Belief) -> Setting:
+        seat = self._seats[belief.spec.name]
+        outlook, (pace, price) = seat.outlook, self._terms(now, seat)
+        round_s = round_times(outlook, pace)
+        if is_free(round_s[outlook.recipe], outlook.recipe_compute_s, is_at_recipe=True):
+            round_s[outlook.recipe] *= math.exp(-AS_WRITTEN)
+        return seat.first_choice(costs(outlook.log_rounds, round_s, outlook.sent_bytes, price))
 
-    def _restarting(self) -> Mask:
-        """For each job, whether it has just restarted, or is diverging and soon will."""
-        diverging = {name for name, each in self._beliefs.items() if each.memory.first_skipped}
-        names = self._restarted | diverging
-        return np.array([seat.name in names for seat in self._board.seats])
+    def _is_tunable(self, name: str, view: JobView) -> bool:
+        belief = self._beliefs.get(name)
+        if not belief or not view.changeable or _forced(view.spec, view):
+            return False
+        is_informed = belief.staleness < math.inf and belief.timing.is_measured
+        return is_informed and not belief.memory.first_skipped
 
-    def _renew_outlooks(self) -> list[str]:
+    def _renew_outlooks(self, board: Board) -> list[str]:
         """Of the jobs with most news. Returns their names."""
         news = [(belief.staleness, name) for name, belief in self._beliefs.items()]
         stale = sorted((each for each in news if each[0] >= 1), reverse=True)
         renewed = [name for _, name in stale[:_MOST_OUTLOOKS]]
-        # Prices would be too low without every job's demand.
-        renewed += [s.name for s in self._board.seats if not s.outlook and s.name not in renewed]
         for name in renewed:
-            self._board.update(self._board.row[name], self._outlook(self._beliefs[name]))
+            self._seats[name].outlook = self._outlook(self._beliefs[name])
+            board.update(board.row[name])
         return renewed
 
-    def _follow(self, jobs: Mapping[str, JobView]) -> None:
+    def _follow(self, board: Board, jobs: Mapping[str, JobView]) -> None:
         """Put on the board what each job has really been given."""
-        board, honoured = self._board, self._network.floors_honoured
         for row, seat in enumerate(board.seats):
+            board.choice[row] = self._beliefs[seat.name].default
             if view := jobs.get(seat.name):
                 given = view.pending or view.current
                 board.choice[row] = seat.grid.index.get(given.setting, 0)
-                board.largest_batch[row] = view.largest_accumulation
                 board.ceiling[row] = given.grant.ceiling
-                board.floor[row] = given.grant.floor * honoured
+                board.floor[row] = given.grant.floor * self._network.floors_honoured
+                if view.largest_accumulation < math.inf:
+                    too_large = np.flatnonzero(seat.grid.accumulation > view.largest_accumulation)
+                    board.charges[row, too_large] = RULED_OUT**2
 
-    def _survey(self, now: float) -> Planner:
+    def _survey(self, now: float, board: Board) -> Planner:
         """Begin a pass: find the equilibrium, hold it against the measurements, value each job."""
-        board = self._board
-        planner = Planner(board, self._capacity(now), self._levers.prices)
-        rows = [
-            (belief.spec.weight, belief.memory.trained_s, *belief.memory.timing.traffic)
-            for belief in (self._beliefs[seat.name] for seat in board.seats)
+        beliefs = [self._beliefs[seat.name] for seat in board.seats]
+        restarting = [
+            b.spec.name in self._restarted or bool(b.memory.first_skipped) for b in beliefs
         ]
+        self._restarted.clear()
+        planner = Planner(board, self._capacity(now), self._levers.prices, np.array(restarting))
+        rows = [(b.spec.weight, b.memory.trained_s, *b.memory.timing.traffic) for b in beliefs]
         weights, trained_s, share, rate = np.array(rows).T
         traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
         return planner
 
-    def _explain(self, move: Move) -> Reason:
-        belief, new = self._beliefs[self._board.seats[move.row].name], self._board.setting(move.row)
-        if objection := dict(belief.hazards.objections()).get(move.old):
+    def _continue_trials(self, planner: Planner, jobs: set[str]) -> Iterator[tuple[str, Reason]]:
+        """A trial is proposed until it begins, and dropped once it is known to lose."""
+        for name, belief in self._beliefs.items():
+            if name in jobs and (trial := belief.memory.trial):
+                row, index = planner.board.row[name], belief.grid.index[trial.setting]
+                extra, outlook = planner.extra_costs(row), self._seats[name].outlook
+                best = int((extra + self._seats[name].lack_of_evidence()).argmin())
+                if extra[index] - extra[best] > 3 * max(outlook.doubt[[index, best]]) + 0.1:
+                    belief.memory.trial = None
+                elif index != planner.board.choice[row] and planner.move(row, index):
+                    yield name, _trying(trial.setting)
+
+    def _begin_trials(self, planner: Planner, jobs: list[str]) -> Iterator[tuple[str, Reason]]:
+        beliefs, board = self._beliefs, planner.board
+        trying = sum(belief.memory.trial is not None for belief in beliefs.values())
+        for name in jobs:
+            belief, row = beliefs[name], board.row[name]
+            relatives = [beliefs[each] for each in belief.family.histories if each != name]
+            trials = [each.memory.trial for each in relatives if each.memory.trial]
+            is_fresh = sum(b.rounds for b in belief.memory.trace.blocks[-1:]) < 2
+            if is_fresh or belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
+                continue
+            outlook, extra = self._seats[name].outlook, planner.extra_costs(row)
+            if trying > TRYING_SHARE * len(beliefs) or not self._levers.trials:
+                # What is only in doubt can wait, but not what looks better and needs evidence.
+                extra[extra > 0] = RULED_OUT
+            extra[board.choice[row]] = RULED_OUT
+            left = sum(self._seats[each.spec.name].outlook.progress_left for each in relatives)
+            trial = best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
+            if trial and planner.move(row, belief.grid.index[trial.setting]):
+                belief.memory.trial, trying = trial, trying + 1
+                yield name, _trying(trial.setting)
+
+    def _explain(self, board: Board, move: Move) -> Reason:
+        belief, new = self._beliefs[board.seats[move.row].name], board.setting(move.row)
+        if objection := dict(belief.objections()).get(move.old):
             return Reason(objection.code, f"{objection.text}; {new} is next best")
         if new == belief.spec.default and move.gain > 0.999:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
+        if move.gain <= 0:
+            return Reason("unproven", f"{move.old} is not shown to be harmless; {new} is next best")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
 
-    def _grants(self) -> Granter:
-        if self._granter is None:
-            self._granter = Granter(self._fleet, self._beliefs, self._levers.priority)
-        return self._granter
+
+def _trying(setting: Setting) -> Reason:
+    return Reason("trial", f"{setting} may be faster, and that is worth measuring")
 
 
 def _forced(spec: JobSpec, view: JobView | None) -> Setting | None:

@@ -1,105 +1,155 @@
-"""A job's training history in a bounded size: runs of steps at one setting, with their mean loss.
+"""A job's training history in a bounded size: runs of rounds at one setting, and what they showed.
 
-Progress is counted in uncompressed steps at the reference accumulation. Loss curves are close to
-straight in its logarithm, the *phase*, so that is the axis on which everything is fitted.
+Progress is counted in micro-batches a worker, as the owner's recipe would have needed them. Loss
+curves are close to straight in its logarithm, the *phase*, so that is the axis of every fit.
 """
 
 import math
+from itertools import accumulate
 
 from msgspec import Struct
 
 from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement
 
-# Added to progress before the logarithm, so that the first steps have a finite phase.
-PROGRESS_OFFSET = 3.0
-MAX_BLOCKS = 32
-# A block wider than this in phase would hide the curve's bend.
-_WIDEST_MERGE = 0.45
+# Bounds a job's memory to about 3 kB.
+MOST_BLOCKS = 32
+# A block ends when it has added this much phase.
+BLOCK_PHASE = 0.1
+# Gives the first step a finite phase.
+PROGRESS_OFFSET = 4.0
+# A loss or signal past this has blown up, and its square soon would overflow.
+LARGEST = 1e30
 
 
 def phase_of(progress: float) -> float:
     return math.log(progress + PROGRESS_OFFSET)
 
 
+class Mean(Struct, array_like=True):
+    """A running mean, which becomes a moving one after `memory` values."""
+
+    value: float = math.nan
+    count: float = 0
+
+    def add(self, value: float, memory: float = math.inf, count: float = 1) -> None:
+        if not self.count:
+            self.value, self.count = value, count
+        elif count:
+            self.count += count
+            self.value += (value - self.value) * count / min(self.count, memory)
+
+
 class Block(Struct, array_like=True):
-    """Consecutive steps at one setting."""
+    """Consecutive rounds at one setting."""
 
     setting: Setting
     last_step: int
-    steps: int
-    loss: float
-    # Steps that reported a loss; `loss` is their mean.
-    losses: int
-    # Logarithms of the signals, or NaN where there were none.
-    noise_scale: float
-    codec_error: float
-    # The newest estimate of the progress that these steps made together.
+    rounds: int
+    # The newest estimate of the progress that they made together.
     progress: float
+    loss: Mean
+    noise_scale: Mean
+    learning_rate: Mean
+    slowdown: Mean
+
+    @property
+    def batches(self) -> int:
+        return self.rounds * self.setting.batches
 
     def absorb(self, later: "Block") -> None:
-        share = later.steps / (self.steps + later.steps)
-        self.losses += later.losses
-        self.loss += (later.loss - self.loss) * later.losses / max(1, self.losses)
-        self.noise_scale = _blend(self.noise_scale, later.noise_scale, share)
-        self.codec_error = _blend(self.codec_error, later.codec_error, share)
         self.last_step = later.last_step
-        self.steps += later.steps
+        self.rounds += later.rounds
         self.progress += later.progress
+        for ours, theirs in zip(self.means, later.means, strict=True):
+            ours.add(theirs.value, count=theirs.count)
 
-
-def _blend(old: float, new: float, share: float) -> float:
-    if math.isnan(old) or math.isnan(new):
-        return new if math.isnan(old) else old
-    return old + (new - old) * share
+    @property
+    def means(self) -> tuple[Mean, ...]:
+        return self.loss, self.noise_scale, self.learning_rate, self.slowdown
 
 
 class Trace(Struct, array_like=True):
+    # The last may still be growing.
     blocks: list[Block] = []
     # Progress made before the first block that is still kept.
     origin: float = 0.0
-    # Variance of one step's reported loss at accumulation 1.
+    progress: float = 0.0
+    # Of the loss that one micro-batch a worker reports.
     loss_variance: float = 0.0
-    first_loss: float | None = None
+    highest_rate: float = 0.0
+    # By rung.
+    codec_errors: dict[float, Mean] = {}
 
-    @property
-    def progress(self) -> float:
-        return self.origin + sum(block.progress for block in self.blocks)
+    def add(self, step: Measurement, progress: float) -> bool:
+        """Take in a round that made about this much progress. Returns whether it began a block."""
+        blocks, signals = self.blocks, step.signals
+        last = blocks[-1] if blocks else None
+        if not self.progress:  # It may have been resumed from an export.
+            self.origin = self.progress = (step.step - 1.0) * step.setting.accumulation
+        is_new = (
+            last is None
+            or last.setting != step.setting
+            or (last.progress > BLOCK_PHASE * (self.progress + PROGRESS_OFFSET) and last.rounds > 1)
+        )
+        if is_new:
+            if len(blocks) >= MOST_BLOCKS:
+                self._shorten()
+            blocks.append(Block(step.setting, 0, 0, 0.0, Mean(), Mean(), Mean(), Mean()))
+        block = blocks[-1]
+        block.last_step = step.step
+        block.rounds += 1
+        block.progress += progress
+        self.progress += progress
+        values = signals.loss, signals.noise_scale, signals.learning_rate, signals.slowdown
+        for mean, value in zip(block.means, values, strict=True):
+            if value is not None and abs(value) < LARGEST:
+                mean.add(value)
+        if block.learning_rate.value > self.highest_rate:
+            self.highest_rate = block.learning_rate.value
+        return is_new
 
-    def append(self, block: Block) -> None:
-        self.blocks.append(block)
-        if self.first_loss is None and block.losses:
-            self.first_loss = block.loss
-        if len(self.blocks) > MAX_BLOCKS:
-            self._shorten()
+    def codec_error(self, bits: float) -> float:
+        return self.codec_errors[bits].value if bits in self.codec_errors else math.nan
 
-    def rewind(self, step: int) -> None:
-        """Forget what came after `step`, as the job has gone back to it."""
-        while self.blocks and self.blocks[-1].last_step > step:
-            block = self.blocks[-1]
-            kept = block.steps - (block.last_step - step)
+    def revise(self, progress: list[float]) -> None:
+        """Take new estimates for the first blocks."""
+        for block, made in zip(self.blocks, progress, strict=False):
+            block.progress = made
+        self.progress = self.origin + sum(block.progress for block in self.blocks)
+
+    def edges(self) -> list[float]:
+        """The phase at which each block begins, and then that at which the last ends."""
+        made = accumulate((block.progress for block in self.blocks), initial=self.origin)
+        return [phase_of(each) for each in made]
+
+    def rewind(self, step: int) -> int:
+        """Forget what came after `step`, as the job has gone back to it. Returns its batches."""
+        before = sum(block.batches for block in self.blocks)
+        while self.blocks and (block := self.blocks[-1]).last_step > step:
+            kept = block.rounds - (block.last_step - step)
             if kept <= 0:
                 self.blocks.pop()
                 continue
             # Its mean loss belongs to steps that are gone, but the kept steps' progress stands.
-            block.progress *= kept / block.steps
-            block.steps, block.last_step, block.losses = kept, step, 0
-        if not self.blocks and step == 0:
+            block.progress *= kept / block.rounds
+            block.rounds, block.last_step, block.loss = kept, step, Mean()
+        if step == 0:
             self.origin = 0.0
+        self.revise([])
+        return before - sum(block.batches for block in self.blocks)
 
     def _shorten(self) -> None:
         """Merge the pair that is narrowest for its age; failing that, drop the oldest block."""
-        edges, progress = [phase_of(self.origin)], self.origin
-        for block in self.blocks:
-            progress += block.progress
-            edges.append(phase_of(progress))
+        edges, blocks = self.edges(), self.blocks
         pairs = [
             (width / (edges[-1] - edges[index + 1] + width), index)
-            for index, block in enumerate(self.blocks[:-2])
-            if block.setting == self.blocks[index + 1].setting
-            and 0 < (width := edges[index + 2] - edges[index]) <= _WIDEST_MERGE
+            for index, block in enumerate(blocks[:-2])
+            if block.setting == blocks[index + 1].setting
+            and 0 < (width := edges[index + 2] - edges[index]) <= 5 * BLOCK_PHASE
         ]
         if pairs:
             _, index = min(pairs)
-            self.blocks[index].absorb(self.blocks.pop(index + 1))
+            blocks[index].absorb(blocks.pop(index + 1))
         else:
-            self.origin += self.blocks.pop(0).progress
+            self.origin += blocks.pop(0).progress

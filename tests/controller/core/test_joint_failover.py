@@ -6,6 +6,7 @@ from cotune.history.events import SettingFailed
 from cotune.history.results import results
 from cotune.lab.simulator import control_plane
 from cotune.lab.simulator.simulation import simulate
+from cotune.tuning.search import SearchPolicy
 from tests.controller.core.test_learning import ForgetfulController
 from tests.lab.scenario.samples import background, fault, sample
 
@@ -44,4 +45,6 @@ def test_a_setting_that_failed_is_not_entered_again(tmp_path, failure, outage_at
 @pytest.mark.parametrize("failure", ["diverged", "stalled"])
 def test_a_controller_that_loads_no_memory_is_caught(tmp_path, monkeypatch, failure):
     monkeypatch.setattr(control_plane, "Controller", ForgetfulController)
+    # The job's family, which is known by its recipe, would remember for it.
+    monkeypatch.setattr(SearchPolicy, "restore_shared", lambda *_: None)
     assert repeated_bad_trials(tmp_path, failure, 400) > 0

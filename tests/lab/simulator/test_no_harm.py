@@ -1,7 +1,9 @@
 """No harm by default, in the simulator. `play` also checks each history."""
 
+from statistics import median
+
 from cotune.core.configuration import Setting
-from tests.tuning.toy import play, settings_of
+from tests.tuning.toy import Model, play, settings_of
 
 RECIPE = Setting(32, 1)
 HEAVY = {"count": 3, "gradient": "20 GB"}
@@ -11,18 +13,19 @@ def used(jobs):
     return {setting for job in jobs.values() for setting in settings_of(job)}
 
 
-def test_jobs_start_from_their_recipe_and_go_below_4_bits_only_on_their_owners_word(tmp_path):
-    _, jobs = play(tmp_path, jobs=(HEAVY, HEAVY | {"min_bits": 1}), by_default=True)
-    for name, job in jobs.items():
-        settings = settings_of(job)
-        assert settings[0] == RECIPE
-        assert (min(each.bits for each in settings) >= 4) == name.startswith("a")
+def test_jobs_start_from_their_recipe_and_stay_below_4_bits_only_where_that_works(tmp_path):
+    for cost, is_left in (1, False), (12, True):
+        model = Model(cost=lambda bits, cost=cost: cost if bits < 4 else 1)
+        for job in play(tmp_path, model=model, jobs=(HEAVY,))[1].values():
+            settings = settings_of(job)
+            assert settings[0] == RECIPE
+            assert (median(each.bits for each in settings) >= 4) == is_left
 
 
 def test_a_job_trains_as_written_until_the_link_fills_and_again_once_it_is_idle(tmp_path):
     loads = ((0, 0.0), (40, 0.99), (80, 0.0))
     light = {"gradient": "20 MB", "compute": "500 ms"}
-    _, jobs = play(tmp_path, loads=loads, jobs=(light,), by_default=True)
+    _, jobs = play(tmp_path, loads=loads, jobs=(light,))
     strayed = [step.at for step in jobs["a"].steps if step.measurement.setting != RECIPE]
     assert 40 < strayed[0] < strayed[-1] < 110 < jobs["a"].ended
 
@@ -34,5 +37,5 @@ def test_a_job_in_one_pod_gets_no_codec_under_any_policy(tmp_path):
 
 
 def test_a_rival_is_not_held_to_the_promise(tmp_path):
-    _, jobs = play(tmp_path, "fixed:1:2", by_default=True)
+    _, jobs = play(tmp_path, "fixed:1:2")
     assert used(jobs) == {Setting(1, 2)}

@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec
 from cotune.lab.rivals.future import Future
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.belief import Belief
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
@@ -30,7 +31,7 @@ class _Recording:
         reaching = self.steps[np.isfinite(self.steps[:, -1])]
         self.progress: Reals = np.median(reaching, axis=0) if len(reaching) else np.zeros(_LEVELS)
 
-    def outlook(self, loss: float, timed: Outlook) -> Outlook:
+    def outlook(self, loss: float, grid: Grid, timed: Outlook) -> Outlook:
         progress = float(np.interp(-loss, -self.losses, self.progress))
         end = int(np.searchsorted(self.progress, _WINDOW[1] * progress + _LEAST_WINDOW))
         end = min(max(end, 1), _LEVELS - 1)
@@ -39,7 +40,11 @@ class _Recording:
         steps = np.where(fails, 1e3, self.steps[:, end] - np.nan_to_num(self.steps[:, start]))
         made = self.progress[end] - self.progress[start]
         return timed._replace(
-            log_steps=np.log((steps + 0.1) / (made + 0.1)),
+            log_rounds=np.log((steps + 0.1) / (made + 0.1) / grid.local_steps),
+            doubt=0 * timed.doubt,
+            reluctance=0 * timed.reluctance,
+            unproven=timed.unproven & False,
+            longest_stay=timed.longest_stay + np.inf,
             ruled_out=fails * 1.0,
             recipe_compute_s=0.0,
             progress=progress,
@@ -49,13 +54,17 @@ class _Recording:
 
 class OraclePolicy(SearchPolicy):
     def __init__(self, fleet: FleetSpec, future: Future) -> None:
-        super().__init__(fleet, Levers(learning=False, trials=False, warrant="evidence"))
+        super().__init__(fleet, Levers(learning=False, trials=False))
         self._future = future
         self._recordings: dict[str, _Recording] = {}
 
     def retire(self, now: float, job: str) -> None:
         super().retire(now, job)
         self._recordings.pop(job, None)
+
+    def _opening(self, now: float, belief: Belief) -> Setting:
+        """It makes no promise about harm, so it opens where a usual job would be best off."""
+        return self._best_opening(now, belief)
 
     def _capacity(self, now: float) -> Reals:
         start, end = (now + seconds for seconds in _LOAD_AHEAD_S)
@@ -66,4 +75,6 @@ class OraclePolicy(SearchPolicy):
         job = belief.spec.name
         if job not in self._recordings:
             self._recordings[job] = _Recording(self._future, belief)
-        return self._recordings[job].outlook(self._future.best_loss(job), super()._outlook(belief))
+        return self._recordings[job].outlook(
+            self._future.best_loss(job), belief.grid, super()._outlook(belief)
+        )

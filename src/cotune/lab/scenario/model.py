@@ -97,6 +97,7 @@ class ReplayJob(Job, frozen=True, kw_only=True, tag="replay"):
             pod_sizes=self.pod_sizes,
             target_loss=self.target_loss,
             family=self.family,
+            recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,
         )
 

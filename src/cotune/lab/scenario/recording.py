@@ -6,7 +6,8 @@ from functools import cached_property
 from itertools import accumulate
 from operator import neg
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
+from xxhash import xxh3_64_intdigest
 
 from cotune.core.configuration import Setting
 
@@ -64,6 +65,11 @@ class Run(Struct, frozen=True, dict=True):
 class Recording(Struct, frozen=True, dict=True):
     path: str
     runs: tuple[Run, ...]
+
+    @cached_property
+    def digest(self) -> int:
+        """Stands for the model and recipe, of which a real job reports a digest."""
+        return xxh3_64_intdigest(msgpack.encode(self.runs))
 
     @cached_property
     def by_setting(self) -> dict[Setting, Run]:
