@@ -67,6 +67,9 @@ class Measurement(Struct, frozen=True, array_like=True):
     attempts: int = 1
     # They add up to `step_s`.
     parts: Parts | None = None
+    # Given for a round that says little about its setting: the updates that it made, maybe none.
+    # Under local steps, such rounds open and close an epoch, and lead back to ordinary steps.
+    updates: int | None = None
 
     @property
     def is_spoiled(self) -> bool:

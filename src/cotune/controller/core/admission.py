@@ -98,7 +98,8 @@ def report_fault(job: str, report: Report) -> str | None:
 
 
 def _is_setting(setting: Setting) -> bool:
-    return _LEAST_BITS <= setting.bits <= 32 and 0 < setting.accumulation <= MAX_ACCUMULATION
+    counts = setting.accumulation, setting.local_steps
+    return _LEAST_BITS <= setting.bits <= 32 and 0 < min(counts) <= max(counts) <= MAX_ACCUMULATION
 
 
 def _is_plausible(m: Measurement) -> bool:

@@ -65,6 +65,13 @@ def _require_offered(job: Job, setting: Setting) -> None:
     if setting not in offered:
         bits = ", ".join(f"{bits:g}" for bits in sorted({each.bits for each in offered}))
         counts = ", ".join(map(str, sorted({each.accumulation for each in offered})))
+        local = [each for each in offered if each.local_steps > 1]
+        if setting.local_steps > 1 and local:
+            steps = ", ".join(map(str, sorted({each.local_steps for each in local})))
+            batches = ", ".join(map(str, sorted({each.accumulation for each in local})))
+            counts += f", and {steps} local steps at accumulation {batches}"
+        elif setting.local_steps > 1:
+            counts += ", and no local steps"
         raise InputError(
             f"job {job.name!r} does not offer {setting}; "
             f"it offers bits {bits} and accumulation {counts}"
