@@ -55,16 +55,18 @@ def loader(kind, rank, workers, size=4):
     )
 
 
-def epoch_order(kind, plan):
-    """The second epoch. Before each step of `plan`, the job restarts with its workers and batch."""
+def epoch_order(kind, plan, restarts=True):
+    """The second epoch. With `restarts`, each step of `plan` has its own workers and batch."""
     torch.manual_seed(0), random.seed(0)
     saved, taken, epoch, position = [], [], 0, 0
     for workers, size, accumulation in [(*plan[0][:2], SAMPLES), *plan, (*plan[-1][:2], SAMPLES)]:
-        ranks = [
-            Batches(loader(kind, r, workers, size), r, workers, None, None) for r in range(workers)
-        ]
-        for rank, batches in enumerate(ranks if saved else ()):
-            batches.load_state_dict(saved[rank if rank < len(saved) else 0])
+        if restarts or not saved:
+            ranks = [
+                Batches(loader(kind, r, workers, size), r, workers, None, None)
+                for r in range(workers)
+            ]
+            for rank, batches in enumerate(ranks if saved else ()):
+                batches.load_state_dict(saved[rank if rank < len(saved) else 0])
         offer = ranks[0].offer()
         for batches in ranks:
             batches.adopt(offer)
@@ -88,9 +90,12 @@ def epoch_order(kind, plan):
     accumulations=st.lists(st.integers(1, 4), min_size=1, max_size=4),
 )
 def test_each_sample_comes_once_in_one_order(kind, workers, accumulations):
-    second = epoch_order(kind, [(workers, 4, accumulation) for accumulation in accumulations])
-    assert sorted(second) == list(range(SAMPLES))
-    assert second == epoch_order(kind, [(workers, 4, SAMPLES)])
+    plan = [(workers, 4, accumulation) for accumulation in accumulations]
+    # The ranks here share one global generator, so each kind of run is compared with its own kind.
+    for restarts in True, False:
+        second = epoch_order(kind, plan, restarts)
+        assert sorted(second) == list(range(SAMPLES))
+        assert second == epoch_order(kind, [(workers, 4, SAMPLES)], restarts)
 
 
 @settings(max_examples=60)

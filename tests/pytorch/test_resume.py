@@ -139,6 +139,12 @@ def test_each_rank_gets_its_own_state_back_and_a_new_rank_the_lowest(tmp_path):
     assert Launcher(tmp_path, "ddp", 3).run(hold, 3, True, 2, None, (), folder) == [2, 4, 4]
 
 
+def test_an_export_by_rank_0_alone_resumes_on_every_rank(tmp_path):
+    folder, launcher = tmp_path / "export", Launcher(tmp_path, "ddp")
+    assert launcher.run(hold, 3, False, 1, folder, (0,)) == [1, 1]
+    assert launcher.run(hold, 3, False, 2, None, (), folder) == [2, 2]
+
+
 def test_large_state_is_saved_once_and_refused_if_it_differs_by_rank(issue_ticket, tmp_path):
     def resumed(by_rank):
         pair = Launcher(tmp_path, "cotune")
