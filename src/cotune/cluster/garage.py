@@ -1,12 +1,12 @@
 """How one Garage node is run, and its admin API."""
 
 import contextlib
-import json
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
 import aiohttp
+import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cotune.cluster.children import Child, running
@@ -20,32 +20,6 @@ from cotune.transport.hosts import EVERYWHERE, address_towards, listening_addres
 
 _ADMIN_SOCKET = "admin.sock"
 _ADMIN_TIMEOUT_S = 10.0
-_CONFIGURATION = """\
-metadata_dir = {metadata}
-data_dir = {data}
-replication_factor = 3
-consistency_mode = "consistent"
-# By default Garage never syncs, and with sqlite not even when asked.
-db_engine = "lmdb"
-metadata_fsync = true
-data_fsync = true
-block_size = {block_bytes}
-compression_level = "none"
-rpc_timeout_msec = 10000
-rpc_ping_timeout_msec = 2000
-rpc_bind_addr = "{listening}"
-rpc_public_addr = "{peers}"
-rpc_secret = "{rpc_secret}"
-
-[admin]
-# A socket's path has a short limit, hence the detour.
-api_bind_addr = "/proc/self/cwd/{admin_socket}"
-admin_token = "{admin_token}"
-metrics_require_token = true
-
-[s3_api]
-s3_region = "{region}"
-"""
 
 
 class GarageError(CotuneError):
@@ -116,19 +90,34 @@ async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIter
 
 def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
     disk, table = cluster.disk(Node("store", number)), cluster.file.stores[number]
-    text = _CONFIGURATION.format(
-        metadata=json.dumps(str(disk / "metadata"), ensure_ascii=False),
-        data=json.dumps(str(block_folder(cluster, number)), ensure_ascii=False),
-        listening=f"{listening_address(table.host)}:{table.peers.port}",
-        peers=peers_address(cluster, number),
-        rpc_secret=cluster.key("garage-rpc").hex(),
-        admin_socket=_ADMIN_SOCKET,
-        admin_token=cluster.key("garage-admin").hex(),
-        block_bytes=BLOCK_BYTES,
-        region=GARAGE_REGION,
+    host = listening_address(table.host)
+    s3 = {"api_bind_addr": f"{host}:{table.port}"} if serve_s3 else {}
+    return tomlkit.dumps(
+        {
+            "metadata_dir": str(disk / "metadata"),
+            "data_dir": str(block_folder(cluster, number)),
+            "replication_factor": 3,
+            "consistency_mode": "consistent",
+            # By default Garage never syncs, and with sqlite not even when asked.
+            "db_engine": "lmdb",
+            "metadata_fsync": True,
+            "data_fsync": True,
+            "block_size": BLOCK_BYTES,
+            "compression_level": "none",
+            "rpc_timeout_msec": 10_000,
+            "rpc_ping_timeout_msec": 2000,
+            "rpc_bind_addr": f"{host}:{table.peers.port}",
+            "rpc_public_addr": str(peers_address(cluster, number)),
+            "rpc_secret": cluster.key("garage-rpc").hex(),
+            "admin": {
+                # A socket's path has a short limit, hence the detour.
+                "api_bind_addr": f"/proc/self/cwd/{_ADMIN_SOCKET}",
+                "admin_token": cluster.key("garage-admin").hex(),
+                "metrics_require_token": True,
+            },
+            "s3_api": {"s3_region": GARAGE_REGION} | s3,
+        }
     )
-    s3_address = f"{listening_address(table.host)}:{table.port}"
-    return text + (f'api_bind_addr = "{s3_address}"\n' if serve_s3 else "")
 
 
 def _node_key(cluster: Cluster, number: int) -> Ed25519PrivateKey:

@@ -1,10 +1,11 @@
 """Writes uneven scenarios, each decided by its seed alone."""
 
-import json
 import random
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
+
+import tomlkit
 
 from cotune.lab.scenario.generator.recordings import TRAPS, Runs, log_uniform, made_up
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
@@ -68,17 +69,13 @@ def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
 
 def write_toml(path: Path, tables: Iterable[tuple[str, Table]]) -> None:
     """Each table comes with its heading, which is empty for the top level."""
-    path.write_text("\n".join(_toml(*table) for table in tables).lstrip())
-
-
-def _toml(heading: str, table: Table) -> str:
-    return f"{heading}\n" + "".join(f"{key} = {_value(value)}\n" for key, value in table.items())
-
-
-def _value(value: object) -> str:
-    if isinstance(value, dict):
-        return "{ " + ", ".join(f"{key} = {_value(item)}" for key, item in value.items()) + " }"
-    return json.dumps(value)
+    document: Table = {}
+    for heading, table in tables:
+        if heading.startswith("[["):
+            document.setdefault(heading.strip("[]"), []).append(table)
+        else:
+            document |= {heading.strip("[]"): table} if heading else table
+    path.write_text(tomlkit.dumps(document))
 
 
 def _model(draws: random.Random, kind: Kind, recordings: Sequence[Path], path: Path) -> Table:
