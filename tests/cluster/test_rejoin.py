@@ -2,13 +2,13 @@ import pytest
 
 from cotune.lab.explorer.rejoin_model import Budget, Disk, Model, Violation
 from cotune.storage import rejoin
-from cotune.storage.rejoin import Join, Phase, Position, Promise, Report, Seed, Stop, Wait
+from cotune.storage.rejoin import Halt, Join, Phase, Position, Promise, Seed, Standing, Wait
 
 SMALL = {"replicas": 3, "budget": Budget(1, 1, 1), "last_epoch": 6, "slow_readers": 0}
 
 
 def stopped(epoch, revision):
-    return Report(Phase.STOPPED, epoch, Position(1, revision))
+    return Standing(Phase.STOPPED, epoch, Position(1, revision))
 
 
 def test_no_interleaving_loses_a_saved_write_or_gets_stuck():
@@ -51,15 +51,15 @@ def test_an_override_starts_an_epoch_that_the_excused_replica_must_join():
     reports = [stopped(1, 5), stopped(1, 4), None]
     assert rejoin.decide(0, reports, None) == Wait("missing", (2,))
     assert rejoin.decide(0, reports, None, [2], lowest_epoch=1000) == Promise(1002, claim=True)
-    reports = [Report(Phase.SERVING, 1002), None, stopped(8, 99)]
+    reports = [Standing(Phase.SERVING, 1002), None, stopped(8, 99)]
     assert rejoin.decide(2, reports, None) == Join(1002, through=0)
 
 
 def test_a_stranded_member_stops_only_if_a_cold_restart_can_finish():
-    stranded = Report(Phase.STRANDED, 1)
+    stranded = Standing(Phase.STRANDED, 1)
     assert rejoin.decide(0, [stranded, stopped(1, 5), None], None) == Wait("nothing-to-do")
-    assert rejoin.decide(0, [stranded, stopped(1, 5), stranded], None) == Stop()
+    assert rejoin.decide(0, [stranded, stopped(1, 5), stranded], None) == Halt()
 
 
 def test_empty_disks_never_start_an_empty_ledger():
-    assert rejoin.decide(0, [Report(Phase.STOPPED, 0)] * 3, None) == Wait("empty")
+    assert rejoin.decide(0, [Standing(Phase.STOPPED, 0)] * 3, None) == Wait("empty")

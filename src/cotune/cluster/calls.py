@@ -43,7 +43,7 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     detail: str = ""
     # Nodes of its kind that do not answer, and without which it cannot safely go on.
     needs: tuple[int, ...] = ()
-    ledger: rejoin.Report | None = None
+    ledger: rejoin.Standing | None = None
     etcd_cluster: int = 0
     # Garage's file of which node holds what; empty before the store's first start.
     layout: bytes = b""

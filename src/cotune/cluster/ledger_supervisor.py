@@ -149,7 +149,7 @@ class LedgerSupervisor:
     async def _await_stop(self) -> None:
         while True:
             await asyncio.sleep(_CHECK_S)
-            if isinstance(await self._decide(), rejoin.Stop):
+            if isinstance(await self._decide(), rejoin.Halt):
                 _log.info("member_stopping_for_cold_restart")
                 return
             calm_until = time.monotonic() + _CALM_S
@@ -185,9 +185,9 @@ class LedgerSupervisor:
             _log.info(f"member_{phase}", epoch=self._epoch)
         self._phase = phase
 
-    def _report(self) -> rejoin.Report:
+    def _report(self) -> rejoin.Standing:
         position = self._position if self._phase is Phase.STOPPED else None
-        return rejoin.Report(self._phase, self._epoch, position)
+        return rejoin.Standing(self._phase, self._epoch, position)
 
     def _describe(self) -> NodeReport:
         fields: dict[str, Any] = {"ledger": self._report(), "etcd_cluster": self._etcd_cluster}

@@ -32,7 +32,7 @@ class Phase(StrEnum):
     STRANDED = "stranded"
 
 
-class Report(Struct, frozen=True):
+class Standing(Struct, frozen=True):
     """What a replica tells the others."""
 
     phase: Phase
@@ -60,7 +60,7 @@ class Join(Struct, frozen=True):
     through: int
 
 
-class Stop(Struct, frozen=True):
+class Halt(Struct, frozen=True):
     """Stop our member."""
 
 
@@ -69,12 +69,12 @@ class Wait(Struct, frozen=True):
     replicas: tuple[int, ...] = ()
 
 
-Decision = Promise | Seed | Join | Stop | Wait
+Decision = Promise | Seed | Join | Halt | Wait
 
 
 def decide(
     replica: int,
-    reports: Sequence[Report | None],
+    reports: Sequence[Standing | None],
     claim: int | None,
     excused: Collection[int] = (),
     lowest_epoch: int = 0,
@@ -89,7 +89,7 @@ def decide(
     present = {number: report for number, report in enumerate(reports) if report is not None}
     missing = tuple(sorted(set(range(len(reports))) - present.keys() - set(excused)))
     if own.phase is not Phase.STOPPED:
-        return Stop() if _must_stop(own, present.values(), missing) else Wait("nothing-to-do")
+        return Halt() if _must_stop(own, present.values(), missing) else Wait("nothing-to-do")
     serving = [(r.epoch, number) for number, r in present.items() if r.phase is Phase.SERVING]
     if serving and max(serving)[0] >= own.epoch:
         return Join(*max(serving))
@@ -100,7 +100,7 @@ def decide(
     return _restart_cold(replica, present, len(reports), claim, lowest_epoch)
 
 
-def _must_stop(own: Report, present: Collection[Report], missing: tuple[int, ...]) -> bool:
+def _must_stop(own: Standing, present: Collection[Standing], missing: tuple[int, ...]) -> bool:
     serving = [report.epoch for report in present if report.phase is Phase.SERVING]
     if serving and max(serving) > own.epoch:
         return True
@@ -114,7 +114,7 @@ def _must_stop(own: Report, present: Collection[Report], missing: tuple[int, ...
 
 
 def _restart_cold(
-    replica: int, stopped: dict[int, Report], replicas: int, claim: int | None, lowest_epoch: int
+    replica: int, stopped: dict[int, Standing], replicas: int, claim: int | None, lowest_epoch: int
 ) -> Decision:
     copies = [(r.position, -number) for number, r in stopped.items() if r.position is not None]
     if not copies:

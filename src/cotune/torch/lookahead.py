@@ -2,10 +2,10 @@
 
 A direction that waits in a codec's residual reaches the optimizer late, and momentum makes it later
 still, so the weights overshoot and oscillate. As in Nesterov's method, gradients are therefore
-taken where the last update is leading. The lead is taken back before the next update, so it adds
+taken where the last update is heading. The offset is taken back before the next update, so it adds
 nothing to the path that the optimizer takes. journal/lookahead.md has the measurements.
 
-The optimizer makes the lead itself, by a step at a higher rate. So it has the last word, and any
+The optimizer makes the offset itself, by a step at a higher rate. So it has the last word, and any
 bound that its step enforces holds.
 """
 
@@ -17,35 +17,35 @@ from torch.optim import Optimizer
 
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 
-# Momentum m delays a gradient by m / (1 - m) steps, and the best lead is about a quarter of that.
+# Momentum m delays a gradient by m / (1 - m) steps, and the best offset is about a quarter of that.
 SHARE_OF_DELAY = 0.25
 LARGEST_MOMENTUM = 0.92
 
 
 class Lookahead:
-    """Build it anew after a restore: a checkpoint's lead simply becomes part of its weights."""
+    """Build it anew after a restore: a checkpoint's offset simply becomes part of its weights."""
 
     def __init__(self, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
         # Only of PyTorch's own optimizers is it known that an update is proportional to the rate.
-        self._can_lead = any(
+        self._is_proportional = any(
             kind is not Optimizer and kind.__module__.startswith("torch.optim.")
             for kind in type(optimizer).__mro__
         )
-        self._leads: dict[Tensor, Tensor] = {}
+        self._offsets: dict[Tensor, Tensor] = {}
 
     def step(self, bits: float) -> None:
         """The optimizer's step, for a gradient that was summed at `bits`."""
-        leading = self._can_lead and bits <= MOST_BITS_WITH_FEEDBACK
+        looking_ahead = self._is_proportional and bits <= MOST_BITS_WITH_FEEDBACK
         moves, rates = [], []
         for group in self._optimizer.param_groups:
             if not group.get("lr"):
                 continue
-            updates = _updates_ahead(group) if leading else 0.0
+            updates = _updates_ahead(group) if looking_ahead else 0.0
             moves += [
-                _Move(parameter, self._leads.pop(parameter, None), updates)
+                _Move(parameter, self._offsets.pop(parameter, None), updates)
                 for parameter in group["params"]
-                if parameter.grad is not None and (updates or parameter in self._leads)
+                if parameter.grad is not None and (updates or parameter in self._offsets)
             ]
             if updates:
                 rates.append((group, group["lr"], group["lr"] * (1 + updates)))
@@ -58,40 +58,40 @@ class Lookahead:
                 if group["lr"] is raised:
                     group["lr"] = own
                 else:
-                    self._can_lead = False  # Its step sets its own rate.
+                    self._is_proportional = False  # Its step sets its own rate.
         for move in moves:
-            lead = move.finish(self._can_lead)
-            if lead is not None:
-                self._leads[move.parameter] = lead
+            offset = move.finish(self._is_proportional)
+            if offset is not None:
+                self._offsets[move.parameter] = offset
 
 
 class _Move:
-    """One parameter through one step. Making it takes the last lead back."""
+    """One parameter through one step. Making it takes the last offset back."""
 
     @torch.no_grad()
-    def __init__(self, parameter: Tensor, lead: Tensor | None, updates: float) -> None:
+    def __init__(self, parameter: Tensor, offset: Tensor | None, updates: float) -> None:
         self.parameter, self._updates = parameter, updates
         self._idle: tuple[Tensor, Tensor, Tensor] | None = None
-        if lead is None:
+        if offset is None:
             self._start = parameter.clone()
             return
         assert parameter.grad is not None
         if parameter.grad.count_nonzero() < parameter.numel():
-            self._idle = parameter.grad == 0, parameter.clone(), lead.clone()
-        self._start = lead.copy_(parameter.sub_(lead))
+            self._idle = parameter.grad == 0, parameter.clone(), offset.clone()
+        self._start = offset.copy_(parameter.sub_(offset))
 
     @torch.no_grad()
-    def finish(self, led: bool) -> Tensor | None:
-        """The new lead. A weight with no gradient that the optimizer left alone keeps its old."""
-        parameter, share = self.parameter, led * self._updates / (1 + self._updates)
+    def finish(self, proportional: bool) -> Tensor | None:
+        """The new offset. A weight with no gradient that the optimizer left alone keeps its old."""
+        parameter, share = self.parameter, proportional * self._updates / (1 + self._updates)
         update = torch.sub(parameter, self._start, out=self._start)
         if self._idle is None:
             return update.mul_(share) if share else None
-        idle, weights, lead = self._idle
+        idle, weights, offset = self._idle
         idle &= update == 0
         torch.where(idle, weights, parameter, out=parameter)
-        torch.where(idle, lead, update.mul_(share), out=lead)
-        return lead if share or lead.any() else None
+        torch.where(idle, offset, update.mul_(share), out=offset)
+        return offset if share or offset.any() else None
 
 
 def _updates_ahead(group: dict[str, Any]) -> float:

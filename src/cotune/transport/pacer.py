@@ -5,7 +5,7 @@ import time
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
-from cotune.transport.pacing import Progress, TokenBucket
+from cotune.transport.pacing import RoundBytes, TokenBucket
 from cotune.transport.tcp import PACKET_HEADER_BYTES
 
 # One write may be this share of an interval's grant, and none starts with as much in flight. So the
@@ -25,7 +25,7 @@ class Usage:
     """What one attempt has sent, and for how long it had bytes on their way."""
 
     def __init__(self, expected_bytes: int = 0) -> None:
-        self.progress = Progress(expected_bytes)
+        self.progress = RoundBytes(expected_bytes)
         self.sent_bytes = 0
         self.busy = Span()
         self.capped = Span()

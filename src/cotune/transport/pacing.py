@@ -36,7 +36,7 @@ def insistence(share_left: float) -> float:
     return float((2 * max(share_left, LEAST_SHARE_LEFT)) ** -INSISTENCE)
 
 
-class Progress:
+class RoundBytes:
     """How far a gateway is through one round's bytes, of which it gets as many as it sends."""
 
     def __init__(self, expected: int) -> None:

@@ -8,7 +8,7 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.lease import Lease
-from cotune.controller.core.progress import Progress
+from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
@@ -60,7 +60,7 @@ class Job:
         self.seed: Manifest | None = None
 
         # From the lead.
-        self.progress = Progress(now, control_interval)
+        self.progress = StepEstimate(now, control_interval)
         self.lease = Lease(now, control_interval)
         self.testimony = Testimony()
         # It has reported from the newest generation, and sent every measurement.

@@ -10,7 +10,7 @@ _RELIEF = 0.25
 _SHORTEST_STEP_S = 1e-3
 
 
-class Progress:
+class StepEstimate:
     __slots__ = ("_doublings", "_report_gap", "announced", "heard_at", "step_s")
 
     def __init__(self, now: float, control_interval: float) -> None:

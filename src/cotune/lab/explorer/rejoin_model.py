@@ -13,7 +13,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from cotune.storage import rejoin
-from cotune.storage.rejoin import Phase, Position, Report
+from cotune.storage.rejoin import Phase, Position, Standing
 
 UNREAD = "unread"
 Log = tuple[int, ...]
@@ -34,9 +34,9 @@ class Replica(NamedTuple):
     decision: object = None
 
     @property
-    def report(self) -> Report:
+    def report(self) -> Standing:
         copy = self.disk.copy if self.phase is Phase.STOPPED else None
-        return Report(self.phase, self.disk.promised, copy and Position(copy[0], len(copy[1])))
+        return Standing(self.phase, self.disk.promised, copy and Position(copy[0], len(copy[1])))
 
     @property
     def votes(self) -> bool:
@@ -100,7 +100,7 @@ class Model:
         self.size, self.budget, self.last_epoch = replicas, budget, last_epoch
 
     def decide(
-        self, number: int, reports: Sequence[Report | None], claim: int | None
+        self, number: int, reports: Sequence[Standing | None], claim: int | None
     ) -> rejoin.Decision:
         return rejoin.decide(number, reports, claim)
 
@@ -166,7 +166,7 @@ class Model:
             # Those still unread did not answer.
             yield self._conclude(world, number, [None if r is UNREAD else r for r in read])
 
-    def _conclude(self, world: World, number: int, reports: Sequence[Report | None]) -> World:
+    def _conclude(self, world: World, number: int, reports: Sequence[Standing | None]) -> World:
         replica = world.replicas[number]
         decision = self.decide(number, reports, replica.claim)
         todo = None if isinstance(decision, rejoin.Wait) else decision
@@ -189,7 +189,7 @@ class Model:
                 )
             case Phase.STARTING, _:
                 return self._join(world, number)
-            case _ if isinstance(self.decide(number, reports, None), rejoin.Stop):
+            case _ if isinstance(self.decide(number, reports, None), rejoin.Halt):
                 after = Replica(disk)
             case _:
                 quorum = world.has_quorum(world.etcd(disk.promised))
