@@ -21,7 +21,7 @@ from cotune.core.messages import MONITOR, Report
 from cotune.lab.scenario.cursor import Cursor, advance
 from cotune.lab.scenario.recording_csv import read_recording
 from cotune.transport.uplink import Uplink
-from cotune.worker.core.lead import Alarm, Begin, Lead, Stop
+from cotune.worker.core.lead import Alarm, Begin, Dismissed, Lead
 
 CAPACITY = 12.5e9
 GRADIENT_BYTES = 1_500_000_000
@@ -81,7 +81,7 @@ class StandInJob:
                 self.uplink.send(item)
             elif isinstance(item, Alarm):
                 self.tell("alarm")
-            elif isinstance(item, Begin | Stop):
+            elif isinstance(item, Begin | Dismissed):
                 self.news.put_nowait(item)
 
     async def await_news(self):

@@ -17,7 +17,7 @@ from cotune.core.messages import JOB, OPERATOR, Report
 from cotune.core.tickets import Address, Ticket, derive_key
 from cotune.core.transactions import Outcome
 from cotune.transport.uplink import Uplink
-from cotune.worker.core.lead import Begin, Lead, Stop
+from cotune.worker.core.lead import Begin, Dismissed, Lead
 from tests.controller.core.world import spec_of
 
 SECRET = b"the cluster's secret"
@@ -107,7 +107,7 @@ class LiveJob:
             elif isinstance(item, Begin):
                 self.begun, self.configuration = item, item.configuration
                 self.step = item.configuration.effective_step
-            elif isinstance(item, Stop):
+            elif isinstance(item, Dismissed):
                 self.stopped = item.reason.code
 
     async def run(self):

@@ -138,14 +138,12 @@ class JobLead:
             self._review_uploads()
             return Sequel(self._lead.announce(step), snapshot=False)
         self._vote = vote
-        snapshot = (
-            not opening
-            and self._placement.keeps_checkpoints
-            and self._lead.snapshot_due(self._clock(), step, self._placement.checkpoint_every)
-        )
-        if snapshot:
+        saves = self._placement.keeps_checkpoints and not opening
+        every = self._placement.checkpoint_every if saves else None
+        sequel = self._lead.decide(self._clock(), step, every)
+        if sequel.snapshot:
             self._uploads.expect(step)
-        return Sequel(self._lead.announce(step + 1), snapshot)
+        return sequel
 
     def applied(self, setting: Setting, step_s: float, update_s: float, applied: Applied) -> None:
         """Rank 0 has applied the step that was decided last."""
@@ -304,7 +302,7 @@ class JobLead:
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
-                case ledger_side.Stop(reason):
+                case ledger_side.Dismissed(reason):
                     self._recorded.set()
                     well = reason.code == "finished" and self._roster.closed
                     self.end_job(Finished() if well else Stop(reason.text))

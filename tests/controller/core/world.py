@@ -15,7 +15,7 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history import events
 from cotune.lab.ledger import write
 from cotune.tuning.policy import Assessment, Decision
-from cotune.worker.core.lead import Acknowledged, Begin, Lead, Stop
+from cotune.worker.core.lead import Acknowledged, Begin, Dismissed, Lead
 
 SAFE, FAST, FASTER, BAD = Setting(32, 1), Setting(8, 1), Setting(4, 2), Setting(1, 1)
 CAPACITY = 1000.0
@@ -110,7 +110,7 @@ class Runner:
             elif isinstance(item, Acknowledged):
                 saved = item.checkpoint
                 world.note(events.CheckpointAcknowledged, self.name, saved.generation, saved.step)
-            elif isinstance(item, Stop):
+            elif isinstance(item, Dismissed):
                 self.stopped, self.configuration = item.reason.code, None
 
     def request(self, cause="first", after=0):

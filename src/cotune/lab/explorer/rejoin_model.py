@@ -1,4 +1,4 @@
-"""Every interleaving of `protocol.rejoin.decide` on a few replicas, around an abstract etcd.
+"""Every interleaving of `storage.rejoin.decide` on a few replicas, around an abstract etcd.
 
 A stopped replica reads the others' reports one at a time, so each may be stale when it acts, and
 any may not answer. One replica or all crash at any step, and one disk may be wiped or put back to

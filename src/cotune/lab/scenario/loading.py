@@ -10,7 +10,7 @@ from cotune.core.inputs.files import read_toml, suggest
 from cotune.lab.costs import StandIn
 from cotune.lab.scenario.faults import STORE_NODES, NodeKind, RandomFaults, ScheduledFault, Target
 from cotune.lab.scenario.loads import Background, Burst
-from cotune.lab.scenario.model import ModelJob, Network, ReplayJob, Scenario
+from cotune.lab.scenario.model import ModelJob, ReplayJob, Scenario, Topology
 from cotune.lab.scenario.recording import Recording
 from cotune.lab.scenario.recording_csv import read_recording
 from cotune.lab.scenario.schema import BackgroundTable, FaultTable, JobTable, ScenarioTable
@@ -28,7 +28,7 @@ class _Loader:
         self._path = path
         self._file = file
         self._seed = file.seed if seed is None else seed
-        self._network = Network(**file.network.model_dump())
+        self._network = Topology(**file.network.model_dump())
         self._recordings: dict[Path, Recording] = {}
         self._nodes: Mapping[NodeKind, int] = {
             "controller": file.controllers,

@@ -14,7 +14,7 @@ from cotune.lab.scenario.loads import Background, LoadCurve
 from cotune.lab.scenario.recording import Recording
 
 
-class Network(Struct, frozen=True, kw_only=True):
+class Topology(Struct, frozen=True, kw_only=True):
     pods: int
     spine: float
     worker_link: float
@@ -27,7 +27,7 @@ class Network(Struct, frozen=True, kw_only=True):
     fleet_cap: float | None
 
 
-class Job(Struct, frozen=True, kw_only=True):
+class ScenarioJob(Struct, frozen=True, kw_only=True):
     """What every job has, whether it replays a recording or really trains."""
 
     name: str
@@ -62,14 +62,14 @@ class Job(Struct, frozen=True, kw_only=True):
         )
 
 
-class ModelJob(Job, frozen=True, kw_only=True, tag="model"):
+class ModelJob(ScenarioJob, frozen=True, kw_only=True, tag="model"):
     """Really trains one of cotune's workloads, so it can only run live. It is never scaled."""
 
     model: str
     options: dict[str, Any]
 
 
-class ReplayJob(Job, frozen=True, kw_only=True, tag="replay"):
+class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     recording: Recording
     stand_in: StandIn
     compute: float
@@ -118,7 +118,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
     controllers: int
     deadline: float
     ended_jobs_kept: int | None
-    network: Network
+    network: Topology
     backgrounds: tuple[Background, ...]
     jobs: tuple[ReplayJob | ModelJob, ...]
     # In order of time, random ones included.

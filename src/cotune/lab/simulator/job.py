@@ -19,7 +19,7 @@ from cotune.lab.simulator.setbacks import Setbacks
 from cotune.lab.simulator.steps import Steps
 from cotune.lab.simulator.storage import Snapshot, Storage
 from cotune.lab.simulator.world import Nodes, World
-from cotune.worker.core.lead import Acknowledged, Alarm, Begin, Cut, Lead, Stop, Work
+from cotune.worker.core.lead import Acknowledged, Alarm, Begin, Cut, Dismissed, Lead, Work
 from cotune.worker.core.round_health import Health
 
 
@@ -162,7 +162,7 @@ class JobActor:
                     self._record(ev.CheckpointAcknowledged(self._clock.now, *told))
                 case Alarm(reason):
                     self._record(ev.Note(self._clock.now, f"Job {self.job.name}: {reason.text}."))
-                case Stop(reason):
+                case Dismissed(reason):
                     if self.phase is not Phase.OVER:
                         self.give_up(reason.text)
                     self.stopped = True

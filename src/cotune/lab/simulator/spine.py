@@ -8,7 +8,7 @@ from operator import attrgetter
 from typing import Literal, TypeAlias
 
 from cotune.lab.scenario.loads import summed_changes
-from cotune.lab.scenario.model import Network, Scenario
+from cotune.lab.scenario.model import Scenario, Topology
 from cotune.lab.simulator.clock import Clock, Timer
 from cotune.lab.simulator.sharing import Channel, Flow, share
 from cotune.transport.pacing import insistence
@@ -200,7 +200,7 @@ def _pass_on_surplus(flows: Iterable[Flow], beat_s: float) -> None:
                     return
 
 
-def free_capacity(network: Network, load: float) -> float:
+def free_capacity(network: Topology, load: float) -> float:
     """What the fleet can take at this load, if all its jobs insist on their floors."""
     least = 0.0 if network.protect_tenants else network.min_share
     free = max(1 - load, least) * network.spine

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from cotune.lab.scenario.model import Job, ReplayJob, Scenario
+from cotune.lab.scenario.model import ReplayJob, Scenario, ScenarioJob
 
 Ranks = tuple[int, ...]
 
@@ -16,7 +16,7 @@ class Berth(NamedTuple):
     processes: list[Ranks]
 
 
-def berths(scenario: Scenario, job: Job, per_process: int) -> list[Berth]:
+def berths(scenario: Scenario, job: ScenarioJob, per_process: int) -> list[Berth]:
     """A pod's workers share a host. A fault must strike one worker alone, so its target gets a
     process of its own, and a host too if it is to be cut off.
     """
@@ -35,7 +35,7 @@ def machine_for(turn: int, machines: int) -> int:
     return 0 if machines == 1 else 1 + turn % (machines - 1)
 
 
-def _processes(job: Job, alone: set[int], size: int) -> Iterator[Ranks]:
+def _processes(job: ScenarioJob, alone: set[int], size: int) -> Iterator[Ranks]:
     def kind(rank: int) -> tuple[int, int | None]:
         return job.pod_of(rank), rank if rank in alone else None
 

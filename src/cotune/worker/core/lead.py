@@ -4,7 +4,7 @@ One `Lead` lasts as long as the process of rank 0, through any number of generat
 
     request_generation -> Begin
     for each step s:  decide(s), then committed(measurement of s); or `step`, which is both
-    finish -> Stop, or end_generation and request the next
+    finish -> Dismissed, or end_generation and request the next
 
 Beside that, call `connected` whenever a controller replica takes the lead, `receive` with what it
 sends, and `tick` about once a control interval. Each call returns the work to do, in order.
@@ -57,7 +57,7 @@ class Acknowledged(Struct, frozen=True):
     checkpoint: Manifest
 
 
-class Stop(Struct, frozen=True):
+class Dismissed(Struct, frozen=True):
     """The job is over for this lead. Codes: finished, cancelled, fenced, refused."""
 
     reason: Reason
@@ -70,7 +70,7 @@ class Alarm(Struct, frozen=True):
 
 
 # A `Report` is to be sent to the leading replica, or dropped if there is none.
-Work: TypeAlias = Report | Begin | Cut | Acknowledged | Stop | Alarm
+Work: TypeAlias = Report | Begin | Cut | Acknowledged | Dismissed | Alarm
 
 
 class Lead:
@@ -218,7 +218,7 @@ class Lead:
         return self._report(now) if self._snapshots.publish(self._phase == "finished") else []
 
     def finish(self, now: float, ending: Ending) -> list[Work]:
-        """The job is over. `Stop` follows once the ledger has recorded that."""
+        """The job is over. `Dismissed` follows once the ledger has recorded that."""
         if self._phase == "running" and ending.outcome != "failed":
             self._snapshots.publish(finished=True)
         self._phase, self._request = "finished", None
@@ -347,7 +347,7 @@ class Lead:
 
     def _stop(self, reason: Reason) -> list[Work]:
         self._stopped = True
-        return [Stop(reason)]
+        return [Dismissed(reason)]
 
     def _report(self, now: float) -> list[Work]:
         if self._stopped:
