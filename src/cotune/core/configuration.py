@@ -4,11 +4,14 @@ Throughout cotune, sizes are bytes, rates are bytes a second and times are secon
 generations, versions and entry numbers count from 1; ranks, pods, replicas and attempts from 0.
 """
 
-from typing import Literal
+from typing import Literal, TypeAlias
 
 from msgspec import Struct
 
 FULL_BITS = 32.0
+
+# A generation and a step in it. A job's measurements, and its states, are in this order.
+Position: TypeAlias = tuple[int, int]
 
 # Why a job may run a setting that can hurt it.
 #   evidence: the policy has measured the setting on this job or its family
@@ -69,6 +72,8 @@ class Configuration(Struct, frozen=True):
     risky: bool = False
     # None unless the setting needs evidence, or the job opens at it and not at its own.
     warrant: Warrant | None = None
+    # Before it runs, the job goes back to before the trial that this generation was in.
+    undoes: int = 0
 
 
 class Stamp(Struct, frozen=True, order=True, array_like=True):

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from cotune.core.configuration import Configuration
+from cotune.core.configuration import Configuration, Position
 
 
 class Shard(Struct, frozen=True):
@@ -44,7 +44,7 @@ def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:
 class Entry(Struct, frozen=True):
     """One numbered entry. Each repeats the job's newest configuration and newest checkpoint.
 
-    generation: starts one, from `checkpoint` (from nothing if that is None).
+    generation: starts one, from `carried`, or else from `checkpoint`, or else from nothing.
     change: a new version.
     deferral: the same version, at a later step.
     checkpoint: acknowledges `checkpoint`.
@@ -59,3 +59,5 @@ class Entry(Struct, frozen=True):
     checkpoint: Manifest | None = None
     # None also in a `finish` that was written before outcomes were kept.
     ending: Ending | None = None
+    # A state in the workers' memory. It is never behind `checkpoint`.
+    carried: Position | None = None

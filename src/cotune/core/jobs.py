@@ -11,7 +11,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 Mode = Literal["observe", "rate-only", "full"]
 
 # Why a generation began.
-StartCause = Literal["first", "lost-worker", "diverged"]
+StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged", "undone"]
 
 # Below this, codecs err enough to cost a model its final loss, and the lookahead comes in.
 HARMLESS_BITS = 4.0

@@ -4,18 +4,16 @@ Each message states where its sender stands, not what just happened. So losing, 
 reordering messages costs only time, and a new leader needs nothing but the ledger and one report.
 """
 
-from typing import Literal, TypeAlias
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
-from cotune.core.configuration import Reason
+from cotune.core.configuration import Position, Reason
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 
-# The generation and step of a measurement. A job's measurements are in this order.
-Position: TypeAlias = tuple[int, int]
 ORIGIN: Position = (0, 0)
 
 # A lead reports each step at once, but no more often than this share of the control interval.
@@ -42,6 +40,9 @@ class GenerationRequest(Struct, frozen=True):
     token: int
     spec: JobSpec
     cause: StartCause
+    # What the workers hold: their last committed step, and an earlier copy.
+    live: Position | None = None
+    copy: Position | None = None
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -25,8 +25,8 @@ from cotune.transport.sockets import Listener, dial
 # An idle link carries a heartbeat every second tick. Heartbeats come from the event loop, so
 # neither a long computation nor a low grant makes a peer silent. Silence is counted in ticks and
 # not by the clock, so a worker that was itself paused blames nobody.
-TICK_S = 2.0
-SILENT_TICKS = 5
+TICK_S = 1.0
+SILENT_TICKS = 7
 
 _DIAL_TIMEOUT_S = 5.0
 _FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0

@@ -34,10 +34,12 @@ class Decision(Struct, frozen=True):
     setting: Setting
     grant: Grant
     reason: Reason
-    # The controller holds a risky change back unless a recent checkpoint is acknowledged.
+    # A trial: the workers first copy their state, and publish no checkpoint while it lasts.
     risky: bool = False
     # Without one, the controller refuses a setting that needs evidence.
     warrant: Warrant | None = None
+    # During a trial: go back to before its first step. `start` follows, with the cause "undone".
+    undo: bool = False
 
 
 class Assessment(Struct, frozen=True):

@@ -59,17 +59,14 @@ def test_nothing_is_snapshot_or_published_during_a_trial(world):
     assert not job.lead.snapshot_due(world.now, job.step_number, every=0)
 
 
-def test_a_trial_waits_for_a_fresh_checkpoint_and_asks_for_none(world):
+def test_a_trial_waits_for_no_checkpoint_and_asks_for_none(world):
     job = world.start()
     job.step(100)
     world.settle()
-    assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
     world.change(job, BAD, risky=True)
-    assert job.configuration.setting == SAFE
+    assert job.configuration.setting == BAD
     assert not job.lead.snapshot_due(world.now, job.step_number, NEVER)
-    job.checkpoint()
-    world.change(job, BAD, risky=True)
-    assert world.kinds() == ["generation", "checkpoint", "change"]
+    assert world.kinds() == ["generation", "change"]
 
 
 def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):

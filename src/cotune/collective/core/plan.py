@@ -6,7 +6,6 @@ for the pod and runs the codec. Trees rotate from chunk to chunk, which spreads 
 work evenly. Only gateways cross the spine; they relay for the owners.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from math import ceil
 
@@ -56,19 +55,26 @@ class Pod:
         return {*group, *column} - {rank}
 
     def _group_of(self, rank: int) -> tuple[int, ...]:
-        return next(group for group in self.groups if rank <= group[-1])
+        return next(group for group in self.groups if rank in group)
 
 
 class Plan:
-    """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32."""
+    """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32.
 
-    def __init__(self, pod_of: Sequence[int], gradient_bytes: int) -> None:
+    `ranks` are those that take part, by default all. The first is the lead.
+    """
+
+    def __init__(
+        self, pod_of: Sequence[int], gradient_bytes: int, ranks: Sequence[int] = ()
+    ) -> None:
         self.pod_of = tuple(pod_of)
+        self.ranks = tuple(ranks or range(len(pod_of)))
+        self.lead = self.ranks[0]
         self.pods = {
-            pod: Pod([rank for rank, its in enumerate(pod_of) if its == pod])
-            for pod in sorted(set(pod_of))
+            pod: Pod([rank for rank in self.ranks if pod_of[rank] == pod])
+            for pod in sorted({pod_of[rank] for rank in self.ranks})
         }
-        smallest = min(Counter(pod_of).values())
+        smallest = min(len(pod.ranks) for pod in self.pods.values())
         wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
         self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
 
@@ -108,13 +114,14 @@ class Plan:
         return self.pod(target).ranks[index] if rank == gateway else gateway
 
     def vote_parent(self, rank: int) -> int | None:
-        """Votes climb the tree of chunk 0 to each pod's head, and go from there to rank 0."""
+        """Votes climb the tree of chunk 0 to each pod's head, and go from there to the lead."""
         if rank == self.pod(rank).head:
-            return 0 if rank else None
+            return None if rank == self.lead else self.lead
         return self.pod(rank).parent(rank, 0)
 
     def vote_children(self, rank: int) -> tuple[int, ...]:
-        return self.pod(rank).children(rank, 0) + (() if rank else self.counterparts(0))
+        heads = self.counterparts(rank) if rank == self.lead else ()
+        return self.pod(rank).children(rank, 0) + heads
 
     def tree_peers(self, rank: int) -> set[int]:
         """Those that votes, and a gradient of one chunk, pass between."""

@@ -65,6 +65,11 @@ def report_fault(job: str, report: Report) -> str | None:
     """Why a report from the network must not reach the controller."""
     counts = [report.witnessed, report.generation, report.announced, report.committed]
     counts += (report.left, report.taken, report.request.after if report.request else 0)
+    if request := report.request:
+        held = [position for position in (request.live, request.copy) if position]
+        if any(generation > request.after for generation, _ in held):
+            return "its workers hold a state of a generation that none was in"
+        counts += (count for position in held for count in position)
     texts = [report.ending.why] if report.ending else []
     manifests = [report.checkpoint] if report.checkpoint else []
     if entry := report.entry:

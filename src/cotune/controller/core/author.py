@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
+from cotune.controller.core.origins import origin_of
 from cotune.controller.core.records import KEPT_CHECKPOINTS, JobRecord
 from cotune.controller.core.rules import within_limits
-from cotune.core.configuration import Configuration, Grant, Reason
+from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, Manifest
 from cotune.core.messages import GenerationRequest
 from cotune.tuning.policy import Decision
@@ -60,13 +61,15 @@ class Author:
         assert spec and newest
         decision = within_limits(now, decision, job, spec, frozen)
         grant = self._links.bounded(now, decision.grant, job, spec)
-        if _is_same(newest, decision, grant):
+        undoes = newest.generation if decision.undo and newest.risky else 0
+        if _is_same(newest, decision, grant) and not undoes:
             return None
         # A pending version outlives its generation, and would lead the next into this setting.
         if job.unhealthy and decision.setting == newest.setting:
             return None
         step = job.progress.earliest_step(now, write_s)
-        return _appended(job, "change", _version(job, newest.generation, step, decision, grant))
+        version = _version(job, newest.generation, step, decision, grant)
+        return _appended(job, "change", replace(version, undoes=undoes))
 
     def _generation(
         self, now: float, job: Job, request: GenerationRequest, frozen: bool
@@ -76,7 +79,8 @@ class Author:
             return None
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
-        step = job.checkpoint.step + 1 if job.checkpoint else 1
+        origin = origin_of(job, request)
+        step = origin.step + 1
         decision = within_limits(now, opening, job, spec, frozen)
         if spec.mode == "observe":
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
@@ -97,7 +101,8 @@ class Author:
         if not self._links.lets_start(configuration.grant, job, spec):
             return None
         job.generation_opened(now, step)
-        return replace(_appended(job, "generation", configuration), spec=spec, token=request.token)
+        record = _appended(job, "generation", configuration, carried=origin.carried)
+        return replace(record, spec=spec, token=request.token)
 
 
 def keeping(configuration: Configuration, reason: Reason) -> Decision:
@@ -140,7 +145,8 @@ def _appended(
     configuration: Configuration,
     checkpoints: tuple[Manifest, ...] | None = None,
     ending: Ending | None = None,
+    carried: Position | None = None,
 ) -> JobRecord:
     kept = checkpoints or job.latest.checkpoints
-    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending)
+    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending, carried)
     return replace(job.latest, entry=entry, checkpoints=kept)

@@ -4,7 +4,7 @@ from cotune.controller.core import records, shelf
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import KEPT_ENTRIES, FleetRecord, JobRecord, Memory
 from cotune.controller.core.work import Collect
-from cotune.core.messages import Position
+from cotune.core.configuration import Position
 
 # Small writes cost little more time than one large one, and far less of etcd's memory.
 _FULL_BYTES = 12_000

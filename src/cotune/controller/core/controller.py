@@ -240,7 +240,7 @@ class Controller:
         batch = self._batch
         work: list[Work] = []
         for job, position in batch.jobs.items():
-            if job.written(now, position):
+            if job.written(position):
                 work.append(Collect(job.name, job.saved.checkpoints))
             work.append(Send(job.name, job.update()))
             if job.request or job.finishing or job.decision or (job.cancelled and job.live):

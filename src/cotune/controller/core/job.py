@@ -3,7 +3,7 @@
 Other modules read a job's fields, and change them only by telling it of an event.
 """
 
-from math import inf, isfinite
+from math import isfinite
 
 from msgspec.structs import replace
 
@@ -14,15 +14,13 @@ from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
 from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.trace import Trace
-from cotune.core.configuration import Configuration, Reason, Setting
+from cotune.core.configuration import Configuration, Position, Reason, Setting
 from cotune.core.entries import Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, GenerationRequest, Position, Report, Update
+from cotune.core.messages import ORIGIN, GenerationRequest, Report, Update
 from cotune.tuning.policy import Decision, JobView
 
-# A checkpoint is fresh enough for a risky change if going back to it would lose no more than this.
-FRESH_CHECKPOINT_S = 60.0
 # Until then, a lead that only seemed to have exited may still come back and go on.
 FORSAKEN_AFTER_S = 600.0
 EXITED = Ending("failed", "its lead exited before the job's end")
@@ -83,7 +81,6 @@ class Job:
         # A record is due even if no entry is.
         self.must_save = False
 
-        self._checkpoint_saved_at = -inf
         self._trial_began_at = now
 
     @property
@@ -174,13 +171,6 @@ class Job:
     def checkpoint_step(self) -> int:
         kept = self.saved.checkpoints
         return kept[-1].step if kept else 0
-
-    def has_fresh_checkpoint(self, now: float) -> bool:
-        step = self.checkpoint_step
-        if (self.step - step) * self.progress.step_s <= FRESH_CHECKPOINT_S:
-            return True
-        # Where steps or uploads are slow, no checkpoint is ever fresher than one just saved.
-        return now - self._checkpoint_saved_at <= FRESH_CHECKPOINT_S
 
     def on_trial_s(self, now: float) -> float:
         """How long risky settings have been in force. Steps tell of the time before a failover."""
@@ -377,14 +367,11 @@ class Job:
         commands, self._commands, self.archived = self._commands, [], False
         return commands
 
-    def written(self, now: float, position: Position) -> bool:
+    def written(self, position: Position) -> bool:
         """Return whether its kept checkpoints have changed."""
         before, self.saved = self.saved, self.latest
         self.saved_trace.written(position)
-        changed = self.saved.checkpoints != before.checkpoints and self.saved.entry is not None
-        if changed:
-            self._checkpoint_saved_at = now
-        return changed
+        return self.saved.checkpoints != before.checkpoints and self.saved.entry is not None
 
     def _ask(self, request: GenerationRequest | None) -> None:
         self.request, self.opening = request, None

@@ -23,11 +23,10 @@ import msgspec
 from msgspec import Struct
 
 from cotune.controller.core.lease import Lapse
-from cotune.core.configuration import Configuration, Setting
+from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
-from cotune.core.messages import Position
 
 FORMAT = 1
 KEPT_ENTRIES = 64

@@ -19,7 +19,7 @@ def within_limits(
     if forced := _forced(now, job, spec, frozen) or _objection(decision, job, spec):
         setting, reason = forced
         if not (newest and newest.setting == decision.setting == setting) or decision.risky:
-            decision = Decision(job.name, setting, decision.grant, reason)
+            decision = Decision(job.name, setting, decision.grant, reason, undo=decision.undo)
     warrant = "pin" if decision.setting == job.pinned else decision.warrant
     strays = spec.needs_evidence(decision.setting) if newest else decision.setting != spec.default
     return replace(decision, warrant=warrant if strays else None)

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from math import inf
 
 from cotune.controller.core.trace import Span, Trace
+from cotune.core.configuration import Position
 from cotune.core.measurements import Measurement
-from cotune.core.messages import Position
 
 # A trace is saved whole, and then this many times as only the steps since.
 TRACE_PARTS = 8

@@ -9,9 +9,9 @@ from math import isfinite
 import msgspec
 from msgspec import Struct
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Position, Setting
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, Position
+from cotune.core.messages import ORIGIN
 
 RECENT_STEPS = 100
 MAX_SPANS = 128

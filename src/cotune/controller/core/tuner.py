@@ -7,10 +7,11 @@ from msgspec.structs import replace
 from cotune.controller.core.author import keeping, switches
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links, lowered
+from cotune.controller.core.origins import origin_of
 from cotune.controller.core.records import FleetRecord, Memory
 from cotune.controller.core.rules import within_limits
 from cotune.core.configuration import Reason
-from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import GenerationRequest
 from cotune.tuning.grants import EqualGrants, is_stale
@@ -73,11 +74,10 @@ class Tuner:
         if job.admitted != request.spec:
             self.release(now, job)
             self._admit(now, job, request.spec)
-        cause, newest = _cause(job, request), job.newest
+        (cause, _, step), newest = origin_of(job, request), job.newest
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
-        step = job.checkpoint.step if job.checkpoint else 0
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         if self.frozen and newest and cause != "diverged":
             return keeping(newest, _FROZEN)
@@ -96,10 +96,8 @@ class Tuner:
                 continue
             job = self._jobs[decision.job]
             allowed = within_limits(now, decision, job, view.spec, self.frozen)
-            held = allowed.risky and not view.current.risky and not job.has_fresh_checkpoint(now)
-            if not held:
-                job.propose(allowed)
-                self.has_lesson |= switches(view.current, allowed)
+            job.propose(allowed)
+            self.has_lesson |= switches(view.current, allowed)
         self._overrule(now, views)
 
     def correction(self, now: float, job: Job) -> Decision | None:
@@ -145,11 +143,3 @@ class _Views(Mapping[str, JobView]):
 
     def __len__(self) -> int:
         return sum(1 for _ in self)
-
-
-def _cause(job: Job, request: GenerationRequest) -> StartCause:
-    """A lead in a new process knows nothing of the generation before."""
-    recent = job.trace.last_steps(1)
-    if recent and recent[-1].diverged and recent[-1].generation == job.generation:
-        return "diverged"
-    return "lost-worker" if request.cause == "first" and job.generation else request.cause

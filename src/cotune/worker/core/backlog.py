@@ -3,8 +3,9 @@
 from collections import deque
 from itertools import islice
 
+from cotune.core.configuration import Position
 from cotune.core.measurements import Measurement
-from cotune.core.messages import MEASUREMENTS_PER_REPORT, Position
+from cotune.core.messages import MEASUREMENTS_PER_REPORT
 
 # Past this, the oldest go. A divergence never does: no step follows it until a controller answers.
 CAPACITY = 50_000

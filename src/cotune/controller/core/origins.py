@@ -1,0 +1,48 @@
+"""Which state a new generation starts from: one that workers hold, or else the checkpoint."""
+
+from typing import NamedTuple
+
+from cotune.controller.core.job import Job
+from cotune.core.configuration import Position
+from cotune.core.entries import Manifest
+from cotune.core.jobs import StartCause
+from cotune.core.messages import GenerationRequest
+
+
+class Origin(NamedTuple):
+    cause: StartCause
+    # None for the newest checkpoint.
+    carried: Position | None
+    step: int
+
+
+def origin_of(job: Job, request: GenerationRequest) -> Origin:
+    cause, checkpoint = _cause(job, request), job.checkpoint
+    live, copy = (
+        held if held and descends(held, checkpoint) else None
+        for held in (request.live, request.copy)
+    )
+    if cause in ("diverged", "undone"):
+        carried = copy
+    elif cause == "pre-empted" and job.confirmed and job.confirmed.risky:
+        carried = copy or live  # A saved trial could never be undone.
+    else:
+        carried = live or copy
+    return Origin(cause, carried, carried[1] if carried else checkpoint.step if checkpoint else 0)
+
+
+def descends(held: Position, checkpoint: Manifest | None) -> bool:
+    """A state of an earlier generation may have a later step, on a path that the job has left."""
+    generation, step = held
+    return checkpoint is None or (generation >= checkpoint.generation and step >= checkpoint.step)
+
+
+def _cause(job: Job, request: GenerationRequest) -> StartCause:
+    """A lead in a new process knows nothing of the generation before."""
+    recent, pending = job.trace.last_steps(1), job.pending
+    if recent and recent[-1].diverged and recent[-1].generation == job.generation:
+        return "diverged"
+    owes_undo = pending and request.live and request.live[0] <= pending.undoes
+    if owes_undo and request.cause != "diverged":
+        return "undone"
+    return "lost-worker" if request.cause == "first" and job.generation else request.cause
