@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from cotune.core.configuration import Setting
-from cotune.core.jobs import LinkSpec
-from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
+from cotune.core.jobs import LinkSpec, RungCost
+from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.tuning.arrays import Grid
 from cotune.tuning.forecast import LinkForecast
 from cotune.tuning.granting import priorities
@@ -88,17 +88,29 @@ def test_the_forecast_learns_to_ride_out_spikes_and_still_follows_a_lasting_chan
     assert free[205:] == pytest.approx(80)
 
 
-def timed(exchange_s, crossings):
-    timing, setting = Timing(), Setting(2.0, 1)
-    for number, busy_s in enumerate(crossings):
-        transfers, step_s = (Transfer(0, 100, busy_s),), 1 + exchange_s(busy_s)
-        step = Measurement("job", 1, number, 1, setting, step_s, 1.0, 0.0, transfers, Signals(1.0))
-        timing.observe(step, spec())
-    own_s, hidden_s, _ = timing.predict(Grid([setting]), spec())
-    return own_s[0], hidden_s[0]
+def timed(setting, rounds, **changes):
+    """Each round is a crossing's time, and then the time in the pod, coding and on the spine."""
+    timing = Timing()
+    for number, (busy_s, *waits) in enumerate(rounds * 4):
+        parts, transfers = Parts(setting.batches, 0, *waits, 0), (Transfer(0, 100, busy_s),)
+        times = setting.batches + sum(waits), setting.batches, waits[1]
+        step = Measurement(
+            "job", 1, number, 1, setting, *times, transfers, Signals(1.0), parts=parts
+        )
+        timing.observe(step, spec(**changes))
+    return lambda other: [each[0] for each in timing.predict(Grid([other]), spec(**changes))[:2]]
 
 
 def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds_to_it():
-    crossings = [0.02, 0.1, 0.25, 0.6, 1.5] * 4
-    assert timed(lambda busy_s: max(0.3, busy_s), crossings) == pytest.approx((1, 0.3), abs=0.04)
-    assert timed(lambda busy_s: 0.3 + busy_s, crossings) == pytest.approx((1.3, 0), abs=0.04)
+    crossings, setting = [0.02, 0.1, 0.25, 0.6, 1.5], Setting(2.0, 1)
+    hiding = timed(setting, [(busy_s, 0.3, 0, max(busy_s - 0.3, 0)) for busy_s in crossings])
+    adding = timed(setting, [(busy_s, 0.3, 0, busy_s) for busy_s in crossings])
+    assert hiding(setting) == pytest.approx((1, 0.3), abs=0.04)
+    assert adding(setting) == pytest.approx((1.3, 0), abs=0.04)
+    assert adding(Setting(2.0, 1, 8)) == pytest.approx((0, 8 * 1.3), abs=0.04)
+
+
+def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_coding():
+    costs = (RungCost(4.0, 8.0, 0.1, 0.0), RungCost(0.5, 8.0, 0.4, 0.0))
+    predicted = timed(Setting(4.0, 1), [(0.5, 0.0, 0.05, 0.5)], costs=costs)
+    assert sum(predicted(Setting(0.5, 1))) == pytest.approx(1.2)

@@ -95,7 +95,7 @@ def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
     later = first | {"start": "900 s"}
     restart = {"at": "880 s", "do": "kill", "target": "controller:all", "duration": "3 s"}
     groups = (first, later, later | {"family": "other"})
-    _, jobs = play(tmp_path, model=model, jobs=groups, faults=[restart])
+    _, jobs = play(tmp_path, model=model, loads=((0, 0.94),), jobs=groups, faults=[restart])
     assert jobs["a"].failed and jobs["a"].ended < 880
     assert not set(settings_of(jobs["b"])) & jobs["a"].failed.keys()
     assert jobs["c"].failed
@@ -149,7 +149,7 @@ def test_planned_moves_wait_while_restarts_take_up_a_quarter_of_the_link(trouble
         decisions = bench.step(lambda name: Signals(loss if name in troubled else 5.0, 8.0))
         return [each.job for each in decisions if each.setting != before[each.job]]
 
-    assert movers(5.0)
+    assert [movers(5.0) for _ in range(3)][-1]
     if trouble == "restarted":
         for name in troubled:
             bench.policy.start(1.0, name, "diverged", 0, bench.views)

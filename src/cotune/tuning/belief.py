@@ -77,6 +77,8 @@ class Belief:
             return
         memory.timing.observe(step, self.spec)
         self.family.heritage.timings[self.spec.recipe] = memory.timing
+        if step.updates == 0:
+            return
         self._unseen += (step.setting != memory.setting) + 4 / (step.step + 2)
         cooling = (step.signals.learning_rate or 0.0) / (memory.trace.highest_rate or math.inf)
         made = self._progress_made[index] * (cooling if 0 < cooling < 1 else 1.0)
@@ -147,7 +149,7 @@ class Belief:
         chance, progress_left = family.suspicion_of(grid), self._progress_left()
         unproven, longest_stay = self._evidence_needed(progress_left)
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
-        compute_s = self.timing.compute_s(grid.batches[self.default])
+        compute_s = self.timing.compute_s(grid.accumulation)[self.default]
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,

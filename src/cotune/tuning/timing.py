@@ -1,41 +1,58 @@
-"""How long a job's rounds take at any setting, from the rounds that it has made.
+"""How long a job's rounds take at any setting, from the parts of the rounds that it has made.
 
-    round = compute + coding + max(work, latency + crossing)
+    one update a round:  compute + update + pod + coding + max(0, crossing - hidden)
+    local steps:         steps * (compute + local) + coding + max(0, crossing - hidden)
 
-`work` runs beside the crossing, so shortening a crossing below it buys nothing. Whatever has not
-been seen yet is taken to cost nothing: the job then goes there and sees, whereas the opposite
-belief would never be tested.
+The crossing hides behind the work in the pod, or behind all of the local steps. A rung that has not
+been run is scaled from the nearest that has, by its bytes and its coding as workers timed it.
 """
 
 import math
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
 
 from cotune.core.configuration import FULL_BITS
 from cotune.core.jobs import JobSpec
-from cotune.core.measurements import Measurement
+from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.trace import Mean
 
 _MEMORY_ROUNDS = 8
 
 
+class Times(NamedTuple):
+    """Of a round at each setting."""
+
+    # Its time apart from crossing the spine, and how much of the crossing runs beside that.
+    own_s: Reals
+    hidden_s: Reals
+    # Over each of the job's links.
+    sent_bytes: Reals
+
+
 class Timing(Struct, array_like=True):
-    # By the micro-batches in a round: the slowest worker's time for each.
+    # By accumulation: the slowest worker's time for each micro-batch.
     micro_batch_s: dict[float, Mean] = {}
-    # By rung.
+    # By rung, with one update a round. The last is bytes sent over those that the rung implies.
+    pod_s: dict[float, Mean] = {}
     coding_s: dict[float, Mean] = {}
-    # By the crossing's length, in octaves: that, and all of a round but its compute and coding.
-    exchanges: dict[int, tuple[Mean, Mean]] = {}
-    # Bytes really sent over those that the rung's name implies.
-    overhead: Mean = field(default_factory=Mean)
+    overhead: dict[float, Mean] = {}
+    update_s: Mean = field(default_factory=Mean)
+    # What a local step takes beyond its compute.
+    local_s: Mean = field(default_factory=Mean)
+    # How much more of a crossing is hidden than the work explains: with one update, and with many.
+    slack_s: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
     # Of late: a round's time, its crossing's, and its bytes.
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
 
     @property
     def is_measured(self) -> bool:
-        return bool(self.micro_batch_s)
+        """First rounds build caches and run slowly, so they count only where the link is slower."""
+        round_s, busy_s, _ = self.latest
+        return round_s.count > 2 or busy_s.value > round_s.value / 2
 
     @property
     def traffic(self) -> tuple[float, float]:
@@ -44,62 +61,62 @@ class Timing(Struct, array_like=True):
         return (min(busy_s / round_s, 1.0), sent / round_s) if round_s > 0 else (0.0, 0.0)
 
     def observe(self, step: Measurement, spec: JobSpec) -> None:
-        if step.attempts > 1:
+        if step.attempts > 1 or step.updates is not None:
             return
-        setting = step.setting
+        setting, exchange_s = step.setting, max(step.step_s - step.compute_s, 0.0)
+        parts = step.parts or Parts(step.compute_s, 0.0, 0.0, 0.0, exchange_s, 0.0)
         busy_s = max([transfer.busy_s for transfer in step.transfers], default=0.0)
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
             mean.add(value, 2)
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
-            self.overhead.add(sent / nominal, _MEMORY_ROUNDS)
-        exchange_s = max(step.step_s - step.compute_s, 0.0)
-        coding_s = min(step.codec_s, exchange_s)
-        _add(self.micro_batch_s, setting.batches, step.compute_s / setting.batches)
-        _add(self.coding_s, setting.bits, coding_s)
-        octave = round(math.log2(busy_s + 1e-4))
-        busy, exchange = self.exchanges.setdefault(octave, (Mean(), Mean()))
-        busy.add(busy_s, _MEMORY_ROUNDS)
-        exchange.add(exchange_s - coding_s, _MEMORY_ROUNDS)
+            _add(self.overhead, setting.bits, sent / nominal)
+        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
+        work_s, is_local = parts.pod_s + parts.coding_s, setting.local_steps > 1
+        if is_local:
+            work_s = step.step_s - parts.spine_s
+            coding_s = self._coding_s(spec, np.array([setting.bits]))[0]
+            rest_s = work_s - step.compute_s - min(coding_s, parts.coding_s)
+            _warmly(self.local_s, max(rest_s, 0.0) / setting.local_steps)
+        else:
+            _add(self.pod_s, setting.bits, parts.pod_s)
+            _add(self.coding_s, setting.bits, parts.coding_s)
+            _warmly(self.update_s, parts.update_s)
+        # A crossing that was not waited for shows only that at least so much can hide.
+        slack, slack_s = self.slack_s[is_local], busy_s - parts.spine_s - work_s
+        if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
+            _warmly(slack, slack_s)
 
-    def predict(self, grid: Grid, spec: JobSpec) -> tuple[Reals, Reals, Reals]:
-        """Each setting's time apart from the crossing, the crossing that it hides, its bytes."""
-        sent = np.array([nominal_bytes(spec, bits) for bits in grid.rungs.tolist()])[grid.rung_of]
-        if not self.is_measured:
-            return grid.batches, np.zeros(len(grid)), sent
-        work_s, latency_s = self._work_and_latency()
-        coding_s = _nearest(self.coding_s, grid.bits)
-        coding_s *= (grid.bits < FULL_BITS) | (FULL_BITS in self.coding_s)
-        own_s = self.compute_s(grid.batches)
-        hidden_s = np.full(len(grid), work_s - latency_s)
-        own_s += np.maximum(coding_s + latency_s, -hidden_s)
-        return own_s, hidden_s, sent * (self.overhead.value if self.overhead.count else 1.0)
+    def predict(self, grid: Grid, spec: JobSpec) -> Times:
+        rungs = grid.rungs
+        sent = np.array([nominal_bytes(spec, bits) for bits in rungs.tolist()])
+        sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
+        coding_s = self._coding_s(spec, rungs)[grid.rung_of]
+        pod_s = _scaled(self.pod_s, rungs, lambda bits: _pod_bits(spec, bits))[grid.rung_of]
+        compute_s, update_s = self.compute_s(grid.accumulation), _or_zero(self.update_s)
+        local_s = self.local_s.value if self.local_s.count else update_s + pod_s
+        is_local = grid.local_steps > 1
+        local_round_s = grid.local_steps * (compute_s + local_s) + coding_s
+        round_s = np.where(is_local, local_round_s, compute_s + update_s + pod_s + coding_s)
+        single, local = map(_or_zero, self.slack_s)
+        # With a negative slack, even the shortest crossing is waited for.
+        hidden_s = np.where(is_local, local_round_s + local, pod_s + coding_s + single)
+        own_s = np.maximum(round_s - hidden_s, 0.0)
+        return Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
 
-    def compute_s(self, batches: Reals) -> Reals:
-        each_s = _nearest(self.micro_batch_s, batches) if self.is_measured else 1.0
-        return np.asarray(batches * np.maximum(each_s, 1e-6))
+    def compute_s(self, accumulation: Reals) -> Reals:
+        each_s = _between(self.micro_batch_s, accumulation, 1.0)
+        return np.asarray(accumulation * np.maximum(each_s, 1e-6))
 
-    def _work_and_latency(self) -> tuple[float, float]:
-        busy, exchange = np.array([(x.value, y.value) for x, y in self.exchanges.values()]).T
-        # Where the crossing set the pace, what the exchange took beyond it is least.
-        beyond = exchange - busy
-        latency_s = float(beyond.min())
-        is_hidden = beyond - latency_s > busy / 4
-        if not is_hidden.any() and latency_s > busy.max():
-            return float(exchange.mean()), 0.0
-        work_s = float(exchange[is_hidden].mean()) if is_hidden.any() else max(latency_s, 0.0)
-        return max(work_s, latency_s), latency_s
-
-
-def _add(means: dict[float, Mean], key: float, value: float) -> None:
-    """Code that runs for the first time also builds caches, so the second value replaces it."""
-    mean = means.get(key) or means.setdefault(key, Mean())
-    mean.add(value, 1 if mean.count == 1 else _MEMORY_ROUNDS)
-
-
-def _nearest(means: dict[float, Mean], at: Reals) -> Reals:
-    keys = sorted(means)
-    return np.interp(np.log(at), np.log(keys), [means[key].value for key in keys])
+    def _coding_s(self, spec: JobSpec, rungs: Reals) -> Reals:
+        pod_size = min(spec.pod_sizes.values(), default=1)
+        timed = {c.bits: (c.each_s + c.shared_s / pod_size) / spec.cores for c in spec.costs}
+        lossy = {bits: mean for bits, mean in self.coding_s.items() if bits < FULL_BITS}
+        if lossy:
+            guess = _scaled(lossy, rungs, lambda bits: timed.get(bits, 1.0) + 1e-9)
+        else:  # Some may hide behind the backward pass; the job will see.
+            guess = np.array([timed.get(bits, 0.0) for bits in rungs.tolist()])
+        return np.where(rungs < FULL_BITS, guess, _or_zero(self.coding_s.get(FULL_BITS, Mean())))
 
 
 def nominal_bytes(spec: JobSpec, bits: float) -> float:
@@ -107,3 +124,40 @@ def nominal_bytes(spec: JobSpec, bits: float) -> float:
     pods = max(1, len(spec.pod_sizes))
     real_bits = dict(spec.wire_bits).get(bits, bits)
     return spec.gradient_bytes * real_bits / FULL_BITS * 2 * (pods - 1) / pods
+
+
+def _pod_bits(spec: JobSpec, bits: float) -> float:
+    """Bits a value that move inside a pod: partial sums up, and payloads down."""
+    if min(spec.pod_sizes.values(), default=1) == 1:
+        return 1.0  # Only the votes take time.
+    partial_bits = next((each.partial_bits for each in spec.costs if each.bits == bits), None)
+    return 1.0 if partial_bits is None else partial_bits + min(2 * bits, FULL_BITS)
+
+
+def _add(means: dict[float, Mean], key: float, value: float) -> None:
+    _warmly(means.get(key) or means.setdefault(key, Mean()), value)
+
+
+def _warmly(mean: Mean, value: float) -> None:
+    """Code that runs for the first time also builds caches, so the second value replaces it."""
+    mean.add(value, 1 if mean.count == 1 else _MEMORY_ROUNDS)
+
+
+def _or_zero(mean: Mean) -> float:
+    return mean.value if mean.count else 0.0
+
+
+def _between(means: dict[float, Mean], at: Reals, unmeasured: float) -> Reals:
+    if not means:
+        return np.full(len(at), unmeasured)
+    keys = sorted(means)
+    return np.interp(np.log(at), np.log(keys), [means[key].value for key in keys])
+
+
+def _scaled(means: dict[float, Mean], at: Reals, size: Callable[[float], float]) -> Reals:
+    """As measured at the nearest rung, in proportion to `size`."""
+    if not means:
+        return np.zeros(len(at))
+    nearest = [min(means, key=lambda seen: abs(math.log(seen / bits))) for bits in at.tolist()]
+    pairs = zip(at.tolist(), nearest, strict=True)
+    return np.array([means[seen].value * size(bits) / size(seen) for bits, seen in pairs])

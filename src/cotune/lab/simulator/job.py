@@ -249,6 +249,7 @@ class JobActor:
             transfers=steps.transfers,
             signals=self.replay.signals(),
             attempts=steps.attempts,
+            parts=steps.parts,
         )
         warrant = self._configuration.warrant
         self._record(ev.RoundApplied(now, name, 0, stamp, setting, self._digest, warrant=warrant))

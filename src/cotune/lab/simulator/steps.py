@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import cache, partial
 
 from cotune.core.configuration import Setting
-from cotune.core.measurements import Transfer
+from cotune.core.measurements import Parts, Transfer
 from cotune.lab.costs import RoundCost, local_step_s, round_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
@@ -30,6 +30,7 @@ class Steps:
         self._done = done
         self._pods = job.pods_used
         self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
+        self._micro_batch_s, self._mean_compute_s = job.compute, 0.0
         self._overlap_s = job.overlap * job.compute
         self._compute_times = ComputeTimes(job, world.scenario.seed)
         self._cost_of = cache(partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
@@ -46,6 +47,7 @@ class Steps:
         self.cost = self._cost_of(setting.bits)
         slowest, updates = self._compute_times.slowest_worker, setting.local_steps
         self.compute_s = sum([slowest(setting.accumulation) for _ in range(updates)])
+        self._mean_compute_s = self._micro_batch_s * setting.batches
         if updates > 1:
             self._trained_at = self.began + self.compute_s + updates * self._local_step_s
             self._attempt(self.began)
@@ -85,3 +87,13 @@ class Steps:
         )
         verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
         self._timer = self._clock.at(max(summed_at + verdict_s, self._trained_at), self._done)
+
+    @property
+    def parts(self) -> Parts:
+        """The spine's is what a link without limit would have saved."""
+        unhindered_at = max(self._ready_at + self.cost.least_s, self._computed_at) + VERDICT_S
+        unhindered_at = min(max(unhindered_at, self._trained_at), self._clock.now)
+        exchange_s = max(unhindered_at - self.began - self.compute_s, 0.0)
+        coding_s = min(self.cost.codec_s, exchange_s)
+        spine_s, mean_s = self._clock.now - unhindered_at, min(self._mean_compute_s, self.compute_s)
+        return Parts(mean_s, self.compute_s - mean_s, exchange_s - coding_s, coding_s, spine_s, 0.0)
