@@ -1,9 +1,10 @@
 """A model, its data and its training recipe, in a form that any training loop can run."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from math import sqrt
+from statistics import fmean
 from typing import Any, TypedDict
 
 import torch
@@ -13,6 +14,8 @@ from cotune.core.errors import CotuneError
 from cotune.lab.workloads.schedules import constant
 
 Batch = Any
+
+WARM_UP_STEPS = 30
 
 
 class Unavailable(CotuneError):
@@ -36,7 +39,7 @@ class Workload:
     learning_rate: float
     # Multiplies the learning rate, given the accumulation.
     rate_scaling: Callable[[float], float] = sqrt
-    warm_up_steps: int = 30
+    warm_up_steps: int = WARM_UP_STEPS
     max_grad_norm: float | None = 1.0
     # The owner's budget in batches, the rate's shape over it, and the held-out loss at its end.
     budget: int | None = None
@@ -53,6 +56,20 @@ class Workload:
         warmth = min(1.0, step / max(1, self.warm_up_steps))
         shape = self.schedule(min(1.0, batches / self.budget)) if self.budget else 1.0
         return self.learning_rate * self.rate_scaling(accumulation) * warmth * shape
+
+    def steady(self) -> "Workload":
+        """A warm-up, and then the mean of the schedule's rates.
+
+        A replay enters a run where it first reached the job's loss, which a decay makes unsound.
+        """
+        shares = [self.schedule((part + 0.5) / 100) if self.budget else 1.0 for part in range(100)]
+        warms_itself = shares[0] < max(shares)
+        return replace(
+            self,
+            learning_rate=self.learning_rate * fmean(shares),
+            warm_up_steps=self.warm_up_steps or warms_itself * WARM_UP_STEPS,
+            schedule=constant,
+        )
 
     def most_batches(self, limit: int) -> int:
         """An annealed run learns nothing past its budget."""

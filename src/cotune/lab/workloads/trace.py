@@ -1,0 +1,103 @@
+"""Trains a workload at one setting, and notes its held-out loss and what its workers report."""
+
+import math
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from statistics import fmean, median, stdev
+
+from msgspec import Struct
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Signals
+from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.workload import Workload
+
+# Rows grow apart with the run, so that evaluating stays a small part of the work.
+ROW_GROWTH = 1.08
+# A row's loss is the mean over this many rows on each side of it, and its own.
+SMOOTHING_ROWS = 2
+# A run goes on a little past its target, so that a replay can enter it at any loss above that.
+ROWS_PAST_TARGET = 1
+
+
+class Row(Struct, array_like=True):
+    """The signals are means over the steps since the last row. NaN is absent."""
+
+    step: int
+    loss: float
+    noise_scale: float = math.nan
+    codec_error: float = math.nan
+    learning_rate: float = math.nan
+    slowdown: float = math.nan
+
+
+class Trace(Struct):
+    setting: Setting
+    rows: list[Row]
+    # What was reported of each step.
+    losses: list[float] = []
+    slowdowns: list[float | None] = []
+    diverges_at: float = math.inf
+
+    def smoothed_losses(self) -> list[float]:
+        """The window narrows at both ends to stay centred."""
+        losses, last = [row.loss for row in self.rows], len(self.rows) - 1
+        reaches = (min(SMOOTHING_ROWS, row, last - row) for row in range(len(losses)))
+        return [fmean(losses[row - reach : row + reach + 1]) for row, reach in enumerate(reaches)]
+
+    def loss_noise(self) -> float:
+        """As scenarios give it: at accumulation 1. The first steps' fall would pass for noise."""
+        changes = [
+            after - before for before, after in pairwise(self.losses[len(self.losses) // 4 :])
+        ]
+        return stdev(changes) * math.sqrt(self.setting.batches / 2) if len(changes) > 1 else 0.0
+
+    def noise_scale(self) -> float:
+        known = [row.noise_scale for row in self.rows if not math.isnan(row.noise_scale)]
+        return median(known[len(known) // 2 :]) if known else math.nan
+
+
+def train(workload: Workload, setting: Setting, seed: int, max_batches: int) -> Trace:
+    """Until it is past its target, diverges, or has used `max_batches`."""
+    job = EmulatedJob(workload, setting, seed)
+    trace = Trace(setting, [Row(0, workload.held_out_loss(job.model))])
+    most_steps = math.ceil(max_batches / setting.batches)
+    while job.steps < most_steps and not _is_past(trace, workload.target_loss):
+        steps = min(math.ceil(max(1, job.steps * (ROW_GROWTH - 1))), most_steps - job.steps)
+        reports = [_report(job) for _ in range(steps)]
+        loss = workload.held_out_loss(job.model)
+        if not math.isfinite(loss) or all(each.loss is None for each in reports):
+            trace.diverges_at = job.steps
+            break
+        trace.losses += [each.loss for each in reports if each.loss is not None]
+        trace.slowdowns += [each.slowdown for each in reports]
+        trace.rows.append(_row(job, loss, reports))
+    return trace
+
+
+def _report(job: EmulatedJob) -> Signals:
+    job.step()
+    return job.signals
+
+
+def _is_past(trace: Trace, target: float) -> bool:
+    settled = trace.smoothed_losses()[: -SMOOTHING_ROWS - ROWS_PAST_TARGET]
+    return min(settled, default=math.inf) <= target
+
+
+def _row(job: EmulatedJob, loss: float, reports: Sequence[Signals]) -> Row:
+    bits = job.setting.bits
+    probed = [dict(each.codec_errors).get(bits) for each in reports if each.codec_errors]
+    return Row(
+        job.steps,
+        loss,
+        _mean(each.noise_scale for each in reports),
+        _mean(probed or [job.codec_errors.get(bits)]),
+        _mean(each.learning_rate for each in reports),
+        _mean(each.slowdown for each in reports),
+    )
+
+
+def _mean(values: Iterable[float | None]) -> float:
+    known = [value for value in values if value is not None]
+    return fmean(known) if known else math.nan
