@@ -76,12 +76,12 @@ def play(
 ) -> bool:
     """Run it in a sandbox, showing progress. False if a worker failed with no fault to blame."""
     from cotune.cli.progress import following
-    from cotune.lab.simulator.hindsight import resolve
+    from cotune.lab.simulator.comparison import resolve
     from cotune.lab.testbed.preflight import prepare
     from cotune.lab.testbed.run import run_scenario
     from cotune.tuning.policies import make_policy
 
-    policy = resolve(scenario, policy)
+    scenario, policy = resolve(scenario, policy)
     make_policy(policy, scenario.fleet(policy))
     if scale is not None and not 1 <= scale < float("inf"):
         raise InputError(f"--scale must be at least 1, not {scale:g}")

@@ -61,6 +61,7 @@ def compare(
     from cotune.lab.plot import plot_comparison
     from cotune.lab.scenario.loading import load
     from cotune.lab.simulator import comparison
+    from cotune.lab.simulator.hindsight import compute_only_s
 
     if scale is not None and not live:
         raise InputError("--scale only goes with --live; a simulation is the same at any scale")
@@ -74,12 +75,13 @@ def compare(
         results = {each: _run_live(path, each, folder, options) for each in policies}
     else:
         results = comparison.compare(scenario, policies, out)
+    limit_s = compute_only_s(scenario)
     if as_json:
-        print_json({"policies": results})
+        print_json({"policies": results, "compute_only_s": limit_s})
     else:
-        print_comparison(results)
+        print_comparison(results, limit_s)
     if out or live or not as_json:
-        plot = plot_comparison(results, folder / "comparison.png")
+        plot = plot_comparison(results, limit_s, folder / "comparison.png")
         (progress_console if as_json else console).print(f"Plot: {plot}", soft_wrap=True)
     raise typer.Exit(1 if any(each.violations for each in results.values()) else 0)
 

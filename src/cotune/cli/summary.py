@@ -39,7 +39,9 @@ def print_results(results: "Results") -> None:
         console.print(f"Note: {note}")
 
 
-def print_comparison(policies: Mapping[str, "Results"]) -> None:
+def print_comparison(
+    policies: Mapping[str, "Results"], compute_only_s: float | None = None
+) -> None:
     """The first policy is the one that the others are measured against."""
     first_name, first = next(iter(policies.items()))
     table = _table(
@@ -53,13 +55,16 @@ def print_comparison(policies: Mapping[str, "Results"]) -> None:
     for name, results in policies.items():
         ratio = results.geomean_s and first.geomean_s and results.geomean_s / first.geomean_s
         table.add_row(
-            name if name == results.policy else f"{name} ({results.policy.partition(':')[2]})",
+            name if name == results.policy else f"{name} ({results.policy.removeprefix('fixed:')})",
             _seconds(results.geomean_s),
             f"{ratio:.2f}" if ratio else "",
             f"{results.worker_hours:,.1f}",
             f"{results.tenants_kept:.1%}",
             f"{results.herding.largest_move:.2f}",
         )
+    if compute_only_s:
+        ratio = first.geomean_s and compute_only_s / first.geomean_s
+        table.add_row("compute alone", _seconds(compute_only_s), f"{ratio:.2f}" if ratio else "")
     console.print(f"{first.scenario}, {first.kind}; times are geometric means", style="bold")
     console.print(table)
 

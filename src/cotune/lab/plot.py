@@ -13,7 +13,9 @@ from cotune.history.results import Results
 OURS, THEIRS, FAILED = "#0b6bcb", "#7a8699", "#c0392b"
 
 
-def plot_comparison(policies: Mapping[str, Results], path: Path) -> Path:
+def plot_comparison(
+    policies: Mapping[str, Results], compute_only_s: float | None, path: Path
+) -> Path:
     """One row a policy: each job's time to loss, and their geometric mean. The first is ours."""
     first = next(iter(policies.values()))
     rows = sorted(policies.items(), key=lambda item: item[1].geomean_s or float("inf"))
@@ -21,6 +23,9 @@ def plot_comparison(policies: Mapping[str, Results], path: Path) -> Path:
     axes = figure.add_subplot(xscale="log", ylim=(len(rows) - 0.4, -0.8))
     for row, (_, results) in enumerate(rows):
         _draw_row(axes, row, results, first)
+    if compute_only_s:
+        axes.axvline(compute_only_s, color=THEIRS, linestyle=":")
+        axes.text(compute_only_s, -0.5, " compute alone", color=THEIRS, fontsize="small")
     axes.set_yticks(range(len(rows)), [name for name, _ in rows])
     axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     axes.xaxis.set_major_formatter(FuncFormatter(lambda seconds, _: f"{seconds:,g}"))

@@ -1,5 +1,4 @@
 import json
-import math
 from statistics import geometric_mean
 
 import pytest
@@ -11,12 +10,12 @@ from cotune.history import events as ev
 from cotune.history.results import results
 from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.loading import load
-from cotune.lab.simulator import hindsight, spine
+from cotune.lab.simulator import spine
 from cotune.lab.simulator.comparison import POLICIES, run_policy
 from cotune.lab.simulator.simulation import simulate
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_health import REPEAT_LIMIT
-from tests.lab.scenario.samples import JOB, background, fault, sample, write
+from tests.lab.scenario.samples import background, fault, sample, write
 
 STEPS = 101
 # One step of the sample job at 32 bits, alone on an idle link.
@@ -186,19 +185,6 @@ def test_a_lead_that_switches_a_step_late_is_caught(tmp_path, monkeypatch):
     monkeypatch.setattr(Lead, "announce", announce_late)
     scenario = sample(tmp_path, job='count = 4\nstart_every = "9 s"')
     assert run_policy(scenario, "fixed:4:1").violations
-
-
-@pytest.mark.parametrize("load_share", [0, 0.9, 1])
-def test_best_fixed_is_the_best_of_all_and_its_bounds_are_sound(tmp_path, load_share):
-    other = JOB.format(name="b").replace("1 GB", "6 GB") + 'max_accumulation = 2\nstart = "20 s"\n'
-    scenario = sample(tmp_path, job="count = 2", rest=other + background((0, load_share)))
-    supplies = [hindsight._Supply(scenario, pod) for pod in (0, 1)]
-    times = []
-    for setting, demands in hindsight._candidates(scenario):
-        if all(demand.steps < math.inf for demand in demands):
-            times.append(time_to_loss(scenario, f"fixed:{setting.bits}:{setting.accumulation}"))
-            assert times[-1] / 3 < math.exp(hindsight._bound(demands, supplies)) <= times[-1]
-    assert time_to_loss(scenario, "best-fixed") == min(times)
 
 
 def test_a_real_model_cannot_be_simulated(tmp_path):

@@ -3,15 +3,24 @@
 import gc
 import multiprocessing
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from cotune.core.errors import InputError
 from cotune.history.files import HistoryWriter
 from cotune.history.results import Results, results
 from cotune.lab.scenario.model import Scenario
-from cotune.lab.simulator.hindsight import BEST_FIXED, resolve
+from cotune.lab.simulator.hindsight import (
+    BEST_FIXED,
+    BEST_PER_JOB,
+    BEST_SINGLE_KNOB,
+    Entrant,
+    entrants,
+)
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.policies import make_policy
 
@@ -19,6 +28,8 @@ HISTORY_NAME = "simulator"
 POLICIES = (
     "joint",
     BEST_FIXED,
+    BEST_PER_JOB,
+    BEST_SINGLE_KNOB,
     "precision-only",
     "accumulation-only",
     "selfish",
@@ -38,15 +49,55 @@ def check_names(scenario: Scenario, policies: Sequence[str]) -> None:
 def run_policy(scenario: Scenario, policy: str, out: Path | None = None) -> Results:
     """Simulate. The history goes to `out` if that is given, in place of any earlier simulation."""
     check_names(scenario, [policy])
+    return _best(scenario, {policy: out}, map)[policy]
+
+
+def compare(scenario: Scenario, policies: Sequence[str], out: Path | None) -> dict[str, Results]:
+    with ProcessPoolExecutor(os.cpu_count(), multiprocessing.get_context("spawn")) as pool:
+        return _best(scenario, {policy: out and out / policy for policy in policies}, pool.map)
+
+
+def resolve(scenario: Scenario, policy: str) -> tuple[Scenario, str]:
+    """What to run live for `policy`. Simulation chooses for the rivals that have hindsight."""
+    winner, *others = finalists = entrants(scenario, [policy])[policy]
+    if others:
+        winner = min(finalists, key=lambda each: _rank(run_entrant(scenario, each)))
+    name = f"{scenario.name}, as {winner.label}" if winner.menus else scenario.name
+    return replace(winner.narrow(scenario), name=name), winner.policy
+
+
+def _best(
+    scenario: Scenario, outs: Mapping[str, Path | None], each: Callable[..., Iterable[Results]]
+) -> dict[str, Results]:
+    """A finalist of several policies runs once; a winner runs again if its history is wanted."""
+    finalists, run = entrants(scenario, list(outs)), partial(run_entrant, scenario)
+    folders = {entrant: None for own in finalists.values() for entrant in own} | {
+        own[0]: outs[policy]
+        for policy, own in finalists.items()
+        if own[0].label == policy
+        if len(own) == 1
+    }
+    runs = dict(zip(folders, each(run, folders, folders.values()), strict=True))
+    winners = {policy: min(own, key=lambda e: _rank(runs[e])) for policy, own in finalists.items()}
+    again = [policy for policy, out in outs.items() if out and out != folders[winners[policy]]]
+    list(each(run, [winners[policy] for policy in again], [outs[policy] for policy in again]))
+    return {policy: runs[winner] for policy, winner in winners.items()}
+
+
+def _rank(outcome: Results) -> tuple[int, float]:
+    return sum(not job.reached for job in outcome.jobs), outcome.geomean_s or 0.0
+
+
+def run_entrant(scenario: Scenario, entrant: Entrant, out: Path | None = None) -> Results:
     history = _open_history(out) if out else None
     # A history is a great many objects with no cycles, which the collector would keep walking.
     gc.disable()
     try:
-        events = simulate(scenario, resolve(scenario, policy))
+        events = simulate(entrant.narrow(scenario), entrant.policy)
         if history:
             history.write_all(events)
             history.close()
-        return results(events)
+        return replace(results(events), policy=entrant.label)
     finally:
         gc.enable()
 
@@ -60,13 +111,3 @@ def _open_history(folder: Path) -> HistoryWriter:
         return HistoryWriter(folder, HISTORY_NAME)
     except OSError as error:
         raise InputError(f"cannot write to {folder}: {error.strerror}") from None
-
-
-def compare(scenario: Scenario, policies: Sequence[str], out: Path | None) -> dict[str, Results]:
-    processes = min(len(policies), os.cpu_count() or 1)
-    with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        runs = {
-            policy: pool.submit(run_policy, scenario, policy, out and out / policy)
-            for policy in policies
-        }
-        return {policy: run.result() for policy, run in runs.items()}

@@ -1,186 +1,196 @@
-"""Finds the one setting for the whole fleet that is best in hindsight.
-
-Every setting is a candidate. One is passed over, or its simulation cut short, only when a lower
-bound on its result is already worse than another's.
-"""
+"""Rivals that are chosen in hindsight. An estimate names a few finalists, and simulation decides."""
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
-from statistics import fmean
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from statistics import geometric_mean
+from typing import NamedTuple, TypeVar
 
 import numpy as np
-from msgspec.structs import astuple
-from scipy.optimize import linear_sum_assignment
+from msgspec.structs import astuple, replace
+from numpy.typing import NDArray
 
-from cotune.core.configuration import Setting
-from cotune.history.events import Event, TargetReached
-from cotune.lab.costs import round_cost
-from cotune.lab.scenario.loads import summed_changes
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.lab.scenario.model import ReplayJob, Scenario
-from cotune.lab.simulator.job import Phase
-from cotune.lab.simulator.simulation import Simulation, replay_jobs
+from cotune.lab.scenario.recording import Recording
+from cotune.lab.simulator.estimate import Reals, alone_s, mean_log_times, pace, steps_to_target
+from cotune.lab.simulator.simulation import replay_jobs
 from cotune.tuning.fixed import nearest
 
-BEST_FIXED = "best-fixed"
-CHECK_EVERY_S = 10.0
-# Senders that are slow to yield, or hold a stale floor, take a little more than is free.
-CAPACITY_SLACK = 1.03
-# The slowest of at least this many workers is, over a run, never faster than their mean.
-MANY_WORKERS = 4
+BEST_FIXED, BEST_PER_JOB, BEST_SINGLE_KNOB = "best-fixed", "best-per-job", "best-single-knob"
+# A finalist is estimated to be at most this much slower than the best of its kind.
+MARGIN = 1.12
+FIXED_FINALISTS, KNOB_FINALISTS = 4, 2
+# Shares of the spine at which a job's crossings might run; a low one also acts as a price.
+RATES = np.geomspace(1, 1e-4, 25)
+SWEEPS, MOST_MOVES = 8, 256
+
+# For each job, an index into its menu; and several such choices, one to a row.
+Choices = NDArray[np.intp]
+T = TypeVar("T")
 
 
-class Demand(NamedTuple):
-    """The least that a job needs under one setting. `steps` is infinite if it never gets there."""
+class Entrant(NamedTuple):
+    """A policy that a controller knows, on jobs that may be offered less than their recordings."""
 
-    job: ReplayJob
-    steps: float
-    step_s: float
-    step_bytes: float
+    label: str
+    policy: str
+    # By job. Empty if all are offered what the scenario says.
+    menus: tuple[tuple[Setting, ...], ...] = ()
+
+    def narrow(self, scenario: Scenario) -> Scenario:
+        if not self.menus:
+            return scenario
+        jobs = map(_narrowed, replay_jobs(scenario), self.menus)
+        return replace(scenario, jobs=tuple(jobs))
 
 
-def resolve(scenario: Scenario, policy: str) -> str:
-    """`policy` under a name that a controller knows."""
-    return _name(best_fixed(scenario)) if policy == BEST_FIXED else policy
+def _narrowed(job: ReplayJob, menu: Sequence[Setting]) -> ReplayJob:
+    runs = tuple(job.recording.by_setting[setting] for setting in menu)
+    return replace(job, recording=Recording(job.recording.path, runs))
 
 
-def best_fixed(scenario: Scenario) -> Setting:
-    """If none lets every job finish, one that lets the most."""
-    candidates = dict(_candidates(scenario))
-    hopeless = {each: sum(d.steps == math.inf for d in candidates[each]) for each in candidates}
-    fewest = min(hopeless.values())
-    supplies = [_Supply(scenario, pod) for pod in range(scenario.network.pods)]
-    bounds = sorted(
-        (_bound([demand for demand in demands if demand.steps < math.inf], supplies), setting)
-        for setting, demands in candidates.items()
-        if hopeless[setting] == fewest
+def entrants(scenario: Scenario, policies: Sequence[str]) -> dict[str, list[Entrant]]:
+    """What to simulate for each policy. It is then the best of these."""
+    found = {policy: [Entrant(policy, policy)] for policy in policies}
+    if found.keys() & {BEST_FIXED, BEST_PER_JOB, BEST_SINGLE_KNOB}:
+        search = _Search(scenario)
+        fixed = search.fixed()
+        if BEST_FIXED in found:
+            found[BEST_FIXED] = fixed
+        if BEST_PER_JOB in found:
+            found[BEST_PER_JOB] = search.per_job() + fixed
+        if BEST_SINGLE_KNOB in found:
+            found[BEST_SINGLE_KNOB] = [
+                *search.held("precision-only", lambda each: replace(each, bits=FULL_BITS)),
+                *search.held("accumulation-only", lambda each: replace(each, accumulation=1)),
+            ]
+    return found
+
+
+def compute_only_s(scenario: Scenario) -> float | None:
+    """The geometric mean if each job ran its fewest micro-batches, and waited for nothing.
+
+    None if a job trains a real model.
+    """
+    if not all(isinstance(job, ReplayJob) for job in scenario.jobs):
+        return None
+    return geometric_mean(
+        job.compute
+        * min(steps_to_target(job, each) * each.accumulation for each in job.spec().offered)
+        for job in replay_jobs(scenario)
     )
-    best_score, best = math.inf, bounds[0][1]
-    for bound, setting in [] if fewest else bounds:
-        if bound >= best_score:
-            break
-        score = _Trial(scenario, setting, candidates[setting], best_score).score()
-        if score < best_score:
-            best_score, best = score, setting
-    return best
 
 
-def _name(setting: Setting) -> str:
+class _Search:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario, self._jobs = scenario, replay_jobs(scenario)
+        self._menus = [job.spec().offered for job in self._jobs]
+        # By job and setting. What a shorter menu lacks never gets there.
+        self._paces = np.ones((len(self._jobs), max(map(len, self._menus)), 4))
+        self._paces[..., 0] = math.inf
+        for row, job, menu in zip(self._paces, self._jobs, self._menus, strict=True):
+            row[: len(menu)] = [pace(job, setting) for setting in menu]
+        rates = RATES * scenario.network.spine
+        self._alone_s = alone_s(self._paces, rates[:, None, None])
+
+    def fixed(self) -> list[Entrant]:
+        """Settings that differ in what they give at least one job."""
+        offered = set(itertools.chain(*self._menus))
+        grid = itertools.product(*map(set, zip(*map(astuple, offered), strict=True)))
+        settings: dict[tuple[int, ...], Setting] = {}
+        for setting in sorted(
+            itertools.starmap(Setting, grid), key=lambda s: (s not in offered, s)
+        ):
+            picks = self._by_menu(partial(_nearest_index, setting))
+            settings.setdefault(tuple(picks), setting)
+        names = [_fixed_name(setting) for setting in settings.values()]
+        scores = self._scores(np.array(list(settings)))
+        return [Entrant(names[each], names[each]) for each in _finalists(scores, FIXED_FINALISTS)]
+
+    def per_job(self) -> list[Entrant]:
+        priced = self._alone_s.argmin(axis=2)
+        start = priced[self._scores(priced).argmin()]
+        choices = dict.fromkeys(map(tuple, (self._improved(start, priced), start)))
+        menus = (zip(self._menus, choice, strict=True) for choice in choices)
+        return [
+            Entrant(BEST_PER_JOB, "untuned", tuple((menu[pick],) for menu, pick in pairs))
+            for pairs in menus
+        ]
+
+    def held(self, policy: str, others: Callable[[Setting], Setting]) -> list[Entrant]:
+        """`others` blanks out the knob that `policy` tunes. The owner's values always run too."""
+        found: dict[tuple[tuple[Setting, ...], ...], Setting] = {}
+        for value in sorted({others(each) for menu in self._menus for each in menu}, reverse=True):
+            found.setdefault(tuple(self._by_menu(partial(_holding, others, value))), value)
+        priced = [self._priced_within(menus) for menus in found]
+        scores = self._scores(np.concatenate(priced)).reshape(len(found), -1).min(axis=1)
+        finalists = (list(found.items())[each] for each in _finalists(scores, KNOB_FINALISTS))
+        held = [Entrant(_held_label(policy, value), policy, menus) for menus, value in finalists]
+        return [*held, Entrant(policy, policy)]
+
+    def _by_menu(self, work: Callable[[tuple[Setting, ...]], T]) -> list[T]:
+        done = {menu: work(menu) for menu in dict.fromkeys(self._menus)}
+        return [done[menu] for menu in self._menus]
+
+    def _priced_within(self, menus: Sequence[Sequence[Setting]]) -> Choices:
+        allowed = np.zeros(self._paces.shape[:2], bool)
+        for row, whole, part in zip(allowed, self._menus, menus, strict=True):
+            row[: len(whole)] = [setting in part for setting in whole]
+        times = np.minimum(self._alone_s[::2], np.finfo(float).max)
+        return np.asarray(np.where(allowed, times, math.inf).argmin(axis=2))
+
+    def _improved(self, choice: Choices, priced: Choices) -> Choices:
+        """Tries each job alone at its other good settings, and then the best moves together."""
+        moves = np.array([(job, pick) for job, its in enumerate(priced.T) for pick in set(its)])
+        random = np.random.default_rng(0)
+        for _ in range(SWEEPS):
+            tried = random.permutation(moves)[:MOST_MOVES]
+            singles = np.tile(choice, (len(tried), 1))
+            singles[np.arange(len(tried)), tried[:, 0]] = tried[:, 1]
+            now, *scores = self._scores(np.vstack([choice, singles]))
+            gains = tried[np.argsort(scores)][: np.less(scores, now - 1e-6).sum()]
+            if not len(gains):
+                break
+            together = np.tile(choice, (len(gains), 1))
+            for number, (job, pick) in reversed(list(enumerate(gains))):
+                together[number:, job] = pick
+            choice = together[self._scores(together).argmin()]
+        return choice
+
+    def _scores(self, choices: Choices) -> Reals:
+        """Each job that never gets there outweighs any time."""
+        distinct, places = np.unique(choices, axis=0, return_inverse=True)
+        paces = self._paces[np.arange(len(self._jobs)), distinct]
+        hopeless = np.isinf(paces[..., 0])
+        paces[hopeless, 0] = 1
+        scores = mean_log_times(self._scenario, self._jobs, paces) + 100 * hopeless.sum(axis=1)
+        return np.asarray(scores[places.ravel()])
+
+
+def _finalists(scores: Reals, most: int) -> Iterator[int]:
+    near = (each for each in scores.argsort() if scores[each] <= scores.min() + math.log(MARGIN))
+    return itertools.islice(near, most)
+
+
+def _nearest_index(wanted: Setting, menu: Sequence[Setting]) -> int:
+    return menu.index(nearest(menu, wanted))
+
+
+def _holding(
+    others: Callable[[Setting], Setting], value: Setting, menu: Sequence[Setting]
+) -> tuple[Setting, ...]:
+    held = nearest([others(each) for each in menu], value)
+    return tuple(each for each in menu if others(each) == held)
+
+
+def _fixed_name(setting: Setting) -> str:
     local = f":{setting.local_steps}" if setting.local_steps > 1 else ""
     return f"fixed:{setting.bits:g}:{setting.accumulation}{local}"
 
 
-def _candidates(scenario: Scenario) -> Iterator[tuple[Setting, list[Demand]]]:
-    """Settings that differ in what they give at least one job."""
-    jobs = replay_jobs(scenario)
-    menus = [job.offered for job in jobs]
-    offered = set(itertools.chain(*menus))
-    grid = itertools.product(*map(set, zip(*map(astuple, offered), strict=True)))
-    seen = set()
-    for setting in sorted(itertools.starmap(Setting, grid), key=lambda s: (s not in offered, s)):
-        choices = {menu: nearest(menu, setting) for menu in dict.fromkeys(menus)}
-        if (key := tuple(choices.values())) not in seen:
-            seen.add(key)
-            pairs = zip(jobs, menus, strict=True)
-            yield setting, [_demand(job, choices[menu], scenario) for job, menu in pairs]
-
-
-def _demand(job: ReplayJob, setting: Setting, scenario: Scenario) -> Demand:
-    run = job.recording.by_setting[setting]
-    steps = 1.0 if run.row_reaching(job.target_loss) == 0 else run.step_reaching(job.target_loss)
-    cost = round_cost(job.stand_in, setting.bits, job.pod_sizes.values())
-    luck = job.compute_jitter if job.workers < MANY_WORKERS else 0.0
-    compute_s = job.compute * setting.accumulation * (1 - luck)
-    crossing_s = cost.before_s + cost.wire_bytes / scenario.network.spine + cost.after_s
-    round_s = max(cost.least_s, crossing_s) - job.overlap * job.compute
-    step_s = compute_s + max(round_s, 0)
-    if (updates := setting.local_steps) > 1:
-        steps, step_s = steps / updates, max(updates * compute_s, cost.least_s, crossing_s)
-    return Demand(job, steps if run.steps else math.inf, step_s, cost.wire_bytes)
-
-
-class _Supply:
-    """The most bytes that one link can have carried for the fleet by each time."""
-
-    def __init__(self, scenario: Scenario, pod: int) -> None:
-        self.pod = pod
-        self._scenario = scenario
-        self._changes = summed_changes(scenario.backgrounds_on(pod))
-        self._load = 0.0
-        self._times, self._bytes = [0.0], [0.0]
-
-    def times_for(self, totals: np.ndarray) -> np.ndarray:
-        network, deadline, most = self._scenario.network, self._scenario.deadline, totals.max()
-        while self._bytes[-1] < most and self._times[-1] < deadline:
-            at, load = next(self._changes, (deadline, 0.0))
-            rate = max(1 - self._load, network.min_share) * network.spine * CAPACITY_SLACK
-            self._bytes.append(self._bytes[-1] + rate * (at - self._times[-1]))
-            self._times.append(at)
-            self._load = load
-        return np.asarray(np.interp(totals, self._bytes, self._times))
-
-
-def _bound(demands: Sequence[Demand], supplies: Sequence[_Supply]) -> float:
-    """A lower bound on the mean of log(time to loss): each job alone, or all on one link."""
-    alone = np.array([demand.steps * demand.step_s for demand in demands])
-    starts = np.array([demand.job.start for demand in demands])
-    delay = 0.0
-    for supply in supplies:
-        sizes = np.array(
-            [d.steps * d.step_bytes * (supply.pod in d.job.pods_used) for d in demands]
-        )
-        if (on := sizes > 0).any():
-            delay = max(delay, _least_delay(sizes[on], starts[on], alone[on], supply))
-    return (float(np.log(alone).sum()) + delay) / max(len(demands), 1)
-
-
-def _least_delay(sizes: np.ndarray, starts: np.ndarray, alone: np.ndarray, link: _Supply) -> float:
-    """The least that sharing a link adds to the sum of log(time), over all orders of finishing.
-
-    A job that ends in place k does so after its own bytes and at least the k - 1 smallest loads.
-    """
-    smallest = np.cumsum(np.sort(sizes))
-    carried = np.maximum(smallest, sizes[:, None] + np.concatenate(([0.0], smallest[:-1])))
-    times = np.maximum(link.times_for(carried) - starts[:, None], alone[:, None])
-    delays = np.log(times / alone[:, None])
-    return float(delays[linear_sum_assignment(delays)].sum())
-
-
-class _Trial:
-    """Simulates one setting until it ends, or can no longer beat `to_beat`."""
-
-    def __init__(
-        self, scenario: Scenario, setting: Setting, demands: Sequence[Demand], to_beat: float
-    ) -> None:
-        self._demands = demands
-        self._to_beat = to_beat
-        self._reached_at: dict[str, float] = {}
-        self._simulation = Simulation(scenario, _name(setting), self._record)
-        self._clock = self._simulation.world.clock
-
-    def score(self) -> float:
-        """The mean of log(time to loss); infinite if it was cut short or a job did not finish."""
-        self._check()
-        self._simulation.run()
-        return self._least_score() if len(self._reached_at) == len(self._demands) else math.inf
-
-    def _record(self, event: Event) -> None:
-        if isinstance(event, TargetReached):
-            self._reached_at[event.job] = event.at
-
-    def _check(self) -> None:
-        if self._least_score() > self._to_beat:
-            self._clock.stop()
-        self._clock.after(CHECK_EVERY_S, self._check)
-
-    def _least_score(self) -> float:
-        return fmean(math.log(self._earliest_end(each) - each.job.start) for each in self._demands)
-
-    def _earliest_end(self, demand: Demand) -> float:
-        actor = self._simulation.jobs[demand.job.name]
-        if actor.phase is Phase.OVER:
-            return self._reached_at.get(demand.job.name, math.inf)
-        # The step under way may be about to end.
-        steps_left = max(demand.steps - actor.replay.cursor.position - 1, 0.5)
-        return max(self._clock.now, demand.job.start) + steps_left * demand.step_s
+def _held_label(policy: str, value: Setting) -> str:
+    knob = f"x{value.accumulation}" if policy == "precision-only" else f"{value.bits:g} bits"
+    local = f", {value.local_steps} local steps" if value.local_steps > 1 else ""
+    return f"{policy} at {knob}{local}"

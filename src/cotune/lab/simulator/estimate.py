@@ -1,0 +1,99 @@
+"""A quick guess at a fleet's time to loss, for many choices of fixed settings at once.
+
+It only says which choices are worth simulating. Jobs flow, with no single steps: a crossing
+shares its link with the mean number of other crossings, as in mean value analysis.
+"""
+
+import math
+from collections.abc import Sequence
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.core.configuration import Setting
+from cotune.lab.costs import local_step_s, round_cost
+from cotune.lab.scenario.model import ReplayJob, Scenario
+from cotune.lab.simulator.future import ScenarioFuture
+from cotune.lab.simulator.steps import VERDICT_S
+
+Reals = NDArray[np.float64]
+
+# Time moves on by this share of the age of the youngest job, or of its least time if that is more.
+STRIDE = 0.1
+REFINEMENTS = 3
+
+
+class Pace(NamedTuple):
+    """A round takes `max(least_s, serial_s + crossing)`. Infinite `rounds` never get there."""
+
+    rounds: float
+    least_s: float
+    serial_s: float
+    wire_bytes: float
+
+
+def steps_to_target(job: ReplayJob, setting: Setting) -> float:
+    run = job.recording.by_setting[setting]
+    if not run.steps:
+        return math.inf
+    return 1.0 if run.row_reaching(job.target_loss) == 0 else run.step_reaching(job.target_loss)
+
+
+def pace(job: ReplayJob, setting: Setting) -> Pace:
+    """The mean of what `Steps` draws."""
+    sizes, overlap_s = job.pod_sizes.values(), job.overlap * job.compute
+    cost = round_cost(job.stand_in, setting.bits, sizes)
+    # Blom's approximation to the largest of so many normal deviations.
+    slowest = NormalDist().inv_cdf((job.workers - 0.375) / (job.workers + 0.25))
+    jitter = job.compute_jitter * math.sqrt(setting.accumulation) * slowest
+    compute_s = job.compute * (setting.accumulation + jitter)
+    ready_s, trained_s = compute_s - overlap_s, compute_s + VERDICT_S
+    if setting.local_steps > 1:
+        local_s = compute_s + local_step_s(job.stand_in, sizes, overlap_s)
+        ready_s, trained_s = 0.0, setting.local_steps * local_s
+    return Pace(
+        float(np.ceil(steps_to_target(job, setting) / setting.local_steps)),
+        max(trained_s, ready_s + cost.least_s + VERDICT_S),
+        ready_s + cost.before_s + cost.after_s + VERDICT_S,
+        cost.wire_bytes,
+    )
+
+
+def alone_s(paces: Reals, rate: float | Reals) -> Reals:
+    """Times to loss if every crossing runs at `rate`. The last axis holds a `Pace`."""
+    rounds, least_s, serial_s, wire_bytes = np.moveaxis(paces, -1, 0)
+    return np.asarray(rounds * np.maximum(least_s, serial_s + wire_bytes / rate))
+
+
+def mean_log_times(scenario: Scenario, jobs: Sequence[ReplayJob], paces: Reals) -> Reals:
+    """`paces` is by choice, then by job, and finite. A job that the deadline stops is very late."""
+    rounds, least_s, serial_s, wire_bytes = np.moveaxis(paces, -1, 0)
+    future, starts = ScenarioFuture(scenario, {}), np.array([job.start for job in jobs])
+    pods = sorted({pod for job in jobs for pod in job.pods_used})
+    links = {pod: np.array([pod in job.pods_used for job in jobs]) for pod in pods}
+    quickest = (rounds * least_s).min(axis=0)
+    left, ends = rounds.copy(), np.full(rounds.shape, 10 * scenario.deadline)
+    # The share of its time that each job spends crossing.
+    crossing = np.zeros(rounds.shape)
+    now = float(starts.min())
+    while left.any() and now < scenario.deadline:
+        waited = np.where(starts > now, starts - now, 0.0)
+        strides = waited + STRIDE * np.maximum(now - starts, quickest)
+        until = now + float(strides[left.any(axis=0)].min())
+        began = np.clip(starts, now, until)
+        present = (left > 0) * (until - began) / (until - now)
+        free = {pod: max(future.free_capacity(pod, now, until), 1.0) for pod in pods}
+        for _ in range(REFINEMENTS):
+            mine, byte_s = crossing * present, np.zeros(rounds.shape)
+            for pod, on in links.items():
+                sharing = 1 + (mine @ on)[:, None] - mine
+                np.maximum(byte_s, on * sharing / free[pod], out=byte_s)
+            round_s = np.maximum(least_s, serial_s + wire_bytes * byte_s)
+            crossing = wire_bytes * byte_s / round_s
+        done_at = began + left * round_s
+        ends = np.where((left > 0) & (done_at <= until), done_at, ends)
+        left = np.where(done_at <= until, 0.0, left - (until - began) / round_s)
+        now = until
+    return np.asarray(np.log(ends - starts).mean(axis=1))
