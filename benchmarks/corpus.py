@@ -25,8 +25,11 @@ import torch
 import typer
 
 from cotune.core.configuration import FULL_BITS, Setting
+from cotune.lab.scenario.generator import write_toml
+from cotune.lab.scenario.recording import Row, Run
+from cotune.lab.scenario.recording_csv import write_recording
 from cotune.lab.workloads import trace
-from cotune.lab.workloads.catalogue import CORPUS, WORKLOADS
+from cotune.lab.workloads.catalogue import CORPUS, SET_ASIDE, WORKLOADS
 from cotune.lab.workloads.emulation import EmulatedJob
 
 EXACT = Setting(FULL_BITS, 1)
@@ -92,23 +95,59 @@ def run(task_and_work: tuple[Task, Path]) -> None:
         job = EmulatedJob(workload, task.setting, task.seed)
         while job.steps * task.setting.batches < workload.budget:
             job.step()
-        result = trace.Trace(
-            task.setting, [trace.Row(job.steps, workload.held_out_loss(job.model))]
-        )
+        result = trace.Trace(task.setting, [Row(job.steps, workload.held_out_loss(job.model))])
     else:
         workload = replace(workload.steady(), target_loss=task.target)
         result = trace.train(workload, task.setting, task.seed, task.max_batches)
     task.path(work).write_bytes(msgspec.msgpack.encode(Done(result, time.process_time() - began)))
 
 
+def thinned(run: Run) -> Run:
+    """Fewer rows and digits. Rows are closer together late in a run, where targets lie."""
+    rows = []
+    for row in run.rows:
+        growth = 1.12 if row.step > run.steps[-1] / 3 else 1.35
+        if not rows or row.step >= growth * rows[-1].step + 1 or row is run.rows[-1]:
+            rows.append(row)
+    digits = (9, 5, 2, 2, 2, 2, 2)
+    rounded = [
+        Row(*(float(f"{x:.{d}g}") for x, d in zip(row, digits, strict=True))) for row in rows
+    ]
+    return Run.of(run.setting, rounded, run.diverges_at)
+
+
+def gather(names: list[str], work: Path, out: Path) -> None:
+    """The recordings, the keys to replay each with, and the table of annealed runs."""
+    out.mkdir(parents=True, exist_ok=True)
+    index, ends = [], [("model", *Setting.__struct_fields__, "seed", "final_loss")]
+    for name in names:
+        exact = read(reference(name).path(work)).run
+        runs = [read(path).run.run() for path in work.glob(f"grid_{name}_*")]
+        write_recording(out / f"{name}.csv", map(thinned, sorted(runs, key=lambda r: r.setting)))
+        noise = float(f"{exact.loss_noise():.2g}")
+        index.append((f"[{name}]", {"target_loss": late_target(exact), "loss_noise": noise}))
+        for task in filter(lambda task: task.path(work).exists(), annealed(name)):
+            knobs = (f"{knob:g}" for knob in msgspec.structs.astuple(task.setting))
+            loss = read(task.path(work)).run.rows[-1].loss
+            ends.append((name, *knobs, str(task.seed), f"{loss:.5g}"))
+    write_toml(out / "index.toml", index)
+    (out / "annealed.tsv").write_text("".join("\t".join(end) + "\n" for end in ends))
+
+
 def main(
-    stage: Literal["references", "grid", "annealed"],
+    stage: Literal["references", "grid", "annealed", "gather"],
     work: Path,
     model: Annotated[list[str] | None, typer.Option(help="Repeat it. Default: all.")] = None,
+    out: Path = Path("scenarios/recordings"),
     shard: str = "0/1",
     processes: int = os.cpu_count() or 1,
 ) -> None:
     names = model or list(CORPUS)
+    if stage == "gather":
+        gather([name for name in names if name not in SET_ASIDE], work, out)
+        if closed := [name for name in names if name in SET_ASIDE]:
+            gather(closed, work, out / "set-aside")
+        return
     stages = {"references": lambda name: [reference(name)], "annealed": annealed}
     stages["grid"] = lambda name: grid(name, work)
     tasks = sorted(

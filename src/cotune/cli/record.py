@@ -1,12 +1,15 @@
 """`cotune record`: a recording from real training, for scenarios to replay."""
 
+import math
 import os
 import sys
 from importlib.util import find_spec
 from pathlib import Path
+from statistics import median
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import asdict
 
 from cotune.cli.output import JsonFlag, console, print_json, progress_console
 from cotune.core.configuration import Setting
@@ -23,7 +26,7 @@ ACCUMULATIONS = (1, 2, 4, 8, 16)
 @app.command()
 def record(
     workload: Annotated[
-        str, typer.Argument(help="tiny-lm, deep-lm, wide-lm, glyphs, or your own module:attribute.")
+        str, typer.Argument(help="A model of the corpus, or your own module:attribute.")
     ],
     out: Annotated[Path, typer.Option(help="The CSV file to write.")],
     bits: Annotated[
@@ -42,7 +45,7 @@ def record(
     ] = False,
     as_json: JsonFlag = False,
 ) -> None:
-    """Train a model at each precision and accumulation, and record how its loss falls."""
+    """Train a model at each setting, at a constant rate, and record how its loss falls."""
     if find_spec("torch") is None:
         raise CotuneError("recording needs PyTorch: pip install 'cotune[torch]'")
     from cotune.lab.workloads import catalogue, recorder
@@ -53,19 +56,20 @@ def record(
     settings = _grid(bits, accumulation)
     runs = _runs_so_far(out, resume)
     missing = [setting for setting in settings if setting not in runs]
-    for run in recorder.record(workload, missing, seed, max_batches, processes):
-        runs[run.setting] = run
+    noises = []
+    for trace in recorder.record(workload, missing, seed, max_batches, processes):
+        run = runs[trace.setting] = trace.run()
+        noises += [trace.loss_noise()] if trace.diverges_at == math.inf else []
         _save(out, runs)
         steps = _steps_to(target, run)
         progress_console.print(f"{run.setting}: {f'{steps} steps' if steps else 'target missed'}")
+    keys = {"target_loss": target} | ({"loss_noise": median(noises)} if noises else {})
     if as_json:
-        rows = [
-            {"bits": each.bits, "accumulation": each.accumulation, "steps": _steps_to(target, run)}
-            for each, run in sorted(runs.items())
-        ]
-        print_json({"recording": str(out), "target_loss": target, "runs": rows})
+        rows = [asdict(each) | {"steps": _steps_to(target, runs[each])} for each in sorted(runs)]
+        print_json({"recording": str(out), **keys, "runs": rows})
     else:
-        console.print(f"{out} holds {len(runs)} runs; replay it with target_loss = {target:g}")
+        advice = " and ".join(f"{key} = {value:.4g}" for key, value in keys.items())
+        console.print(f"{out} holds {len(runs)} runs; replay it with {advice}")
 
 
 def _grid(bits: list[float] | None, accumulations: list[int] | None) -> list[Setting]:

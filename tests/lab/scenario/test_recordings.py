@@ -155,3 +155,19 @@ def test_a_step_waits_for_the_slower_of_two_workers(tmp_path):
     times = ComputeTimes(sample(tmp_path, job="compute_jitter = 0.1").jobs[0], seed=1)
     mean = statistics.fmean(times.slowest_worker(4) for _ in range(4000))
     assert mean == pytest.approx(4 + 0.1 * math.sqrt(4) / math.sqrt(math.pi), abs=0.01)
+
+
+def test_a_rate_and_a_slowdown_are_reported_and_written_back(tmp_path):
+    recording = (
+        "bits,accumulation,step,loss,learning_rate,slowdown,slowdown_noise\n"
+        "32,1,1,3,0.01,,\n32,1,9,1,0.01,,\n1,1,1,3,0.02,-0.1,0\n1,1,9,1,0.02,0.4,0.3\n"
+    )
+    replay = replay_of(tmp_path, recording=recording)
+    step(replay, PLAIN)
+    assert (replay.signals().learning_rate, replay.signals().slowdown) == (0.01, None)
+    step(replay, STALLS)
+    slowdowns = [replay.signals().slowdown for _ in range(4000)]
+    assert statistics.fmean(slowdowns) == pytest.approx(0.4, abs=0.02)
+    assert statistics.stdev(slowdowns) == pytest.approx(0.3, rel=0.06)
+    write_recording(tmp_path / "copy.csv", replay.job.recording.runs)
+    assert set((tmp_path / "copy.csv").read_text().split()) == set(recording.split())

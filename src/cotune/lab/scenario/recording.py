@@ -2,14 +2,26 @@
 
 import math
 from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, zip_longest
 from operator import neg
+from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
 
 from cotune.core.configuration import Setting
+
+
+class Row(NamedTuple):
+    step: float
+    loss: float
+    noise_scale: float = math.nan
+    codec_error: float = math.nan
+    learning_rate: float = math.nan
+    slowdown: float = math.nan
+    slowdown_noise: float = math.nan
 
 
 class Run(Struct, frozen=True, dict=True):
@@ -21,6 +33,24 @@ class Run(Struct, frozen=True, dict=True):
     noise_scales: tuple[float, ...]
     codec_errors: tuple[float, ...]
     diverges_at: float = math.inf
+    # These may be empty. The last is the deviation of one report of the slowdown.
+    learning_rates: tuple[float, ...] = ()
+    slowdowns: tuple[float, ...] = ()
+    slowdown_noises: tuple[float, ...] = ()
+
+    @classmethod
+    def of(cls, setting: Setting, rows: Sequence[Row], diverges_at: float = math.inf) -> "Run":
+        steps, losses, noise_scales, codec_errors, *optional = (
+            tuple(row[column] for row in rows) for column in range(len(Row._fields))
+        )
+        given = (() if all(map(math.isnan, column)) else column for column in optional)
+        return cls(setting, steps, losses, noise_scales, codec_errors, diverges_at, *given)
+
+    @cached_property
+    def rows(self) -> list[Row]:
+        always = self.steps, self.losses, self.noise_scales, self.codec_errors
+        optional = self.learning_rates, self.slowdowns, self.slowdown_noises
+        return list(map(Row._make, zip_longest(*always, *optional, fillvalue=math.nan)))
 
     @cached_property
     def best_so_far(self) -> list[float]:

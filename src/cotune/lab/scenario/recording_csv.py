@@ -6,32 +6,29 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import astuple
 
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.inputs.units import parse_number
 from cotune.core.text import read_text
-from cotune.lab.scenario.recording import Recording, Run
+from cotune.lab.scenario.recording import Recording, Row, Run
 
 MAX_RECORDING_BYTES = 32_000_000
 MAX_SETTINGS = 1024
 MAX_TITLE_LINES = 50
 
-COLUMNS = ("bits", "accumulation", "step", "loss", "noise_scale", "codec_error", "local_steps")
+COLUMNS = ("bits", "accumulation", *Row._fields, "local_steps")
 REQUIRED_COLUMNS = COLUMNS[:4]
+NEVER_NEGATIVE = ("noise_scale", "codec_error", "learning_rate", "slowdown_noise")
 SEPARATORS = ",;\t| "
 # Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
 COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
 ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
-
-
-class _Row(NamedTuple):
-    step: float
-    loss: float
-    noise_scale: float
-    codec_error: float
 
 
 class _Header(NamedTuple):
@@ -43,7 +40,7 @@ class _Header(NamedTuple):
 def read_recording(path: Path) -> Recording:
     lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
     header = _find_header(path, lines)
-    rows: dict[Setting, dict[float, tuple[int, _Row]]] = defaultdict(dict)
+    rows: dict[Setting, dict[float, tuple[int, Row]]] = defaultdict(dict)
     for line, cells in _data_lines(path, lines, header):
         try:
             setting, row = _parse_row(cells, header)
@@ -63,22 +60,25 @@ def read_recording(path: Path) -> Recording:
 
 
 def write_recording(path: Path, runs: Iterable[Run]) -> None:
-    runs = list(runs)
-    width = len(COLUMNS) - all(run.setting.local_steps == 1 for run in runs)
+    """Leaves out the optional columns that say nothing."""
+    table = []
+    for run in runs:
+        last = [Row(run.diverges_at, math.inf)] if run.diverges_at < math.inf else []
+        bits, accumulation, local_steps = astuple(run.setting)
+        for step, *values in run.rows + last:
+            cells = [_cell(value) for value in values]
+            table.append([f"{bits:g}", accumulation, int(step), *cells, local_steps])
+    used = [
+        name in REQUIRED_COLUMNS or any(row[column] not in ("", 1) for row in table)
+        for column, name in enumerate(COLUMNS)
+    ]
     with path.open("w", newline="") as file:
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(COLUMNS[:width])
-        for run in runs:
-            setting = (f"{run.setting.bits:g}", run.setting.accumulation)
-            local_steps = run.setting.local_steps
-            for step, *values in zip(
-                run.steps, run.losses, run.noise_scales, run.codec_errors, strict=True
-            ):
-                cells = ("" if math.isnan(value) else f"{value:.6g}" for value in values)
-                writer.writerow((*setting, int(step), *cells, local_steps)[:width])
-            if run.diverges_at < math.inf:
-                last = (*setting, int(run.diverges_at), "nan", "", "", local_steps)
-                writer.writerow(last[:width])
+        rows = (compress(row, used) for row in (COLUMNS, *table))
+        csv.writer(file, lineterminator="\n").writerows(rows)
+
+
+def _cell(value: float) -> str:
+    return "" if math.isnan(value) else "nan" if math.isinf(value) else f"{value:.6g}"
 
 
 def _column_name(cell: str) -> str:
@@ -122,13 +122,14 @@ def _data_lines(path: Path, lines: list[str], header: _Header) -> Iterator[tuple
         raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from None
 
 
-def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, _Row]:
+def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, Row]:
     if any(cells[len(header.names) :]):
         raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
     named = dict(zip(header.names, cells, strict=False))
-    bits, accumulation, step, loss, noise_scale, codec_error, local_steps = (
+    bits, accumulation, *values, local_steps = (
         _parse_cell(column, named.get(column, "")) for column in COLUMNS
     )
+    row = Row(*values)
     if not 0 < bits <= FULL_BITS:
         raise ValueError(f"bits must be above 0 and at most 32, not {bits:g}")
     if named.get("local_steps", "").lower() in ABSENT:
@@ -136,12 +137,12 @@ def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, _Row]:
     for column, count in ("accumulation", accumulation), ("local_steps", local_steps):
         if not (count >= 1 and count.is_integer()):
             raise ValueError(f"{column} must be a whole number from 1, not {count:g}")
-    if not (step >= 0 and step.is_integer()):
-        raise ValueError(f"step must be a whole number from 0, not {step:g}")
-    if noise_scale < 0 or codec_error < 0:
-        raise ValueError(f"{'noise_scale' if noise_scale < 0 else 'codec_error'} is negative")
-    setting = Setting(bits, int(accumulation), int(local_steps))
-    return setting, _Row(step, loss, noise_scale, codec_error)
+    if not (row.step >= 0 and row.step.is_integer()):
+        raise ValueError(f"step must be a whole number from 0, not {row.step:g}")
+    for column in NEVER_NEGATIVE:
+        if getattr(row, column) < 0:
+            raise ValueError(f"{column} is negative")
+    return Setting(bits, int(accumulation), int(local_steps)), row
 
 
 def _parse_cell(column: str, text: str) -> float:
@@ -156,10 +157,10 @@ def _parse_cell(column: str, text: str) -> float:
         value = parse_number(text if column == "step" else text.replace(",", "."))
     except ValueError as error:
         raise ValueError(f"{column}: {error}") from None
-    return math.nan if math.isinf(value) and column in COLUMNS[3:6] else value
+    return math.nan if math.isinf(value) and column in Row._fields[1:] else value
 
 
-def _loss_at_origin(rows: list[_Row]) -> float:
+def _loss_at_origin(rows: list[Row]) -> float:
     """A run's first loss. Where it lists no early step, its first fall is carried back to 0."""
     first, second = rows[0], rows[min(1, len(rows) - 1)]
     if first.step > 1 and second.loss < first.loss:
@@ -167,17 +168,9 @@ def _loss_at_origin(rows: list[_Row]) -> float:
     return -math.inf if math.isnan(first.loss) else first.loss
 
 
-def _run(setting: Setting, ordered: list[_Row], origin: float) -> Run:
+def _run(setting: Setting, ordered: list[Row], origin: float) -> Run:
     """All runs start from one model, so one that lists no early step starts from `origin`."""
     if ordered[0].step > 1 and math.isfinite(origin):
         ordered = [ordered[0]._replace(step=0.0, loss=origin), *ordered]
     diverges_at = next((row.step for row in ordered if math.isnan(row.loss)), math.inf)
-    finite = [row for row in ordered if row.step < diverges_at]
-    return Run(
-        setting,
-        steps=tuple(row.step for row in finite),
-        losses=tuple(row.loss for row in finite),
-        noise_scales=tuple(row.noise_scale for row in finite),
-        codec_errors=tuple(row.codec_error for row in finite),
-        diverges_at=diverges_at,
-    )
+    return Run.of(setting, [row for row in ordered if row.step < diverges_at], diverges_at)

@@ -10,7 +10,7 @@ from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
 from cotune.lab.scenario.cursor import Cursor, Failure, advance, failure
 from cotune.lab.scenario.model import ReplayJob
-from cotune.lab.scenario.recording import Run
+from cotune.lab.scenario.recording import Row, Run
 
 # Signals are multiplied by a log-normal factor with mean 1 and this standard deviation.
 SIGNAL_NOISE = 0.3
@@ -52,7 +52,8 @@ class Replay:
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.
         self._row: tuple[Setting, int] | None = None
-        self._noise_scale = math.nan
+        self._now = Row(0, math.nan)
+        self._slowdown_random = job_random(seed, job.name, "slowdown")
         self._codec_errors: list[tuple[float, float]] = []
         self._probed: dict[int, list[Run]] = {}
 
@@ -91,9 +92,17 @@ class Replay:
         batches = setting.batches / (len(self.job.pods_used) if setting.local_steps > 1 else 1)
         return Signals(
             loss + deviation * self.job.loss_noise / math.sqrt(batches),
-            None if math.isnan(self._noise_scale) else self._noise_scale * factors[-1],
+            _or_absent(self._now.noise_scale * factors[-1]),
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
+            _or_absent(self._now.learning_rate),
+            self._slowdown(),
         )
+
+    def _slowdown(self) -> float | None:
+        mean, deviation = self._now.slowdown, self._now.slowdown_noise
+        if deviation > 0:
+            mean += deviation * self._slowdown_random.standard_normal()
+        return _or_absent(mean)
 
     def _look_up(self, setting: Setting) -> None:
         best = self.cursor.best_loss
@@ -102,7 +111,7 @@ class Replay:
         if (setting, row) == self._row:
             return
         self._row = setting, row
-        self._noise_scale = run.noise_scales[row]
+        self._now = run.rows[row]
         errors = (
             (each.setting.bits, each.codec_errors[_row_at(each, best)])
             for each in self._runs_to_probe(setting.accumulation)
@@ -122,6 +131,10 @@ class Replay:
             nearest = {run.setting.bits: run for run in farthest_first}
             self._probed[accumulation] = [nearest[b] for b in self._precisions if b in nearest]
         return self._probed[accumulation]
+
+
+def _or_absent(signal: float) -> float | None:
+    return None if math.isnan(signal) else signal
 
 
 def _row_at(run: Run, loss: float) -> int:

@@ -1,4 +1,4 @@
-"""Rivals that are chosen in hindsight. An estimate names a few finalists, and simulation decides."""
+"""Rivals chosen in hindsight. An estimate names a few finalists, and simulation decides."""
 
 import itertools
 import math

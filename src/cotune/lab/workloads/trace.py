@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
+from cotune.lab.scenario.recording import Row, Run
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.lab.workloads.workload import Workload
 
@@ -20,19 +21,9 @@ SMOOTHING_ROWS = 2
 ROWS_PAST_TARGET = 1
 
 
-class Row(Struct, array_like=True):
-    """The signals are means over the steps since the last row. NaN is absent."""
-
-    step: int
-    loss: float
-    noise_scale: float = math.nan
-    codec_error: float = math.nan
-    learning_rate: float = math.nan
-    slowdown: float = math.nan
-
-
 class Trace(Struct):
     setting: Setting
+    # The signals are means over the steps since the last row.
     rows: list[Row]
     # What was reported of each step.
     losses: list[float] = []
@@ -44,6 +35,11 @@ class Trace(Struct):
         losses, last = [row.loss for row in self.rows], len(self.rows) - 1
         reaches = (min(SMOOTHING_ROWS, row, last - row) for row in range(len(losses)))
         return [fmean(losses[row - reach : row + reach + 1]) for row, reach in enumerate(reaches)]
+
+    def run(self) -> Run:
+        pairs = zip(self.rows, self.smoothed_losses(), strict=True)
+        rows = [row._replace(loss=loss) for row, loss in pairs]
+        return Run.of(self.setting, rows, self.diverges_at)
 
     def loss_noise(self) -> float:
         """As scenarios give it: at accumulation 1. The first steps' fall would pass for noise."""

@@ -72,6 +72,7 @@ def _with_signals_times(runs: Runs, noise: float, error: float) -> Runs:
             run,
             noise_scales=_times(run.noise_scales, noise),
             codec_errors=_times(run.codec_errors, error),
+            slowdowns=(),
         )
         for run in runs
     ]
@@ -95,9 +96,7 @@ def with_divergence(runs: Runs, draws: random.Random) -> Runs:
 
 def _cut_at(run: Run, loss: float) -> Run:
     row = min(run.row_reaching(loss), len(run.steps) - 1)
-    columns = (run.steps, run.losses, run.noise_scales, run.codec_errors)
-    steps, losses, noise_scales, codec_errors = (column[:row] for column in columns)
-    return Run(run.setting, steps, losses, noise_scales, codec_errors, run.steps[row])
+    return Run.of(run.setting, run.rows[:row], run.steps[row])
 
 
 def _tempting(runs: Runs, draws: random.Random) -> Callable[[Setting], bool]:
