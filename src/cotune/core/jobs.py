@@ -15,6 +15,7 @@ StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged
 
 # Below this, codecs err enough to cost a model its final loss, and the lookahead comes in.
 HARMLESS_BITS = 4.0
+DEFAULT_MAX_ACCUMULATION = 32
 
 
 class RungCost(Struct, frozen=True, array_like=True):
@@ -51,8 +52,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # Of each rung, where it was measured; and how many cores a worker codes on.
     costs: tuple[RungCost, ...] = ()
     cores: int = 1
-    # The rungs are cotune's own ladder. A recording's may be any codecs.
-    own_codecs: bool = False
     target_loss: float | None = None
     family: str | None = None
     # A digest of the model and of how it is trained. Jobs that share it share their loss curve.
@@ -67,9 +66,25 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
 
+    def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
+        """With what is harmless. A limit that the owner gave is their word for all that it allows.
+
+        A larger batch would use up a finite schedule in fewer updates, and end higher.
+        """
+        own = self.default
+        least = min(HARMLESS_BITS, own.bits) if min_bits is None else min_bits
+        harmless = tuple(
+            each
+            for each in self.offered
+            if each.bits >= least
+            and each.local_steps <= max(local_steps, own.local_steps)
+            and (each.accumulation == own.accumulation or frees_batch or not self.finite)
+        )
+        return replace(self, harmless=harmless)
+
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
         """The job on these pods. Inside one pod no codec runs, so every rung means 32 bits."""
-        if len(pod_sizes) > 1 or not self.own_codecs:
+        if len(pod_sizes) > 1:
             return replace(self, pod_sizes=pod_sizes)
         return replace(
             self,
@@ -78,27 +93,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             harmless=_uncoded(self.harmless),
             default=Setting(FULL_BITS, self.default.accumulation),
         )
-
-
-def harmless_among(
-    offered: Iterable[Setting],
-    default: Setting,
-    min_bits: float | None,
-    keeps_batch: bool,
-    local_steps: int = 1,
-) -> tuple[Setting, ...]:
-    """`min_bits`, where the owner gave it, is their word for every rung that it allows.
-
-    So is `local_steps`, for up to that many.
-    """
-    least = min(HARMLESS_BITS, default.bits) if min_bits is None else min_bits
-    return tuple(
-        each
-        for each in offered
-        if each.bits >= least
-        and each.local_steps <= local_steps
-        and (each.accumulation == default.accumulation or not keeps_batch)
-    )
 
 
 def _uncoded(settings: Iterable[Setting]) -> tuple[Setting, ...]:

@@ -9,9 +9,7 @@ from torch.optim import Optimizer
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
-from cotune.core.jobs import Mode, harmless_among
-
-DEFAULT_MAX_ACCUMULATION = 32
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
 
 @dataclass(frozen=True)
@@ -49,10 +47,9 @@ class Limits:
         rungs_allowed = [bits for bits in RUNGS if bits >= least]
         return tuple(Setting(bits, a) for bits in rungs_allowed for a in sorted(accumulations))
 
-    def harmless(self, finite: bool) -> tuple[Setting, ...]:
-        """A larger batch would use up a `finite` schedule in fewer updates, and end higher."""
-        keeps_batch = finite and self.max_accumulation is None and self.max_global_batch is None
-        return harmless_among(self.offered(), self.default, self.min_bits, keeps_batch)
+    def vouch(self, spec: JobSpec) -> JobSpec:
+        frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
+        return spec.vouched(self.min_bits, frees_batch)
 
     def length(
         self,

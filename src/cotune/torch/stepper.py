@@ -134,22 +134,21 @@ class Stepper(Generic[Batch]):
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
-        self._spec = JobSpec(
+        spec = JobSpec(
             name=self._placement.ticket.job if self._placement else "",
             offered=offered,
             default=limits.default,
-            harmless=limits.harmless(finite),
             finite=finite,
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
-            own_codecs=True,
             target_loss=target_loss,
             family=family,
             recipe=recipe.digest(model, max_grad_norm),
             weight=weight,
             mode=mode,
         )
+        self._spec = limits.vouch(spec)
         self._started = False
         self._running: Engine | None = None
         self._step: Step[Batch] | None = None

@@ -12,7 +12,8 @@ from cotune.lab.scenario.faults import Target
 from cotune.lab.scenario.generator import KINDS, generate
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
-from tests.lab.scenario.samples import JOB, RECORDINGS, background, fault, sample, write
+from cotune.lab.testbed.jobs import workload_command
+from tests.lab.scenario.samples import JOB, RECORDING, RECORDINGS, background, fault, sample, write
 
 
 @pytest.mark.parametrize(
@@ -164,3 +165,19 @@ def test_generated_scenarios_load_and_depend_on_their_seed_alone(tmp_path):
     generate(1, RECORDINGS[-1:], tmp_path / "again")
     for path in (tmp_path / "again").iterdir():
         assert path.read_bytes() == (tmp_path / "first" / path.name).read_bytes()
+
+
+def test_a_real_model_gets_no_limit_that_the_scenario_did_not_give(tmp_path):
+    real = '[[jobs]]\nname = "real"\nworkers = 2\nmodel = "tiny-lm"\ntarget_loss = 1\n'
+    free, limited = (
+        workload_command(sample(tmp_path, rest=real + limit).jobs[1], seed=0)
+        for limit in ("", "max_accumulation = 32")
+    )
+    assert not {"--max-accumulation", "--min-bits"} & set(free)
+    assert "--max-accumulation" in limited
+
+
+def test_inside_one_pod_the_most_precise_runs_stand_for_no_codec(tmp_path):
+    recording = RECORDING.replace("\n32,", "\n16,")
+    spec = sample(tmp_path, job="pods = [1]", recording=recording).jobs[0].spec()
+    assert spec.offered == spec.harmless == tuple(Setting(32, each) for each in (1, 2, 8))

@@ -5,8 +5,11 @@ from operator import attrgetter
 from pathlib import Path
 from typing import Any, cast, get_args
 
+from msgspec.structs import replace
+
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import read_toml, suggest
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
 from cotune.lab.costs import StandIn
 from cotune.lab.scenario.faults import STORE_NODES, NodeKind, RandomFaults, ScheduledFault, Target
 from cotune.lab.scenario.loads import Background, Burst
@@ -112,10 +115,11 @@ class _Loader:
             ),
             **fields,
         )
+        if len(job.pods_used) == 1:
+            job = replace(job, recording=job.recording.inside_a_pod)
         if not job.offered:
-            limits = (
-                f"min_bits = {job.min_bits or 0:g} and max_accumulation = {job.max_accumulation}"
-            )
+            largest = job.max_accumulation or DEFAULT_MAX_ACCUMULATION
+            limits = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"
             raise self._error(key, f"{table.recording} has no setting within {limits}")
         lowest = min(job.recording.by_setting[setting].lowest_loss for setting in job.offered)
         if lowest > job.target_loss:

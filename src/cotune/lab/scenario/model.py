@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
-from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec, harmless_among
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
 from cotune.lab.costs import StandIn
 from cotune.lab.scenario.faults import ScheduledFault
 from cotune.lab.scenario.loads import Background, LoadCurve
@@ -35,7 +35,7 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
     pods: tuple[int, ...]
     start: float
     target_loss: float
-    max_accumulation: int
+    max_accumulation: int | None
     min_bits: float | None
     family: str | None
     weight: float
@@ -57,9 +57,8 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
         return dict(Counter(map(self.pod_of, range(self.workers))))
 
     def allows(self, setting: Setting) -> bool:
-        return (
-            setting.bits >= (self.min_bits or 0) and setting.accumulation <= self.max_accumulation
-        )
+        largest = self.max_accumulation or DEFAULT_MAX_ACCUMULATION
+        return setting.bits >= (self.min_bits or 0) and setting.accumulation <= largest
 
 
 class ModelJob(ScenarioJob, frozen=True, kw_only=True, tag="model"):
@@ -80,26 +79,22 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
 
     @property
     def offered(self) -> tuple[Setting, ...]:
-        allowed = (run.setting for run in self.recording.runs if self.allows(run.setting))
-        return tuple(each for each in allowed if each.local_steps == 1 or len(self.pods_used) > 1)
+        return tuple(run.setting for run in self.recording.runs if self.allows(run.setting))
 
     def spec(self) -> JobSpec:
         offered = self.offered
         default = max(offered, key=lambda each: (-each.local_steps, each.bits, -each.accumulation))
-        if len(self.pods_used) == 1:  # No codec runs inside a pod.
-            offered = tuple(each for each in offered if each.bits == default.bits)
-        return JobSpec(
+        spec = JobSpec(
             name=self.name,
             offered=offered,
             default=default,
-            harmless=harmless_among(offered, default, self.min_bits, keeps_batch=False),
             gradient_bytes=self.stand_in.gradient_bytes,
-            pod_sizes=self.pod_sizes,
             target_loss=self.target_loss,
             family=self.family,
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,
         )
+        return spec.vouched(self.min_bits, self.max_accumulation is not None).placed(self.pod_sizes)
 
     def scaled(self, factor: float) -> "ReplayJob":
         stand_in = StandIn(

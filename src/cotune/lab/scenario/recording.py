@@ -9,9 +9,10 @@ from operator import neg
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Setting
 
 
 class Row(NamedTuple):
@@ -104,3 +105,15 @@ class Recording(Struct, frozen=True, dict=True):
     @cached_property
     def by_setting(self) -> dict[Setting, Run]:
         return {run.setting: run for run in self.runs}
+
+    @cached_property
+    def inside_a_pod(self) -> "Recording":
+        """No codec runs there, and no local step. The most precise runs stand for 32 bits."""
+        plain = [run for run in self.runs if run.setting.local_steps == 1]
+        bits = max((run.setting.bits for run in plain), default=FULL_BITS)
+        runs = (
+            replace(run, setting=replace(run.setting, bits=FULL_BITS))
+            for run in plain
+            if run.setting.bits == bits
+        )
+        return Recording(self.path, tuple(runs))

@@ -107,7 +107,7 @@ class JobTable(Table):
     start: Seconds = 0.0
     start_every: Seconds = 0.0
     target_loss: Number
-    max_accumulation: Annotated[Integer, Field(ge=1)] = 32
+    max_accumulation: Annotated[Integer, Field(ge=1)] | None = None
     min_bits: Annotated[Number, Field(ge=0)] | None = None
     family: Name | None = None
     weight: Positive = 1.0

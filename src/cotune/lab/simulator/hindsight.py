@@ -77,8 +77,7 @@ def compute_only_s(scenario: Scenario) -> float | None:
     if not all(isinstance(job, ReplayJob) for job in scenario.jobs):
         return None
     return geometric_mean(
-        job.compute
-        * min(steps_to_target(job, each) * each.accumulation for each in job.spec().offered)
+        job.compute * min(steps_to_target(job, each) * each.accumulation for each in job.offered)
         for job in replay_jobs(scenario)
     )
 
@@ -86,7 +85,7 @@ def compute_only_s(scenario: Scenario) -> float | None:
 class _Search:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario, self._jobs = scenario, replay_jobs(scenario)
-        self._menus = [job.spec().offered for job in self._jobs]
+        self._menus = [job.offered for job in self._jobs]
         # By job and setting. What a shorter menu lacks never gets there.
         self._paces = np.ones((len(self._jobs), max(map(len, self._menus)), 4))
         self._paces[..., 0] = math.inf
