@@ -50,6 +50,21 @@ def test_the_judge_evaluates_seldom_and_yet_stops_within_3_percent(curve):
     assert len(judge.outcome()["curve"]) <= 12
 
 
+def test_the_judge_finds_a_sudden_fall_between_two_evaluations():
+    def loss(model, _):
+        return torch.where(model.count < 530, 9 - model.count.log(), 1.0), 1
+
+    model = torch.nn.Module()
+    model.register_buffer("count", torch.zeros(()))
+    judge = Judge(replace(WORKLOADS["tiny-lm"], loss=loss, held_out=lambda: [0], target_loss=1.6))
+    while not judge.reached:
+        model.count += 1
+        judge.begin_step()
+        judge.end_step(model, accumulation=1)
+    assert model.count == judge.batches > 700
+    assert 530 <= judge.outcome()["batches_needed"] <= 1.03 * 530
+
+
 def test_a_workload_trains_alone_from_the_command_line():
     command = [sys.executable, "-m", "cotune.lab.workloads", "tiny-lm", "--target-loss", "2.7"]
     outcome = json.loads(subprocess.check_output(command))

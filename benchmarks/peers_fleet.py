@@ -1,9 +1,8 @@
-"""Runs a scenario's model jobs on stock DDP, over the links and tenants that `cotune run` builds.
+"""Runs a scenario's one job as an outside peer, on the links and tenants of `cotune run`.
 
-`python benchmarks/ddp_fleet.py SCENARIO` prints each job's outcome, as one JSON object.
+`python benchmarks/peers_fleet.py SCENARIO` prints what rank 0 does.
 """
 
-import json
 import os
 import subprocess
 import sys
@@ -17,7 +16,6 @@ from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
 from cotune.lab.testbed.tenants import Tenant
 
-PEER = Path(__file__).with_name("ddp_peer.py")
 RENDEZVOUS_PORT = 7000
 
 
@@ -28,8 +26,7 @@ def play(background, tenant):
         tenant.set_load(share)
 
 
-def launch(job, hosts, seed):
-    options = [f"--{key.replace('_', '-')}={value}" for key, value in job.options.items()]
+def launch(job, hosts):
     ranks = []
     for rank in range(job.workers):
         host = hosts[job.pod_of(rank)]
@@ -43,8 +40,8 @@ def launch(job, hosts, seed):
             # There is no name service here, which c10d would warn of at every connection.
             "TORCH_CPP_LOG_LEVEL": "ERROR",
         }
-        command = host.command(sys.executable, str(PEER), job.model, f"--seed={seed}", *options)
-        ranks.append(subprocess.Popen(command, env=environment, stdout=subprocess.PIPE))
+        command = host.command(sys.executable, "-m", "peers_rank", job.options["entry"])
+        ranks.append(subprocess.Popen(command, env=environment, stdin=subprocess.PIPE))
     return ranks
 
 
@@ -53,23 +50,14 @@ def main():
     sandbox.enter()
     links = scenario.network
     network = Network(links.pods, LinkShape(links.spine, links.buffer, links.protect_tenants))
-    hosts = {job.name: {pod: network.add_host(pod) for pod in job.pods} for job in scenario.jobs}
+    (job,) = scenario.jobs
+    hosts = {pod: network.add_host(pod) for pod in job.pods}
     tenants = [Tenant(network, b.transport, b.pods, b.flows) for b in scenario.backgrounds]
     for played in zip(scenario.backgrounds, tenants, strict=True):
         threading.Thread(target=play, args=played, daemon=True).start()
-    launched = time.time()
-    ranks = {job.name: launch(job, hosts[job.name], scenario.seed) for job in scenario.jobs}
-    outcomes = {}
-    for name, processes in ranks.items():
-        printed = processes[0].communicate()[0]
-        if any(process.wait() for process in processes):
-            sys.exit(f"a DDP rank of {name} failed")
-        outcome = json.loads(printed)
-        outcomes[name] = outcome | {
-            "time_to_loss_s": outcome["began"] + outcome["seconds"] - launched,
-            "spine_bytes": max(host.spine_bytes() for host in hosts[name].values()),
-        }
-    print(json.dumps(outcomes))
+    # The sandbox ends the other ranks.
+    ranks = launch(job, hosts)
+    sys.exit(ranks[0].wait())
 
 
 if __name__ == "__main__":

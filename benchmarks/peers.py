@@ -1,0 +1,137 @@
+"""cotune against the best outside methods, each really training on emulated links.
+
+ddp_over_joint                 time to a mid-curve loss on a congested spine, DDP's over `joint`'s
+best_peer_over_joint           the same for each model's best of DDP, post-local SGD and DiLoCo
+annealed_best_peer_over_joint  the same for the shortest schedule that ends within 2% of the owner's
+step_time_over_ddp             a step at a pinned 32 bits over DDP's in fp32, on a fast, idle spine
+
+docs/peers.md describes the method and holds the figures.
+"""
+
+import argparse
+import json
+import os
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import torch
+from peers_arena import Arena, RunFailed
+from peers_races import enter, step_time, summary
+from peers_suite import PEERS, PODS, RACES, SUITE, stored
+from peers_timing import speed
+
+from cotune.core.errors import CotuneError
+
+# The sweep trains with other seeds, so the figures come from weights that it has not seen.
+FIRST_SEED = 1
+# The rest is for the controllers, the tenants and the emulated links.
+WORKERS_SHARE_OF_CORES = 0.75
+CONTENDER = re.compile(rf"{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
+DEFAULT_CONTENDERS = (*PEERS, "joint", "fixed:0.25:1")
+
+
+def say(text):
+    print(text, file=sys.stderr, flush=True)
+
+
+def take_part(arena, race, contender):
+    entry = {"model": arena.model, "seed": arena.seed, "race": race, "contender": contender}
+    label = " ".join(map(str, entry.values()))
+    entry |= arena.speed | {"spine_mbit_s": arena.congested_rate * 8e-6}
+    try:
+        entry |= (
+            step_time(arena, contender) if race == "step-time" else enter(arena, race, contender)
+        )
+    except RunFailed as error:
+        say(f"{label} failed: {error}")
+        return entry | {"error": str(error)}
+    if race in RACES:
+        entry["owners_compute_s"] = stored(arena.model, "goals")[race]["batches"] * entry["step_s"]
+    say(f"{label}: {entry['seconds']:.3g} s{'' if entry['reached'] else ', and missed'}")
+    return entry
+
+
+def measure(options):
+    for model in options.models:
+        for part in {"goals", *PEERS} & {"goals", *options.contenders}:
+            stored(model, part)
+    speeds = {model: speed(model, options.at_once) for model in options.models}
+    arenas = [Arena(m, seed, speeds[m], options.out) for m in speeds for seed in options.seeds]
+    timed = [name for name in options.contenders if name == "ddp" or name.startswith("joint")]
+    # The longest go first, so that few cores are idle at the end.
+    parts = [
+        (arena, race, contender)
+        for race in ("annealed", "mid-curve", "step-time")
+        if race in options.races
+        for contender in (timed if race == "step-time" else options.contenders)
+        for arena in arenas
+    ]
+    with ThreadPoolExecutor(options.at_once) as pool:
+        return list(pool.map(lambda part: take_part(*part), parts))
+
+
+def contender(text):
+    if not CONTENDER.fullmatch(text):
+        raise argparse.ArgumentTypeError(f"{text} is not a contender; see --help")
+    if (checkout := text.partition("@")[2]) and not Path(checkout, "src/cotune").is_dir():
+        raise argparse.ArgumentTypeError(f"{checkout} is not a checkout of cotune")
+    return text
+
+
+def arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    races, cores = (*RACES, "step-time"), len(os.sched_getaffinity(0))
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    parser.add_argument("--models", nargs="+", default=SUITE, help=f"default: {' '.join(SUITE)}")
+    parser.add_argument("--races", nargs="+", choices=races, default=races)
+    parser.add_argument(
+        "--contenders",
+        nargs="+",
+        type=contender,
+        default=DEFAULT_CONTENDERS,
+        help=f"{', '.join(PEERS)}, joint, fixed:BITS:ACCUMULATION[:LOCAL_STEPS], or joint@FOLDER"
+        f" for another checkout (default: {' '.join(DEFAULT_CONTENDERS)})",
+    )
+    parser.add_argument("--seeds", nargs="+", type=int, default=[FIRST_SEED])
+    at_once = max(1, int(cores * WORKERS_SHARE_OF_CORES) // PODS)
+    parser.add_argument("--at-once", type=int, default=at_once, help=f"runs (default: {at_once})")
+    parser.add_argument("--out", type=Path, help="a folder in which to keep cotune's histories")
+    parser.add_argument("--merge", nargs="+", type=Path, help="run nothing: join --json outputs")
+    options = parser.parse_args()
+    if options.at_once < 1:
+        parser.error("--at-once must be at least 1")
+    return options
+
+
+def show(result):
+    for race, table in result["races"].items():
+        for model, row in table.items():
+            cells = (f"{n} {'' if c['reached'] else '>'}{c['seconds']} s" for n, c in row.items())
+            print(f"{race}, {model}: {', '.join(cells)}")
+    for name, value in result.items():
+        if "_over_" in name and value:
+            print(f"{name} {value:.2f}")
+
+
+def main():
+    options = arguments()
+    torch.set_num_threads(1)
+    try:
+        parts = [json.loads(path.read_text())["entries"] for path in options.merge or ()]
+        entries = [entry for part in parts for entry in part] if parts else measure(options)
+    except (CotuneError, OSError, json.JSONDecodeError) as error:
+        sys.exit(str(error))
+    result = summary(entries) | {"entries": entries}
+    if options.json:
+        print(json.dumps(result))
+    else:
+        show(result)
+    sys.exit(any("error" in entry for entry in entries))
+
+
+if __name__ == "__main__":
+    main()

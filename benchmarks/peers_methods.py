@@ -1,0 +1,175 @@
+"""The outside peers, each as one rank of a gloo process group that really trains a workload."""
+
+import time
+from contextlib import nullcontext
+from copy import deepcopy
+from math import inf
+
+import peers_diloco
+import torch
+import torch.distributed as dist
+from peers_suite import sample_order, trained
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
+from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import SGD, Adam, AdamW, NAdam
+
+from cotune.lab.workloads.judge import Judge
+
+# PowerSGD fails on gloo with several buckets, whose callbacks start collectives in any order.
+ONE_BUCKET_MB = 1024
+# PowerSGD sends this many steps in fp32, while DDP lays out its buckets.
+LAYOUT_STEPS = 2
+ADDED_MOMENTUM = 0.9
+
+
+def with_nesterov(optimizer):
+    """The stock Nesterov form of an optimizer and what it does to the rate; None if it has none."""
+    group = optimizer.param_groups[0]
+    if isinstance(optimizer, Adam | AdamW):
+        kept = {key: group[key] for key in ("betas", "eps", "weight_decay")}
+        decoupled = isinstance(optimizer, AdamW)
+        return NAdam(group["params"], decoupled_weight_decay=decoupled, **kept), 1.0
+    if isinstance(optimizer, SGD) and not group["nesterov"]:
+        share = 1.0 if group["momentum"] else 1 - ADDED_MOMENTUM
+        group.update(nesterov=True, momentum=group["momentum"] or ADDED_MOMENTUM)
+        return optimizer, share
+    return None
+
+
+class Peer:
+    """With nothing overridden, each rank trains alone: the cost of compute."""
+
+    def __init__(self, workload, options, seed):
+        self.workload, self.options = workload, options
+        self.model = self.called = self.judged = workload.seeded_model(seed)
+        self.optimizer, self._rate = workload.optimizer(self.model.parameters()), 1.0
+        if options.get("nesterov"):
+            self.optimizer, self._rate = with_nesterov(self.optimizer)
+        self.accumulation = options.get("accumulation", 1)
+        self.steps = workload.budget // self.accumulation
+        order = sample_order(workload, seed).reshape(-1, workload.batch_size)
+        self._own = iter(order[:, dist.get_rank() :: dist.get_world_size()])
+        # CPU time in forward passes, by which the sweep knows how fast its machine was.
+        self.forward_s = 0.0
+
+    def step(self, step):
+        rate = self.workload.rate_at(step, self.accumulation) * self.options.get("rate", 1.0)
+        for group in self.optimizer.param_groups:
+            group["lr"] = rate * self._rate
+        self.optimizer.zero_grad()
+        for index in range(1, self.accumulation + 1):
+            with nullcontext() if index == self.accumulation else self.called.no_sync():
+                self.backward(next(self._own).tolist())
+        if self.workload.max_grad_norm:
+            torch.nn.utils.clip_grad_norm_(self.model.parameters(), self.workload.max_grad_norm)
+        self.optimizer.step()
+
+    def backward(self, samples):
+        began = time.thread_time()
+        loss, count = self.workload.loss(self.called, self.workload.batch(samples))
+        self.forward_s += time.thread_time() - began
+        (loss / (count * self.accumulation)).backward()
+
+    def at_its_best(self, step):
+        """Whether the weights are better now than they will be a step later."""
+        return False
+
+
+class Ddp(Peer):
+    """`hook` is fp32, fp16 or powersgd:RANK."""
+
+    def __init__(self, workload, options, seed):
+        super().__init__(workload, options, seed)
+        hook = options["hook"]
+        self.called = DistributedDataParallel(
+            self.model,
+            gradient_as_bucket_view=True,
+            broadcast_buffers=False,
+            bucket_cap_mb=None if hook in ("fp32", "fp16") else ONE_BUCKET_MB,
+            **_no_opening_broadcast(),
+        )
+        if hook == "fp16":
+            self.called.register_comm_hook(None, default_hooks.fp16_compress_hook)
+        elif hook != "fp32":
+            self._start_power_sgd(rank=int(hook.removeprefix("powersgd:")))
+
+    def _start_power_sgd(self, rank):
+        """Buckets are laid out on dummy steps, which spares the peer two gradients in fp32."""
+
+        def hook(state, bucket):
+            if state.iter >= LAYOUT_STEPS:
+                return powerSGD_hook.powerSGD_hook(state, bucket)
+            state.maybe_increase_iter(bucket)
+            unsent = torch.futures.Future()
+            unsent.set_result(bucket.buffer())
+            return unsent
+
+        state = powerSGD_hook.PowerSGDState(
+            None, rank, start_powerSGD_iter=LAYOUT_STEPS, min_compression_rate=1
+        )
+        self.called.register_comm_hook(state, hook)
+        for _ in range(LAYOUT_STEPS):
+            self.backward(list(range(self.workload.batch_size)))
+
+
+def _no_opening_broadcast():
+    """Every rank seeds the same weights. Before PyTorch 2.6 they are sent anyway, untimed."""
+    return {"init_sync": False} if torch.__version__ >= "2.6" else {}
+
+
+class PostLocal(Peer):
+    """With one worker in a pod, the stock hook has nothing to add, and the averager is all."""
+
+    def __init__(self, workload, options, seed):
+        super().__init__(workload, options, seed)
+        period = options["period"]
+        # No exchange is spent on the first step, and a schedule ends with one.
+        self._first = (self.steps - 1) % period + 1 if workload.schedule(1.0) == 0 else period
+        self._averager = PeriodicModelAverager(period, warmup_steps=self._first - 1)
+
+    def step(self, step):
+        super().step(step)
+        self._averager.average_parameters(self.optimizer.param_groups)
+
+    def at_its_best(self, step):
+        return (step - self._first) % self.options["period"] == 0
+
+
+class Diloco(Peer):
+    def __init__(self, workload, options, seed):
+        super().__init__(workload, options, seed)
+        self._streams = peers_diloco.Streams(trained(self.model), options)
+        if options["judged"] == "shared":
+            self.judged = deepcopy(self.model, {id(b): b for b in self.model.buffers()})
+            peers_diloco.lay_over(self._streams.shared, trained(self.judged))
+
+    def step(self, step):
+        super().step(step)
+        self._streams.after(step)
+
+
+METHODS = {"alone": Peer, "ddp": Ddp, "post-local": PostLocal, "diloco": Diloco}
+
+
+def train(method, workload, options, seed, to_target):
+    """Returns as soon as rank 0 has its outcome. The other ranks may then fail, or be ended."""
+    peer, judge = METHODS[method](workload, options, seed), Judge(workload)
+    judging = to_target and dist.get_rank() == 0
+    dist.barrier()
+    cpu_s = peer.forward_s = 0.0
+    for step in range(1, peer.steps + 1):
+        judge.begin_step()
+        began = time.process_time()
+        peer.step(step)
+        cpu_s += time.process_time() - began
+        if peer.at_its_best(step) or step == peer.steps:
+            judge.due = 0
+        judge.end_step(peer.judged if judging else None, peer.accumulation)
+        if judge.reached or judge.diverged:
+            break
+    outcome = judge.outcome() | {"forwards_per_step": cpu_s * judge.batches / peer.forward_s / step}
+    if not to_target:
+        loss = workload.held_out_loss(peer.judged)
+        outcome["held_out_loss"] = loss if loss < inf else inf
+    return outcome
