@@ -40,7 +40,7 @@ fp32 at 0.575) a lead of 2.25 gave 0.513 and a lead of 4 gave 0.608. At 1 bit it
 With the same lead, fp32 reaches 1.544 and not 1.639. So the lookahead does more than undo the
 codec's harm, and rungs of 2 bits and below can need fewer steps than fp32. We leave it off at 4
 bits and above, where a job must train exactly as its owner wrote it. Stock DDP has no such thing,
-so it is part of our lead over DDP, and docs/ddp.md says how large a part.
+so it is part of our lead over DDP, and [ddp-benchmark](ddp-benchmark.md) says how large a part.
 
 ## Bounds
 
