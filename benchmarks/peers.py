@@ -30,6 +30,7 @@ FIRST_SEED = 1
 WORKERS_SHARE_OF_CORES = 0.75
 CONTENDER = re.compile(rf"{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
 DEFAULT_CONTENDERS = (*PEERS, "joint", "fixed:0.25:1")
+OUT_OF_REACH = 1.3
 
 
 def say(text):
@@ -53,6 +54,15 @@ def take_part(arena, race, contender):
     return entry
 
 
+def matters(model, race, contender):
+    """By default a peer runs only if a figure needs it, or if the sweep left it a chance to win."""
+    if contender not in PEERS or (contender == "ddp" and race != "annealed"):
+        return True
+    found = {peer: stored(model, peer)[race] for peer in PEERS}
+    times = {p: own["trials"][0]["estimated_s"] / own["micro_batch_s"] for p, own in found.items()}
+    return times[contender] <= OUT_OF_REACH * min(times.values())
+
+
 def measure(options):
     for model in options.models:
         for part in {"goals", *PEERS} & {"goals", *options.contenders}:
@@ -67,6 +77,7 @@ def measure(options):
         if race in options.races
         for contender in (timed if race == "step-time" else options.contenders)
         for arena in arenas
+        if options.contenders is not DEFAULT_CONTENDERS or matters(arena.model, race, contender)
     ]
     with ThreadPoolExecutor(options.at_once) as pool:
         return list(pool.map(lambda part: take_part(*part), parts))

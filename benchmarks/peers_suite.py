@@ -22,6 +22,8 @@ PEERS = ("ddp", "post-local", "diloco")
 PODS = 2
 
 MICRO_BATCHES_PER_CROSSING = (1.5e9 * 8 * 40 / 100e9) / 0.4
+# In bytes a second. The testbed cannot keep several faster ones congested; this binds `skip-gram`.
+FASTEST_SPINE = 2e9 / 8
 # Other tenants' share of the congested spine: each for LOAD_S in turn, and then again. The whole
 # cycle is no longer than the shortest race, or the quick would meet only its first loads.
 LOADS = (0.70, 0.85, 0.95, 0.80, 0.90)

@@ -34,13 +34,12 @@ CHOICES = {
     "diloco": INNER
     | {
         "period": (4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128),
-        "flight": (0.125, 0.25, 0.5, 0.75, 1.0),
-        "outer_rate": (0.4, 0.55, 0.7, 0.85, 1.0, 1.2, 1.5),
+        "flight": (0.0, 0.0625, 0.125, 0.25, 0.5, 0.75, 1.0),
+        "outer_rate": (0.4, 0.55, 0.7, 0.85, 1.0, 1.2, 1.5, 2.0),
         "momentum": (0.0, 0.3, 0.5, 0.6, 0.7, 0.8, 0.9),
         "merge": ("keep", "mix"),
         "judged": ("own", "shared"),
-        "fragments": (4, 8),
-        "bits": (4,),
+        "fragments": (4, 8, 16),
     },
 }
 _DILOCO = {"period": 16, "flight": 0.5, "outer_rate": 1.0, "momentum": 0.0, "merge": "keep"}

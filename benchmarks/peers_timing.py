@@ -8,7 +8,7 @@ from statistics import fmean, median
 
 import peers_diloco
 from peers_pairs import run_all
-from peers_suite import LOAD_S, LOADS, MICRO_BATCHES_PER_CROSSING, PODS, trained
+from peers_suite import FASTEST_SPINE, LOAD_S, LOADS, MICRO_BATCHES_PER_CROSSING, PODS, trained
 from torch.nn.utils import clip_grad_norm_
 
 from cotune.lab.workloads.catalogue import find
@@ -56,7 +56,7 @@ def speed(model, at_once):
 
 def spine_rate(model, micro_batch_s):
     """One job's share, in bytes a second."""
-    return gradient_bytes(model) / micro_batch_s / MICRO_BATCHES_PER_CROSSING
+    return min(FASTEST_SPINE, gradient_bytes(model) / micro_batch_s / MICRO_BATCHES_PER_CROSSING)
 
 
 def _hook_bytes(model, hook):
