@@ -12,8 +12,9 @@ from cotune.core.measurements import Measurement
 from cotune.tuning.arrays import Grid, Mask, Reals, knobs
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
-from cotune.tuning.fit import REFERENCES, RIPPLE_PHASE, estimate
+from cotune.tuning.fit import estimate
 from cotune.tuning.memory import JobMemory, Observer
+from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.slowdown import Points
 from cotune.tuning.stalls import find_stall, lowest_falling
@@ -127,20 +128,9 @@ class Belief:
     def outlook(self) -> Outlook:
         grid, family, progress = self.grid, self.family, self.memory.trace.progress
         present = grid.index.get(self.memory.setting or self.spec.default, self.default)
-        rows = np.r_[present, self.default, : len(grid)]
-        each = np.ones(len(rows))
-        # A choice lasts a while, so it is made for a phase a little ahead.
-        phase, noise_scale = phase_of(progress) + RIPPLE_PHASE, self.memory.noise_scale.value
-        errors = np.array([self.memory.trace.codec_error(bits) for bits in grid.rungs.tolist()])
-        points = Points(
-            grid.knobs[rows],
-            self._codes[rows],
-            each * phase,
-            each * noise_scale,
-            errors[grid.rung_of[rows]],
-        )
-        _, values, doubts = estimate(points, family.fit)
-        slowdown, (doubt, doubt_of_harm) = values.sum(axis=0)[REFERENCES:], doubts[:, REFERENCES:]
+        points = self._points_ahead()
+        references = Points(*(column[[present, self.default]] for column in points))
+        slowdown, (doubt, doubt_of_harm) = estimate(points, references, family.fit)
         self.slowdown = slowdown - slowdown[self.default]
         self.worst_slowdown = self.slowdown + _DEVIATIONS * doubt_of_harm
         self._progress_made = (grid.batches * np.exp(-slowdown)).tolist()
@@ -178,6 +168,15 @@ class Belief:
             related = Reason("suspect", f"{setting} may share the fault of {names}")
             yield setting, direct.get(setting, related)
 
+    def _points_ahead(self) -> Points:
+        """A choice lasts a while, so it is made for a phase a little ahead."""
+        grid, trace, each = self.grid, self.memory.trace, np.ones(len(self.grid))
+        errors = np.array([trace.codec_error(bits) for bits in grid.rungs.tolist()])
+        phase, noise_scale = phase_of(trace.progress) + RIPPLE_PHASE, self.memory.noise_scale.value
+        return Points(
+            grid.knobs, self._codes, each * phase, each * noise_scale, errors[grid.rung_of]
+        )
+
     def _ruled_out(self, chance: Reals) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
         memory, index = self.memory, self.grid.index
@@ -208,7 +207,9 @@ class Belief:
         if self.spec.finite:
             # Lost progress is not made up, but shows in the final loss. So it has a budget.
             slope = (
-                fit.slope(self.spec.recipe, phase_of(memory.trace.progress)) if fit else math.nan
+                fit.curves.slope(self.spec.recipe, phase_of(memory.trace.progress))
+                if fit
+                else math.nan
             )
             usual = (memory.first_loss - self.loss) / phase_of(memory.trace.progress)
             allowed = _TOLERANCE * abs(self.loss) / max(slope, usual, 1e-30)
@@ -235,7 +236,9 @@ class Belief:
         made = memory.trace.progress + PROGRESS_OFFSET
         left = math.nan
         if fit and spec.target_loss is not None and math.isfinite(self.loss):
-            final = fit.phase_reaching(spec.recipe, math.log(made), self.loss, spec.target_loss)
+            final = fit.curves.phase_reaching(
+                spec.recipe, math.log(made), self.loss, spec.target_loss
+            )
             left = min(math.exp(min(final, 30.0)) - made, max(5 * made, _USUAL_PROGRESS * 4))
         if spec.length:
             left = np.fmin(left, spec.length * spec.default.accumulation - memory.batches)

@@ -9,7 +9,8 @@ from msgspec import Struct
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.failures import Failure, suspicion
-from cotune.tuning.fit import Fit, History
+from cotune.tuning.fit import Fit
+from cotune.tuning.observations import History
 from cotune.tuning.stalls import lowest_falling
 from cotune.tuning.timing import Timing
 from cotune.tuning.trace import MOST_BLOCKS, Trace
@@ -79,7 +80,10 @@ class Family:
                 chosen.append(history)
                 blocks += len(history.trace.blocks)
         if sum(block.loss.count > 0 for each in chosen for block in each.trace.blocks) > 2:
-            self.fit = Fit(chosen, self.fit)
+            try:
+                self.fit = Fit(chosen, self.fit)
+            except np.linalg.LinAlgError:  # Losses that span too many orders of magnitude.
+                self.fit = None
         return blocks
 
     def suspicion_of(self, grid: Grid) -> Reals:

@@ -86,10 +86,10 @@ class Knowledge:
         for belief in self.beliefs.values():
             belief.check_for_stall()
         due = {each.family for each in self.beliefs.values() if each.family.urgency >= 1}
-        budget = 2 * MOST_FITTED
+        budget = MOST_FITTED
         for family in sorted(due, key=lambda each: (-each.urgency, min(each.histories))):
             if budget > 0:
-                budget -= max(family.refit(), MOST_FITTED // 4)
+                budget -= max(family.refit(), MOST_FITTED // 8)
 
     def _family_name(self, spec: JobSpec) -> str | None:
         return (spec.family or spec.recipe) if self._levers.families else None

@@ -23,7 +23,7 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 from cotune.tuning.trials import TRYING_SHARE, best_trial, shortest_trial
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
-_MOST_OUTLOOKS = 24
+_MOST_OUTLOOKS = 16
 
 
 class SearchPolicy:

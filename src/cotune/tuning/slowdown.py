@@ -26,14 +26,14 @@ CODING, DRIFTING, BATCHING, LUCK = range(4)
 _CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.35
 _DRIFTING_SHARE = 0.03
 # Models differ by this much in the logarithm of a penalty, or of the critical batch.
-_SPREAD = 1.3
+SPREAD = 1.3
 # The critical batch is this many times the root of the progress, or, to within this much in its
 # logarithm, this many times the reported noise scale.
 _BATCH_PER_ROOT, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 0.3, 0.8, 2.0
 # A setting is this much better or worse than its parts say, for the whole run.
 _LUCK = 0.05
 # Half of what is measured lasts. The rest fades over this much phase, or this much of a knob.
-_FADING = 2.0
+FADING = 2.0
 # Runs begin with a warm-up, of about 20 batches, that says little about the rest.
 WARM_UP_PHASE = 3.0
 
@@ -69,7 +69,7 @@ class Prior:
         self._is_coded = np.minimum(least_error * 4**2, 1.0)
         # A reported error may be far off, so it moves the usual one only part of the way.
         surprise = np.nan_to_num(np.log(points.codec_error / least_error))
-        error = least_error * np.exp(np.clip(surprise / 2, -_SPREAD, _SPREAD))
+        error = least_error * np.exp(np.clip(surprise / 2, -SPREAD, SPREAD))
         self._lasting = np.sqrt(0.5) / (1 + np.exp(WARM_UP_PHASE - points.phase))
         log_batch, self._batch_spread = _critical_batch(points)
         self.mean = np.array(
@@ -88,7 +88,7 @@ class Prior:
             return (ours if pairwise else ours[:, None]), theirs
 
         def kinship(ours: Reals, theirs: Reals) -> Reals:
-            return np.asarray((1 + np.exp(np.abs(np.subtract(*both(ours, theirs))) / -_FADING)) / 2)
+            return np.asarray((1 + np.exp(np.abs(np.subtract(*both(ours, theirs))) / -FADING)) / 2)
 
         ours, theirs = self.points, other.points
         passing = np.sqrt(np.multiply(*both(1 - self._lasting**2, 1 - other._lasting**2)))
@@ -104,8 +104,8 @@ class Prior:
         same = np.equal(*both(ours.code, theirs.code))
         by_part = np.array(
             [
-                (_SPREAD**2 + by_round) * bits,
-                _SPREAD**2 * local_steps * accumulation,
+                (SPREAD**2 + by_round) * bits,
+                SPREAD**2 * local_steps * accumulation,
                 batch_spreads * accumulation,
                 _LUCK**2 * (same + 2 * coded * bits),
             ]
@@ -132,6 +132,6 @@ def _critical_batch(points: Points) -> tuple[Reals, Reals]:
     """Its logarithm, and the doubt about that. A surprising signal counts for less."""
     usual = np.log(_BATCH_PER_ROOT) + points.phase / 2
     surprise = np.log1p(_BATCH_PER_NOISE * points.noise_scale) - usual
-    trust = _SPREAD**2 / (_SPREAD**2 + _SIGNAL_SPREAD**2 + surprise**2 / 4)
+    trust = SPREAD**2 / (SPREAD**2 + _SIGNAL_SPREAD**2 + surprise**2 / 4)
     trust, surprise = np.nan_to_num(trust), np.nan_to_num(surprise)
-    return usual + trust * surprise, _SPREAD * np.sqrt(1 - trust)
+    return usual + trust * surprise, SPREAD * np.sqrt(1 - trust)

@@ -7,8 +7,9 @@ from scipy.special import ndtr
 
 from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.belief import LEAST_GAIN, Belief
-from cotune.tuning.fit import RIPPLE_PHASE, SIGNAL_BIAS
+from cotune.tuning.fit import SIGNAL_BIAS
 from cotune.tuning.memory import Trial
+from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
@@ -32,7 +33,7 @@ def best_trial(belief: Belief, outlook: Outlook, extra: Reals, others_left: floa
     `others_left` is the progress that the job's relatives have still to make.
     """
     fit, trace, grid = belief.family.fit, belief.memory.trace, belief.grid
-    slope = fit.slope(belief.spec.recipe, phase_of(outlook.progress)) if fit else math.nan
+    slope = fit.curves.slope(belief.spec.recipe, phase_of(outlook.progress)) if fit else math.nan
     if fit is None or not slope > 0:
         return None
     made, progress_a_round = outlook.progress + PROGRESS_OFFSET, np.exp(-outlook.log_rounds)
