@@ -243,7 +243,7 @@ def test_strangers_and_floods_do_not_stop_a_job(monkeypatch):
     ("label", "size", "why"),
     [
         (Label(Kind.ENCODED, 1, 0), 1 << 23, "the limit is"),
-        (Label(Kind.RESULT, 1, 1), 8, "has 8 bytes"),
+        (Label(Kind.RESULT, 1, 2), 8, "not in this job's plan"),
         (Label(Kind.ENCODED, 1, 0, chunk=77), 8, "not in this job's plan"),
         (Label(Kind.ENCODED, 1, target=77), 8, "not in this job's plan"),
     ],

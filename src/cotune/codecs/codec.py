@@ -40,6 +40,11 @@ class Codec(ABC):
     @abstractmethod
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None: ...
 
+    def add(self, payload: Bytes, total: Floats, out: Floats) -> None:
+        """`out` may be `total`, and then numpy copies nothing."""
+        np.copyto(out, total)
+        self.decode(payload, out, Into.ADD)
+
     def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
         for index, payload in enumerate(payloads):
             self.decode(payload, out, Into.ADD if index else Into.REPLACE)

@@ -22,6 +22,9 @@ class Float32(Codec):
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
         write(payload.view(np.float32), out, into)
 
+    def add(self, payload: Bytes, total: Floats, out: Floats) -> None:
+        self.add_up([total.view(np.uint8), payload], out)
+
     @np.errstate(invalid="ignore", over="ignore")
     def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
         """The first two in one pass over memory."""

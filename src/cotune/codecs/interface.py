@@ -34,5 +34,8 @@ class Coder(Protocol):
 
     def commit(self) -> None: ...
 
+    def abandon(self) -> None:
+        """Forget a round that was not committed. `encode` does so by itself."""
+
     def scale_residuals(self, share: float) -> None:
         """Between rounds, keep only this share of what is still to be sent."""

@@ -27,6 +27,11 @@ def coder(
     return new
 
 
+def partial_bits(bits: float) -> float:
+    """The rung of a pod's partial sums. It needs no feedback, and errs far less than a lossy rung."""
+    return max(bits, 8.0) if bits >= 4 else 4.0
+
+
 def payload_bytes(bits: float, shapes: Shapes) -> int:
     """The size of one pod's payload for a chunk with no zeros."""
     return sum(part.codec.size for part in parts(bits, shapes))

@@ -85,6 +85,10 @@ class Format:
             for index, (codec, data) in enumerate(bodies):
                 codec.decode(data, out[place], Into.ADD if index else Into.REPLACE)
 
+    def add(self, bodies: Bodies, total: Floats, out: Floats) -> None:
+        for (codec, data), place in zip(bodies, self._places, strict=True):
+            codec.add(data, total[place], out[place])
+
     def subtract(self, bodies: Bodies, out: Floats) -> None:
         for (codec, data), place in zip(bodies, self._places, strict=True):
             codec.decode(data, out[place], Into.SUBTRACT)

@@ -23,11 +23,19 @@ MOST_PACKED_SHARE_OF_FLOATS = 0.125
 MOST_CROPPED_SHARE = 0.25
 # What the live values of a rung with feedback may get, out of the bytes that its zeros save.
 FINER_BITS = (8, 4, 2)
+# A prime, so that a glance at every so many values meets all columns.
+GLANCE_STRIDE = 4099
 
 
 def needs_patterns(part: Part, values: Floats) -> bool:
+    if part.codec.keeps_zeros and _live_share(values[::GLANCE_STRIDE]) > MOST_PACKED_SHARE:
+        return False
     live = int(np.count_nonzero(values != 0))
     return live < len(values) * (MOST_PACKED_SHARE_OF_FLOATS if part.codec.keeps_zeros else 1)
+
+
+def _live_share(values: Floats) -> float:
+    return np.count_nonzero(values) / len(values)
 
 
 def sparing_zeros(part: Part, bits: float, patterns: Sequence[Pattern]) -> Codec:

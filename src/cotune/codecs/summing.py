@@ -63,9 +63,19 @@ class SummingCoder:
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:
         self._step = step
-        self._format.abandon()
-        self.merged.abandon()
+        self.abandon()
         return self.own.encode(pod_sum, step).data
+
+    def abandon(self) -> None:
+        self._format.abandon()
+        self.own.abandon()
+        self.merged.abandon()
+
+    def add(self, total: Floats, payloads: Sequence[Payload], out: Floats) -> Floats:
+        for payload in payloads:
+            self._format.add(self._format.read(payload), total, out)
+            total = out
+        return total
 
     def merge(self, payloads: Sequence[Payload]) -> Payload:
         total = np.empty(self._format.count, np.float32)

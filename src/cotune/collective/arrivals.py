@@ -12,6 +12,7 @@ from cotune.core.labels import Kind, Label
 from cotune.transport.frames import BadFrame
 
 SPARE_FRAME_BYTES = 1 << 20
+MOST_PAYLOADS = 2
 
 
 class Arrivals:
@@ -47,19 +48,20 @@ class Arrivals:
         ruling = self._inbox.rule(stamp, label)
         if ruling is Ruling.DROP:
             return None
-        if ruling is Ruling.ACCEPT and label.kind is Kind.RESULT:
+        if ruling is Ruling.ACCEPT and label.kind is Kind.RESULT and self.attempt:
             chunk = self._chunks[label.chunk]
-            out = self._seat.buffers.result[chunk.start : chunk.stop]
-            if out.nbytes != size:
-                raise BadFrame(f"{label} has {size} bytes, not {out.nbytes}")
-            return out.data.cast("B")
+            out = self.attempt.result[chunk.start : chunk.stop]
+            if self.attempt.is_exact and out.nbytes == size:
+                return out.data.cast("B")
         return self.memory.take(size)
 
     def _is_planned(self, label: Label) -> bool:
         rank, plan = self._seat.rank, self._seat.plan
         if label.kind is not Kind.FILLER and label.chunk not in self._chunks:
             return False
-        if label.target == rank or label.kind is Kind.RESULT:
+        if label.kind is Kind.RESULT:
+            return label.target < MOST_PAYLOADS
+        if label.target == rank:
             return True
         in_job = label.target < len(plan.pod_of)
         return in_job and plan.next_hop(rank, label.target, label.chunk) in self._seat.mesh.links

@@ -1,14 +1,18 @@
 """One worker's part in one attempt at a round."""
 
 import asyncio
+from collections.abc import Sequence
 
 import numpy as np
 
+from cotune.codecs.interface import Payload
+from cotune.codecs.stages import Stages, is_in_place
 from cotune.collective.core.duties import Duty
 from cotune.collective.interface import Report
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Stamp
+from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
 from cotune.core.measurements import Transfer
 
@@ -19,15 +23,15 @@ class TreeAttempt:
     Each chunk has a task of its own, so chunks pass through the stages independently.
     """
 
-    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine) -> None:
+    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, alike: bool) -> None:
         self.stamp, self.post = stamp, Post(seat, stamp)
-        self._seat, self._spine = seat, spine
+        self._seat, self._spine, self._alike = seat, spine, alike
+        self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
+        self.is_exact = spine.is_exact
         self._loop = asyncio.get_running_loop()
         self._tasks: list[asyncio.Task[None]] = []
         self._left = len(seat.duties)
         self._done = self._loop.create_future()
-        # The spine's time coding, when the last chunk was ready.
-        self._coded_s = spine.coding_s
         self._finite = True
         self._ended = False
 
@@ -38,18 +42,20 @@ class TreeAttempt:
     async def finished(self) -> Report:
         if self._seat.duties:
             await self._done
-        for link in self._seat.mesh.links.values():
-            if link.pacer:
-                await link.drained.wait()
+        with self.post.work.waiting("spine"):
+            for link in self._seat.mesh.links.values():
+                if link.pacer:
+                    await link.drained.wait()
         foreign_stamps = tuple(sorted(self.post.foreign_stamps))
-        codec_s = self._spine.coding_s - self._coded_s
-        return Report(codec_s, self._transfer(), foreign_stamps, self._finite)
+        codec_s, spine_s = self.post.work.waited_s.values()
+        return Report(codec_s, self._transfer(), foreign_stamps, self._finite, spine_s)
 
     def end(self) -> None:
         self._ended = True
         self._done.cancel()
         for task in self._tasks:
             task.cancel()
+        self.post.work.stop()
         self.post.clear()
 
     def _can_start(self, tensors: int) -> bool:
@@ -58,7 +64,8 @@ class TreeAttempt:
 
     def _start(self, tensors: int) -> None:
         while self._can_start(tensors):
-            duty, self._coded_s = self._seat.duties[len(self._tasks)], self._spine.coding_s
+            self.post.work.forget_waits()
+            duty = self._seat.duties[len(self._tasks)]
             self._tasks.append(self._loop.create_task(self._run(duty)))
 
     async def _run(self, duty: Duty) -> None:
@@ -72,25 +79,44 @@ class TreeAttempt:
             self._done.set_result(None)
 
     async def _exchange(self, duty: Duty) -> None:
-        rank, span = self._seat.rank, slice(duty.chunk.start, duty.chunk.stop)
-        total, out = self._seat.buffers.gradient[span], self._seat.buffers.result[span]
-        sums_all = duty.parent is None and len(self._seat.plan.pods) == 1
-        for child in duty.children:
-            arrived = await self.post.receive(Label(Kind.PARTIAL, child, rank, duty.number))
-            part = np.frombuffer(arrived, np.float32)
-            with np.errstate(invalid="ignore", over="ignore"):
-                total = np.add(total, part, out=out if sums_all else part)
-        result = Label(Kind.RESULT, duty.owner, duty.owner, duty.number)
+        post, spine, stages = self.post, self._spine, self._spine.stages[duty.number]
+        out = self.result[duty.chunk.start : duty.chunk.stop]
+        stages.begin()
         if duty.parent is None:
-            await self._spine.sum(self.post, duty, total, out)
-            self._finite &= bool(np.isfinite(out.min()) and np.isfinite(out.max()))
+            payloads = await spine.sum(post, duty, await self._add_up(duty, out), out)
         else:
-            self.post.send(Label(Kind.PARTIAL, rank, duty.parent, duty.number), total.data)
-            await self._spine.assist(self.post, duty)
-            arrived = await self.post.receive(result)
-            if not np.may_share_memory(arrived, out):
-                out[:] = np.frombuffer(arrived, np.float32)
-        self.post.broadcast(result, out.data, duty.children)
+            if not self._alike:
+                await self._send_up(duty, duty.parent, await self._add_up(duty, out))
+            await spine.assist(post, duty)
+            payloads = [await post.receive(_result(duty, index)) for index in range(spine.payloads)]
+        for index, payload in enumerate(payloads):
+            post.broadcast(_result(duty, index), payload, duty.children)
+        if duty.parent is None:
+            finite = await post.work.code(duty.chunk, _finish_and_check, stages, payloads, out)
+            self._finite &= finite
+        elif not is_in_place(payloads, out):
+            await post.work.code(duty.chunk, stages.finish, payloads, out)
+
+    async def _add_up(self, duty: Duty, out: Floats) -> Floats:
+        """The sum over this worker's subtree."""
+        seat, post, stages = self._seat, self.post, self._spine.stages[duty.number]
+        own = self._gradient[duty.chunk.start : duty.chunk.stop]
+        if not duty.children:
+            return own
+        if stages.is_exact and duty.parent is None and len(seat.plan.pods) > 1:
+            # This sum is its own payload, and may still be leaving when the result is written.
+            out = np.frombuffer(seat.memory.take(out.nbytes), np.float32)
+        if self._alike:
+            workers = len(seat.plan.pod(seat.rank).ranks)
+            return await post.work.code(duty.chunk, _multiply, own, workers, out)
+        labels = (Label(Kind.PARTIAL, child, seat.rank, duty.number) for child in duty.children)
+        partials = [await post.receive(label) for label in labels]
+        return await post.work.code(duty.chunk, stages.add, own, partials, out)
+
+    async def _send_up(self, duty: Duty, parent: int, total: Floats) -> None:
+        encode = self._spine.stages[duty.number].partial
+        partial = await self.post.work.code(duty.chunk, encode, total, self.stamp.step)
+        self.post.send(Label(Kind.PARTIAL, self._seat.rank, parent, duty.number), partial)
 
     def _transfer(self) -> Transfer | None:
         if self._seat.pacer is None or len(self._seat.plan.pods) == 1:
@@ -98,3 +124,18 @@ class TreeAttempt:
         usage, pod = self._seat.pacer.usage, self._seat.plan.pod_of[self._seat.rank]
         capped_s = min(usage.capped.seconds, usage.busy.seconds)
         return Transfer(pod, usage.sent_bytes, usage.busy.seconds, capped_s)
+
+
+def _result(duty: Duty, index: int) -> Label:
+    return Label(Kind.RESULT, duty.owner, index, duty.number)
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def _multiply(values: Floats, factor: int, out: Floats) -> Floats:
+    np.multiply(values, factor, out=out)
+    return out
+
+
+def _finish_and_check(stages: Stages, payloads: Sequence[Payload], out: Floats) -> bool:
+    stages.finish(payloads, out)
+    return bool(np.isfinite(out.min()) and np.isfinite(out.max()))

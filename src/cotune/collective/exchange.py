@@ -45,7 +45,9 @@ class TreeExchange:
             buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
         duties = assign(plan, rank, self._chunks())
-        self._seat = Seat(rank, plan, duties, buffers, self._mesh, self.pacer)
+        self._seat = Seat(
+            rank, plan, duties, buffers, self._mesh, self.pacer, self._arrivals.memory
+        )
         self._arrivals.expect(self._seat)
         pacers = {
             peer: None if plan.pod_of[peer] == plan.pod_of[rank] else self.pacer
@@ -66,7 +68,7 @@ class TreeExchange:
     def send(self, peer: int, message: bytes) -> None:
         self._mesh.links[peer].send_message(message)
 
-    def begin(self, stamp: Stamp, bits: float) -> TreeAttempt:
+    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> TreeAttempt:
         self.abort()
         if self._spine is None or bits != self._spine.bits:
             self._spine = self._spine_at(bits)
@@ -76,14 +78,14 @@ class TreeExchange:
             )
         if self.pacer:
             self.pacer.begin(self._expected_bytes)
-        attempt = TreeAttempt(self._seat, stamp, self._spine)
+        attempt = TreeAttempt(self._seat, stamp, self._spine, alike)
         self._arrivals.begin(attempt)
         return attempt
 
     def commit(self) -> None:
         if self._arrivals.attempt and self._spine:
-            for coder in self._spine.coders.values():
-                coder.commit()
+            for stages in self._spine.stages.values():
+                stages.commit()
             if self.pacer:
                 # A gradient's zeros are not sent, so the last round is the best guess at the next.
                 self._expected_bytes = self.pacer.usage.progress.delivered

@@ -14,7 +14,10 @@ from cotune.transport.pacer import Pacer
 
 
 class Buffers(Protocol):
-    """The exchange only reads `gradient`, and writes the sum over all workers into `result`."""
+    """The exchange only reads `gradient`, and writes the sum over all workers into `result`.
+
+    It looks both up at each `begin`.
+    """
 
     shapes: Shapes
     gradient: Floats
@@ -74,8 +77,11 @@ class Exchange(Protocol):
     def send(self, peer: int, message: bytes) -> None:
         """Send a small message ahead of all data. It is dropped if the link is down."""
 
-    def begin(self, stamp: Stamp, bits: float) -> Attempt:
-        """Call it before the gradient is ready, as this worker may have to relay."""
+    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> Attempt:
+        """Call it before the gradient is ready, as this worker may have to relay.
+
+        `alike` says that all workers of a pod hold the same gradient, so they need not send it.
+        """
 
     def commit(self) -> None:
         """The result is being applied, so the codecs' residuals move on."""

@@ -10,6 +10,8 @@ from cotune.codecs.interface import Payload
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers
+from cotune.collective.memory import Pool
+from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
 from cotune.transport.frames import Frame
@@ -26,11 +28,12 @@ class Seat(Struct, frozen=True):
     buffers: Buffers
     mesh: Mesh
     pacer: Pacer | None
+    memory: Pool
 
 
 class Post:
     def __init__(self, seat: Seat, stamp: Stamp) -> None:
-        self.seat, self.stamp = seat, stamp
+        self.seat, self.stamp, self.work = seat, stamp, Work()
         # The stamps, other than the attempt's, on any data that was merged.
         self.foreign_stamps: set[Stamp] = set()
         self._arrivals: dict[Label, asyncio.Future[memoryview]] = defaultdict(asyncio.Future)

@@ -1,20 +1,15 @@
-"""Sums each chunk across pods, once each pod has summed it within itself."""
+"""Turns each pod's sum of a chunk into the payloads that every worker decodes."""
 
-import asyncio
-import time
-from collections.abc import Callable, Sequence
-from typing import TypeVar, TypeVarTuple
+from collections.abc import Sequence
 
-from cotune.codecs import ladder
 from cotune.codecs.interface import Coder, Payload
+from cotune.codecs.stages import Stages
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
 from cotune.collective.post import Post, Seat
+from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
-
-Arguments = TypeVarTuple("Arguments")
-Returned = TypeVar("Returned")
 
 
 class Spine:
@@ -22,36 +17,46 @@ class Spine:
 
     def __init__(self, seat: Seat, bits: float, before: "Spine | None") -> None:
         self.bits = bits
-        plan = seat.plan
+        plan, rank = seat.plan, seat.rank
         # Over this pod's link, in one round.
         self.payload_bytes = spine_bytes(seat.buffers.gradient.nbytes, bits, len(plan.pods))
-        # Time spent coding, in all.
-        self.coding_s = 0.0
-        self._turn = asyncio.Lock()
-        pod_index = list(plan.pods).index(plan.pod_of[seat.rank])
-        replaced = before.coders if before else {}
+        if len(plan.pod_of) == 1:
+            bits = FULL_BITS
+        self.is_exact = bits >= FULL_BITS
+        # How many payloads make a chunk's result.
+        self.payloads = 2 if len(plan.pods) == 2 and not self.is_exact else 1
+        pod_index = list(plan.pods).index(plan.pod_of[rank])
+        replaced = before.stages if before else {}
+        self.stages: dict[int, Stages] = {
+            number: Stages(bits, chunk, pod_index, rank, replaced.get(number))
+            for chunk, number, *_ in seat.duties
+        }
+        # Of the chunks that this worker owns. They hold its residuals.
         self.coders: dict[int, Coder] = {
-            number: ladder.coder(
-                bits, chunk.shapes, pod_index, chunk.start, replacing=replaced.get(number)
-            )
-            for chunk, number, owner, _, _ in seat.duties
-            if owner == seat.rank and len(plan.pods) > 1
+            duty.number: self.stages[duty.number].across
+            for duty in seat.duties
+            if duty.owner == rank
         }
 
-    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> None:
-        """On the chunk's owner in each pod: write the sum over all pods into `out`."""
-        if not (coder := self.coders.get(duty.number)):
-            out[:] = pod_sum  # Free where the sum was made in place.
-            return
-        payload = await self._code(coder.encode, pod_sum, post.stamp.step)
-        await self._code(coder.finish, await self._swap(post, duty.number, payload), out)
+    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> Sequence[Payload]:
+        """On the chunk's owner in each pod. It may write to `out`."""
+        stages, step, code = self.stages[duty.number], post.stamp.step, post.work.code
+        if len(post.seat.plan.pods) == 1:
+            return [await code(duty.chunk, stages.result, pod_sum, step)]
+        payload = await code(duty.chunk, stages.across.encode, pod_sum, step)
+        with post.work.waiting("spine"):
+            payloads = await self._swap(post, duty, payload)
+        if self.is_exact:
+            return [await code(duty.chunk, stages.summed, payloads, out, step)]
+        return payloads
 
     async def assist(self, post: Post, duty: Duty) -> None:
         """On the pod's other workers. Gateways relay frames by themselves, so none has to."""
 
-    async def _swap(self, post: Post, chunk: int, payload: Payload) -> Sequence[Payload]:
+    async def _swap(self, post: Post, duty: Duty, payload: Payload) -> Sequence[Payload]:
         """The payloads whose sum is the result: the same ones, in the same order, in every pod."""
-        rank, owners = post.seat.rank, post.seat.plan.owners(chunk)
+        rank, chunk = post.seat.rank, duty.number
+        owners = post.seat.plan.owners(chunk)
 
         def label(origin: int, target: int) -> Label:
             return Label(Kind.ENCODED, origin, target, chunk)
@@ -70,18 +75,7 @@ class Spine:
         if rank != merger:
             post.send(label(rank, merger), payload)
             return [await post.receive(label(merger, rank))]
-        merged = await self._code(self.coders[chunk].merge, await gather())
+        merged = await post.work.code(duty.chunk, self.coders[chunk].merge, await gather())
         for other in others:
             post.send(label(rank, other), merged)
         return [merged]
-
-    async def _code(
-        self, call: Callable[[*Arguments], Returned], *arguments: *Arguments
-    ) -> Returned:
-        """One codec call for each turn of the loop, so that sockets are served in between."""
-        async with self._turn:
-            await asyncio.sleep(0)
-            began = time.perf_counter()
-            returned = call(*arguments)
-            self.coding_s += time.perf_counter() - began
-            return returned

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 
 class Kind(IntEnum):
-    # A partial sum on its way up a chunk's tree, and the whole sum on its way down.
+    # A partial sum on its way up a chunk's tree, and one of the result's payloads on its way down.
+    # The latter is for a whole pod, and its `target` is its number.
     PARTIAL = 1
     RESULT = 2
     # A codec's payload, between the owners of a chunk.

@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from math import ceil
 
 from cotune.codecs.chunks import Chunk
+from cotune.codecs.interface import Payload
 from cotune.collective import TreeExchange
 from cotune.collective.arrivals import SPARE_FRAME_BYTES
 from cotune.collective.core.duties import Duty
@@ -59,19 +61,21 @@ class _ActedSpine(Spine):
         self.bits, self.payload_bytes = bits, self._cost.spine_bytes
         self._gateways = plan.gateways(plan.pod_of[seat.rank])
 
-    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> None:
-        rank, cost, coded_s = self._rank, self._cost, self.coding_s
+    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> Sequence[Payload]:
+        rank, cost = self._rank, self._cost
         earliest_end = time.monotonic() + cost.least_s
         await asyncio.sleep(cost.before_s)
         for gateway in self._gateways[1:]:
             post.send(Label(Kind.SIGNAL, rank, gateway), b"")
         # The check vector goes first, or its second hop would wait behind all of the filler.
-        await super().sum(post, duty, pod_sum, out)
-        await self._cross(post)
-        for gateway in self._gateways[1:]:
-            await post.receive(Label(Kind.SIGNAL, gateway, rank))
+        payloads = await super().sum(post, duty, pod_sum, out)
+        with post.work.waiting("spine"):
+            await self._cross(post)
+            for gateway in self._gateways[1:]:
+                await post.receive(Label(Kind.SIGNAL, gateway, rank))
         await asyncio.sleep(max(cost.after_s, earliest_end - time.monotonic()))
-        self.coding_s = coded_s + cost.codec_s
+        post.work.waited_s["coding"] += cost.codec_s
+        return payloads
 
     async def assist(self, post: Post, duty: Duty) -> None:
         if self._rank in self._gateways[1:]:

@@ -1,0 +1,61 @@
+"""One worker's coders for one chunk, at each stage of a round. journal/inside-a-pod.md says why."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from cotune.codecs import ladder
+from cotune.codecs.chunks import Chunk
+from cotune.codecs.interface import Payload
+from cotune.codecs.summing import SummingCoder
+from cotune.core.configuration import FULL_BITS
+from cotune.core.gradients import Floats
+
+
+class Stages:
+    """Partial sums climb a pod's tree, its owner codes their sum, and all decode the same payloads.
+
+    As with a `Coder`, state changes only in `commit`. Make one call at a time.
+    """
+
+    def __init__(
+        self, bits: float, chunk: Chunk, pod_index: int, rank: int, before: "Stages | None" = None
+    ) -> None:
+        shapes, replaced = chunk.shapes, before.across if before else None
+        self.is_exact = bits >= FULL_BITS
+        self._up = SummingCoder(ladder.partial_bits(bits), shapes, rank, ~chunk.start)
+        # Only the owner encodes with it, and so only the owner's has a residual.
+        self.across = ladder.coder(bits, shapes, pod_index, chunk.start, replaced)
+        self._down = ladder.coder(bits, shapes, pod_index) if self.is_exact else self.across
+        self._coders = self._up, self.across, self._down
+
+    def begin(self) -> None:
+        for coder in self._coders:
+            coder.abandon()
+
+    def add(self, own: Floats, partials: Sequence[Payload], out: Floats) -> Floats:
+        """Returns the sum, which is in `out` unless there was nothing to add."""
+        return self._up.add(own, partials, out)
+
+    def partial(self, values: Floats, step: int) -> Payload:
+        return self._up.encode(values, step)
+
+    def summed(self, payloads: Sequence[Payload], out: Floats, step: int) -> Payload:
+        """Exact payloads are as large as their sum, so the owner hands that down instead."""
+        self.across.finish(payloads, out)
+        return self.result(out, step)
+
+    def result(self, total: Floats, step: int) -> Payload:
+        return self._down.encode(total, step)
+
+    def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
+        if not is_in_place(payloads, out):
+            self._down.finish(payloads, out)
+
+    def commit(self) -> None:
+        for coder in dict.fromkeys(self._coders):
+            coder.commit()
+
+
+def is_in_place(payloads: Sequence[Payload], out: Floats) -> bool:
+    return bool(np.may_share_memory(memoryview(payloads[0]), out))

@@ -1,0 +1,61 @@
+"""Runs one attempt's coding off the sockets' loop, and times what the attempt waits for."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from contextlib import contextmanager
+from typing import Any, Literal, TypeVar, TypeVarTuple
+
+from cotune.codecs.chunks import Chunk
+from cotune.collective import cores
+
+Arguments = TypeVarTuple("Arguments")
+Returned = TypeVar("Returned")
+Cause = Literal["coding", "spine"]
+
+
+class Work:
+    def __init__(self) -> None:
+        # A moment counts for the first of these that some chunk is waiting for.
+        self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}
+        self._waiting: Counter[Cause] = Counter()
+        self._since = time.perf_counter()
+        self._jobs: set[Future[Any]] = set()
+
+    async def code(
+        self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
+    ) -> Returned:
+        with self.waiting("coding"):
+            if chunk.stop - chunk.start < cores.LEAST_HANDED_OVER:
+                return call(*arguments)
+            self._jobs.add(job := cores.threads().submit(call, *arguments))
+            returned = await asyncio.wrap_future(job)
+            self._jobs.remove(job)
+            return returned
+
+    @contextmanager
+    def waiting(self, cause: Cause) -> Iterator[None]:
+        self._count_time()
+        self._waiting[cause] += 1
+        try:
+            yield
+        finally:
+            self._count_time()
+            self._waiting[cause] -= 1
+
+    def forget_waits(self) -> None:
+        """So far they were hidden behind the backward pass."""
+        self._count_time()
+        self.waited_s = dict.fromkeys(self.waited_s, 0.0)
+
+    def stop(self) -> None:
+        """Blocks for the calls under way, as the next attempt uses the same coders and memory."""
+        wait([job for job in self._jobs if not job.cancel()])
+        self._jobs.clear()
+
+    def _count_time(self) -> None:
+        since, self._since = self._since, time.perf_counter()
+        if cause := next((each for each in self.waited_s if self._waiting[each]), None):
+            self.waited_s[cause] += self._since - since
