@@ -1,6 +1,7 @@
 import os
 
 import torch
+from numpy.linalg import norm
 
 from cotune.torch import Job
 from tests.pytorch.launching import Launcher
@@ -10,12 +11,13 @@ from tests.pytorch.toys import classifier, points, train, weights
 def train_in_one_pod():
     os.environ["COTUNE_POD"] = "0"
     model = classifier()
-    job = Job(model, torch.optim.AdamW(model.parameters(), 0.01), points(), epochs=2, pin=(0.25, 2))
-    return {result.setting.bits for result in train(job, model)}, weights(model)
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.01), points(), epochs=2, pin=(4, 1))
+    before = weights(model)
+    return {result.setting.bits for result in train(job, model)}, weights(model), before
 
 
-def test_a_job_in_one_pod_gets_neither_codec_nor_lookahead_even_when_pinned(tmp_path):
-    (bits, ours), _ = Launcher(tmp_path, "cotune").run(train_in_one_pod)
-    (_, stock), _ = Launcher(tmp_path, "ddp").run(train_in_one_pod)
-    assert bits == {32}
-    assert abs(ours - stock).max() < 1e-5
+def test_a_rung_holds_in_one_pod_too_and_its_workers_agree(tmp_path):
+    (bits, ours, before), (_, others, _) = Launcher(tmp_path, "cotune").run(train_in_one_pod)
+    (_, stock, _), _ = Launcher(tmp_path, "ddp").run(train_in_one_pod)
+    assert bits == {4} and (ours == others).all()
+    assert 0.01 < norm(ours - stock) / norm(stock - before) < 0.15

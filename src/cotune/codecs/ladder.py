@@ -28,7 +28,9 @@ def coder(
 
 
 def partial_bits(bits: float) -> float:
-    """The rung of a pod's partial sums. It needs no feedback, and errs far less than a lossy rung."""
+    """The rung of a pod's partial sums. It has no feedback, and errs far less than 4 bits do,
+    or than the rung itself does below that.
+    """
     return max(bits, 8.0) if bits >= 4 else 4.0
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk
-from cotune.codecs.interface import Payload
+from cotune.codecs.interface import Coder, Payload
 from cotune.codecs.summing import SummingCoder
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
@@ -25,7 +25,7 @@ class Stages:
         self.is_exact = bits >= FULL_BITS
         self._up = SummingCoder(ladder.partial_bits(bits), shapes, rank, ~chunk.start)
         # Only the owner encodes with it, and so only the owner's has a residual.
-        self.across = ladder.coder(bits, shapes, pod_index, chunk.start, replaced)
+        self.across: Coder = ladder.coder(bits, shapes, pod_index, chunk.start, replaced)
         self._down = ladder.coder(bits, shapes, pod_index) if self.is_exact else self.across
         self._coders = self._up, self.across, self._down
 

@@ -1,6 +1,5 @@
 """What a job and the network tell the controller about themselves."""
 
-from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -83,20 +82,22 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return replace(self, harmless=harmless)
 
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
-        """The job on these pods. Inside one pod no codec runs, so every rung means 32 bits."""
+        """The job on these pods. One pod has no use for local steps, nor one worker for a codec."""
         if len(pod_sizes) > 1:
             return replace(self, pod_sizes=pod_sizes)
+        alone = sum(pod_sizes.values()) == 1
+
+        def in_one_pod(*settings: Setting) -> tuple[Setting, ...]:
+            kept = (Setting(FULL_BITS if alone else it.bits, it.accumulation) for it in settings)
+            return tuple(dict.fromkeys(kept))
+
         return replace(
             self,
             pod_sizes=pod_sizes,
-            offered=_uncoded(self.offered),
-            harmless=_uncoded(self.harmless),
-            default=Setting(FULL_BITS, self.default.accumulation),
+            offered=in_one_pod(*self.offered),
+            harmless=in_one_pod(*self.harmless),
+            default=in_one_pod(self.default)[0],
         )
-
-
-def _uncoded(settings: Iterable[Setting]) -> tuple[Setting, ...]:
-    return tuple(dict.fromkeys(Setting(FULL_BITS, each.accumulation) for each in settings))
 
 
 class LinkSpec(Struct, frozen=True):

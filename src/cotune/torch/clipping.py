@@ -3,10 +3,11 @@
 import math
 
 import numpy as np
+import torch
 
-from cotune.collective.core.norms import norm_sketch, true_norm
+from cotune.collective import cores
+from cotune.collective.core.norms import survey, true_norm
 from cotune.core.gradients import Floats
-from cotune.torch.gradients import norm
 
 EPSILON = 1e-6
 # Clipping that tightens faster than by this factor a step is taken for a passing spike.
@@ -20,12 +21,12 @@ class Clipping:
 
     def apply(self, total: Floats, count: float, sketch: Floats, bits: float, step: int) -> float:
         """Scale `total` in place, unless the norm that this returns is infinite."""
-        total_norm = norm(total)
+        total_norm, total_sketch = survey(total, bits, step, cores.each)
         if not (math.isfinite(total_norm) and np.isfinite(sketch).all()):
             return math.inf
-        mean_norm = true_norm(sketch, norm_sketch(total, bits, step), total_norm) / count
+        mean_norm = true_norm(sketch, total_sketch, total_norm) / count
         factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
-        total *= factor / count
+        torch.from_numpy(total).mul_(factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
         return mean_norm

@@ -12,8 +12,6 @@ from torch.optim import Optimizer
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 
-NORM_BLOCK = 4096
-
 
 class Gradients:
     """`local` is this worker's sum over its micro-batches; `total` is the sum over workers."""
@@ -135,12 +133,3 @@ class Gradients:
         flat = torch.zeros(sum(sizes), dtype=torch.float32)
         parts = zip(torch.split(flat, sizes), self.shapes, strict=True)
         return flat.numpy(), [part.view(shape) for part, shape in parts]
-
-
-def norm(values: Floats) -> float:
-    """Independent of the thread count, unlike BLAS, so that all workers clip by the same factor."""
-    whole = len(values) - len(values) % NORM_BLOCK
-    blocks, rest = values[:whole].reshape(-1, NORM_BLOCK), values[whole:]
-    with np.errstate(over="ignore", invalid="ignore"):
-        squares = np.einsum("ij,ij->i", blocks, blocks).sum(dtype=np.float64)
-        return float(np.sqrt(squares + np.einsum("i,i", rest, rest)))

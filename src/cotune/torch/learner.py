@@ -10,14 +10,15 @@ from typing import Generic
 import msgspec
 import numpy as np
 
-from cotune.collective.core.norms import norm_sketch
+from cotune.collective import cores
+from cotune.collective.core.norms import survey
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
 from cotune.torch.buffers import Buffers, Value, refuse_differing
 from cotune.torch.data import Batch, Batches
 from cotune.torch.generators import States, mix
-from cotune.torch.gradients import Gradients, norm
+from cotune.torch.gradients import Gradients
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.sameness import SAY_IF_SHARDED
 from cotune.torch.state import TrainingState
@@ -102,7 +103,9 @@ class Learner(Generic[Batch]):
         if self.loss_scale.scaler:
             # Before the exchange, so that a codec's residual is never in another step's scale.
             self.gradients.local *= 1 / self.loss_scale.value
-        finite = math.isfinite(loss) and math.isfinite(norm(self.gradients.local))
+        step = self.state.progress.step + 1
+        norm, norm_sketch = survey(self.gradients.local, bits, step, cores.each)
+        finite = math.isfinite(loss) and math.isfinite(norm)
         tally = Tally(
             count=count,
             loss=loss,
@@ -112,8 +115,8 @@ class Learner(Generic[Batch]):
             stop=self.stop_requested,
             reached=self.claims_target,
             fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
-            sketch=self._statistics.sketch(count * finite, self.state.progress.step + 1),
-            norm_sketch=norm_sketch(self.gradients.local, bits, self.state.progress.step + 1),
+            sketch=self._statistics.sketch(count * finite, step),
+            norm_sketch=norm_sketch,
             used=self.gradients.used,
         )
         return Contribution(

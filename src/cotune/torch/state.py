@@ -8,8 +8,9 @@ from typing import Any, Protocol
 import msgspec
 import torch
 from torch import Tensor
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
+from cotune.collective import cores
 from cotune.core.errors import InputError
 from cotune.torch import snapshots
 from cotune.torch.recipe import Recipe
@@ -136,10 +137,8 @@ class TrainingState:
             part.load_state_dict(own.get(name))
 
     def digest(self) -> int:
-        hasher = xxh3_64()
-        for weight in self._weights:
-            hasher.update(weight.detach().reshape(-1).view(torch.uint8).numpy().data)
-        return hasher.intdigest()
+        flat = (weight.detach().reshape(-1).view(torch.uint8) for weight in self._weights)
+        return cores.digest(weight.numpy().data for weight in flat)
 
     def _tree(self) -> dict[str, Any]:
         parts = {

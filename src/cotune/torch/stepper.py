@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Generic
 
+import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
@@ -17,6 +18,8 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.random import fork_rng
 
 from cotune.codecs.ladder import wire_bits
+from cotune.collective import cores
+from cotune.collective.costs import rung_costs
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
@@ -134,6 +137,9 @@ class Stepper(Generic[Batch]):
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
+        leads = self._placement and self.rank == 0 and self.workers > 1
+        if self._placement:
+            cores.use(torch.get_num_threads())
         spec = JobSpec(
             name=self._placement.ticket.job if self._placement else "",
             offered=offered,
@@ -142,6 +148,8 @@ class Stepper(Generic[Batch]):
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
+            costs=rung_costs(gradients.shapes, rungs) if leads else (),
+            cores=torch.get_num_threads(),
             target_loss=target_loss,
             family=family,
             recipe=recipe.digest(model, max_grad_norm),

@@ -5,8 +5,10 @@ norms on average, so the sum of the workers' sketches, which travels with no cod
 sum of their gradients.
 """
 
+from collections.abc import Callable, Iterable
 from functools import cache
 from math import fsum, sqrt
+from typing import Any
 
 import numpy as np
 
@@ -16,7 +18,8 @@ from cotune.core.gradients import Floats
 # The estimate's standard deviation is about 1 / sqrt(2 * BUCKETS) of the norm.
 BUCKETS = 1024
 # Each block takes its signs from a random place in a table that stays in the cache.
-BLOCK = 64 * BUCKETS
+BLOCK = 256 * BUCKETS
+BLOCKS_AT_ONCE = 8
 
 
 def sketch_length(bits: float) -> int:
@@ -24,21 +27,35 @@ def sketch_length(bits: float) -> int:
     return BUCKETS if bits <= MOST_BITS_WITH_FEEDBACK else 0
 
 
-@np.errstate(invalid="ignore", over="ignore")
-def norm_sketch(values: Floats, bits: float, step: int) -> Floats:
-    """Products with a sign are exact and rows are added in order, so all processors agree."""
-    buckets = np.zeros(sketch_length(bits), np.float32)
-    if not len(buckets):
-        return buckets
-    starts = range(0, len(values), BLOCK)
-    offsets = np.random.default_rng(step).integers(BLOCK, size=len(starts))
-    for start, offset in zip(starts, offsets, strict=True):
-        block = values[start : start + BLOCK]
-        if len(block) % BUCKETS:
-            block = np.pad(block, (0, -len(block) % BUCKETS))
-        signs = _signs()[offset : offset + len(block)]
-        buckets += np.einsum("ij,ij->j", block.reshape(-1, BUCKETS), signs.reshape(-1, BUCKETS))
-    return buckets
+def survey(
+    values: Floats, bits: float, step: int, each: Callable[..., Iterable[Any]] = map
+) -> tuple[float, Floats]:
+    """The norm and the sketch, in one pass over memory. `each` may map on several cores.
+
+    Nothing goes through BLAS, and all is added in a fixed order, so that workers agree to the bit.
+    """
+    starts, length = range(0, len(values), BLOCK), sketch_length(bits)
+    offsets = np.random.default_rng(step).integers(BLOCK, size=len(starts)) if length else starts
+
+    @np.errstate(invalid="ignore", over="ignore")
+    def survey_blocks(first: int) -> tuple[float, Floats]:
+        energy, buckets = 0.0, np.zeros(length, np.float32)
+        for index in range(first, min(first + BLOCKS_AT_ONCE, len(starts))):
+            block = values[starts[index] : starts[index] + BLOCK]
+            if len(block) % BUCKETS:
+                block = np.pad(block, (0, -len(block) % BUCKETS))
+            rows = block.reshape(-1, BUCKETS)
+            energy += float(np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64))
+            if length:
+                signs = _signs()[offsets[index] :][: len(block)].reshape(rows.shape)
+                buckets += np.einsum("ij,ij->j", rows, signs)
+        return energy, buckets
+
+    energy, sketch = 0.0, np.zeros(length, np.float32)
+    for its_energy, buckets in each(survey_blocks, range(0, len(starts), BLOCKS_AT_ONCE)):
+        with np.errstate(invalid="ignore", over="ignore"):
+            energy, sketch = energy + its_energy, sketch + buckets
+    return sqrt(energy), sketch
 
 
 def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> float:

@@ -9,10 +9,12 @@ from unittest import mock
 from msgspec.structs import replace
 
 from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.collective.post import Seat
+from cotune.collective.spine import Spine
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.work import Send, Work
-from cotune.core.configuration import Configuration, Stamp
+from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Label
 from cotune.lab.explorer.exchange import Exchange
@@ -90,12 +92,22 @@ def late_switch() -> Build:
 
 @contextlib.contextmanager
 def mixed_rounds() -> Iterator[None]:
-    """Both defences are gone: the configuration in the commit, and the version in the stamp."""
+    """Both defences are gone: the configuration in the commit, and the version in the stamp.
+
+    Every rung is sent exact, as a payload of another rung would not even decode.
+    """
 
     def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
 
-    with mock.patch("cotune.worker.rounds.Round", BlindLateSwitch), _ruling(blind):
+    def exact(seat: Seat, _: float, before: Spine | None) -> Spine:
+        return Spine(seat, FULL_BITS, before)
+
+    with (
+        mock.patch("cotune.worker.rounds.Round", BlindLateSwitch),
+        mock.patch("cotune.collective.exchange.Spine", exact),
+        _ruling(blind),
+    ):
         yield
 
 

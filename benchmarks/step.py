@@ -1,0 +1,129 @@
+"""A training step's time by part, and a worker's peak memory, beside compute alone and stock DDP.
+
+    python benchmarks/step.py alone ddp 32 0.125 --workers 4
+    python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
+
+A contender is `alone`, `ddp`, `ddp16` (its fp16 hook) or a rung, which `@FOLDER` takes from
+another version's source. With `--hosts`, run the same command on each machine, with its own
+`--machine`; the first prints. `--tenant` fills part of a spine that you have limited yourself.
+"""
+
+import argparse
+import json
+import os
+import secrets
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from base64 import b64encode
+from datetime import timedelta
+from itertools import count, product
+from pathlib import Path
+from threading import Thread
+
+from torch.distributed import TCPStore
+
+DATAGRAM_BYTES = 8192
+MODEL = ("width", "layers", "vocabulary", "tokens", "steps")
+
+
+def be_a_tenant(options):
+    """Each machine sends its share to the one that faces it in the next pod, and never yields."""
+    machines = len(options.hosts)
+    per_pod = machines // options.pods
+    facing = socket.gethostbyname(options.hosts[(options.machine + per_pod) % machines])
+    gap_s, began = 8 * DATAGRAM_BYTES * per_pod / (options.tenant * 1e6), time.monotonic()
+    with socket.socket(type=socket.SOCK_DGRAM) as sock:
+        sock.bind((options.hosts[options.machine], options.port))
+        for sent in count():
+            time.sleep(max(0.0, began + sent * gap_s - time.monotonic()))
+            sock.sendto(bytes(DATAGRAM_BYTES), (facing, options.port))
+
+
+def start_rank(options, rank, contender, seed, port, folder):
+    name, _, source = contender.partition("@")
+    workers = options.workers * len(options.hosts)
+    threads = options.threads or max(1, len(os.sched_getaffinity(0)) // options.workers)
+    variables = {
+        "RANK": rank,
+        "WORLD_SIZE": workers,
+        "LOCAL_WORLD_SIZE": options.workers,
+        "MASTER_ADDR": options.hosts[0],
+        "MASTER_PORT": port,
+        "OMP_NUM_THREADS": threads,
+        "COTUNE_PORT": port,
+        "COTUNE_POD": rank * options.pods // workers,
+        "COTUNE_TICKET": folder / "ticket.json",
+        "COTUNE_HISTORY": folder / f"{port}-{rank}",
+    } | ({"PYTHONPATH": source} if source else {})
+    task = {"contender": name, "seed": seed} | {key: getattr(options, key) for key in MODEL}
+    return subprocess.Popen(
+        [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
+        env=os.environ | {key: str(value) for key, value in variables.items()},
+        stdout=subprocess.PIPE,
+    )
+
+
+def measure(options, folder):
+    """Contenders take turns. Times and losses are rank 0's, and memory is the largest rank's."""
+    machines, leads = len(options.hosts), options.machine == 0
+    store = TCPStore(options.hosts[0], options.port, machines, leads, timedelta(hours=1))
+    if leads:
+        key = b64encode(secrets.token_bytes(32)).decode()
+        store.set("ticket", json.dumps({"job": "step", "key": key}))
+    (folder / "ticket.json").write_bytes(store.get("ticket"))
+    seeds = range(options.seed, options.seed + options.repeats)
+    mine = range(options.machine * options.workers, (options.machine + 1) * options.workers)
+    for port, (seed, contender) in enumerate(product(seeds, options.contenders), options.port + 1):
+        processes = {
+            rank: start_rank(options, rank, contender, seed, port, folder) for rank in mine
+        }
+        for rank, process in processes.items():
+            store.set(f"{port}/{rank}", process.communicate()[0] or "null")
+        ranks = [json.loads(store.get(f"{port}/{n}")) for n in range(machines * options.workers)]
+        if None in ranks:
+            raise SystemExit(f"{contender} failed on rank {ranks.index(None)}")
+        peak_mb = max(each["peak_mb"] for each in ranks)
+        yield {"contender": contender, "seed": seed, **ranks[0], "peak_mb": peak_mb}
+    store.set(f"done/{options.machine}", "")
+    if leads:
+        store.wait([f"done/{machine}" for machine in range(machines)])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    add = parser.add_argument
+    add("contenders", nargs="+")
+    add("--hosts", nargs="+", default=["127.0.0.1"], help="every machine, pod by pod")
+    add("--machine", type=int, default=0, help="this one's place among them")
+    add("--port", type=int, default=15_000, help="it and one more for each run are used")
+    add("--workers", type=int, default=1, help="on each machine")
+    add("--threads", type=int, help="for each worker; by default, its share of the cores")
+    add("--pods", type=int, default=2)
+    add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
+    add("--width", type=int, default=768)
+    add("--layers", type=int, default=12)
+    add("--vocabulary", type=int, default=32_768)
+    add("--tokens", type=int, default=2048, help="for each worker and step")
+    add("--steps", type=int, default=8, help="timed, after two that are not")
+    add("--repeats", type=int, default=1)
+    add("--seed", type=int, default=0)
+    add("--json", action="store_true")
+    options = parser.parse_args()
+    if options.tenant:
+        Thread(target=be_a_tenant, args=(options,), daemon=True).start()
+    rows = []
+    with tempfile.TemporaryDirectory() as folder:
+        for row in measure(options, Path(folder)):
+            rows.append(row)
+            if options.machine == 0 and not options.json:
+                shown = (f"{k} {v:.4g}" if type(v) is float else f"{k} {v}" for k, v in row.items())
+                print(", ".join(shown), flush=True)
+    if options.machine == 0 and options.json:
+        print(json.dumps({"rows": rows}))
+
+
+if __name__ == "__main__":
+    main()
