@@ -9,6 +9,7 @@ Each run leaves a file in WORK, and is not made again. To use several machines, 
 `--shard`, such as 0/4, and merge their folders after each stage. Nothing is printed of a result.
 """
 
+import json
 import math
 import multiprocessing
 import os
@@ -25,7 +26,6 @@ import torch
 import typer
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.lab.scenario.generator import write_toml
 from cotune.lab.scenario.recording import Row, Run
 from cotune.lab.scenario.recording_csv import write_recording
 from cotune.lab.workloads import trace
@@ -119,18 +119,18 @@ def thinned(run: Run) -> Run:
 def gather(names: list[str], work: Path, out: Path) -> None:
     """The recordings, the keys to replay each with, and the table of annealed runs."""
     out.mkdir(parents=True, exist_ok=True)
-    index, ends = [], [("model", *Setting.__struct_fields__, "seed", "final_loss")]
+    index, ends = {}, [("model", *Setting.__struct_fields__, "seed", "final_loss")]
     for name in names:
         exact = read(reference(name).path(work)).run
         runs = [read(path).run.run() for path in work.glob(f"grid_{name}_*")]
         write_recording(out / f"{name}.csv", map(thinned, sorted(runs, key=lambda r: r.setting)))
         noise = float(f"{exact.loss_noise():.2g}")
-        index.append((f"[{name}]", {"target_loss": late_target(exact), "loss_noise": noise}))
+        index[name] = {"target_loss": late_target(exact), "loss_noise": noise}
         for task in filter(lambda task: task.path(work).exists(), annealed(name)):
             knobs = (f"{knob:g}" for knob in msgspec.structs.astuple(task.setting))
             loss = read(task.path(work)).run.rows[-1].loss
             ends.append((name, *knobs, str(task.seed), f"{loss:.5g}"))
-    write_toml(out / "index.toml", index)
+    (out / "index.json").write_text(json.dumps(index, indent=1) + "\n")
     (out / "annealed.tsv").write_text("".join("\t".join(end) + "\n" for end in ends))
 
 

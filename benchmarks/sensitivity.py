@@ -21,16 +21,15 @@ from pathlib import Path
 
 import numpy as np
 import typer
-from suite import RECORDINGS
+from suite import CORPUS, scenario_path
 
-from cotune.lab.scenario.generator import generate
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.comparison import run_policy
 
 # A constant is multiplied or divided by this; one between 0 and 1 has its odds changed instead.
 FACTOR = 1.7
 CHANGED_SHARE = 0.4
-NOT_OF_JOINT = ("bandit", "independent", "per_job", "oracle", "fixed")
+NOT_OF_JOINT = ("fixed",)
 LONGEST_RUN_S = 90
 # A run's distance from its scenario's median is cut off here, as one stall can double a time.
 OUTLIER = {"time": 0.3, "hours": 0.4, "reversals": 0.5, "settling": 30, "repeats": 2}
@@ -96,7 +95,7 @@ def run(seeds: str = "200:300", runs: int = 1000):
     print(json.dumps({"constants": constants()}), flush=True)
     context = multiprocessing.get_context("fork")
     with tempfile.TemporaryDirectory() as folder, context.Pool(maxtasksperchild=1) as pool:
-        make = partial(generate, recordings=RECORDINGS, folder=Path(folder))
+        make = partial(scenario_path, models="traps", corpus=CORPUS, folder=Path(folder))
         paths = pool.map(make, range(*map(int, seeds.split(":"))))
         for outcome in pool.imap_unordered(run_once, random.choices(paths, k=runs)):
             print(json.dumps(outcome), flush=True)

@@ -1,261 +1,204 @@
-"""Every ratio and floor of the tuner's targets, over generated scenarios (simulated).
+"""Every figure of the tuner's targets, over a suite that its seeds fix (simulated).
 
-    python benchmarks/suite.py --seeds 0:10 --policies best-fixed     # quick
-    python benchmarks/suite.py --seeds 1000:1030 --json               # all rivals, fresh seeds
-    python benchmarks/suite.py FILE.toml ...                          # these scenarios instead
+    python benchmarks/suite.py --seeds 0:10 --policy best-fixed    # quick
+    python benchmarks/suite.py --policy joint-no-prices            # what a part contributes
+    python benchmarks/suite.py --models set-aside --seeds 1000:1030 --json
+    python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
-A result is reused until a source file that it depends on changes. Scenarios are kept in the cache
-folder, so any one can be run again with `cotune simulate`.
+The models are the `open` corpus; the same among `traps`; or, for final figures only, those
+`set-aside` or `made-up`. Scenarios and results are kept in the cache, until a source file that they
+depend on changes. To use several machines, give each a `--shard`, such as 0/4, merge their caches,
+and run once more with none.
 """
 
 import cotune.cli  # isort: skip  # One BLAS thread, as the command has.
 
-import argparse
 import hashlib
-import math
+import json
 import os
 import tempfile
-from collections.abc import Callable, Iterator
-from concurrent.futures import Executor, ProcessPoolExecutor
-from functools import partial
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 from statistics import geometric_mean
-from typing import NamedTuple
+from typing import Annotated, Literal
 
+import made_up
 import msgspec
+import typer
+from msgspec.structs import replace
+from suite_targets import TARGETS, Case, congested, time_of
 
-import cotune
 from cotune.history.results import Results
-from cotune.lab.scenario.generator import generate
+from cotune.lab.scenario.generator import generate, generate_from, indexed
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
-from cotune.lab.simulator.comparison import POLICIES, run_policy
+from cotune.lab.simulator.comparison import POLICIES, check_names, rank, run_entrant
+from cotune.lab.simulator.hindsight import Entrant, compute_only_s, entrants
 
 SOURCE = Path(cotune.__file__).parent
-RECORDINGS = [
-    Path(__file__).parents[1] / "scenarios" / "recordings" / f"{name}.csv"
-    for name in ("lm", "mlp", "wide-lm")
-]
-SHARED_SOURCES = (
-    *("scenario/*.py", "simulator/*.py", "history/results/*.py", "collective/costs.py"),
-    *("protocol/pacing.py", "tuning/fixed.py", "tuning/grants.py"),
-)
-OWN_SOURCES = {
-    "best-fixed": (),
-    "untuned": (),
-    "bandit": ("tuning/bandit.py", "tuning/per_job.py"),
-    "independent": ("tuning/independent.py", "tuning/per_job.py"),
-}
-TUNER_SOURCES = ("tuning/*.py", "control/*.py", "protocol/lead.py")
-# A ratio counts only if joint leaves other tenants at most this much less than the rival does.
-TENANTS_MARGIN = 0.01
+CORPUS = Path(__file__).parents[1] / "scenarios" / "recordings"
+CACHE = Path(tempfile.gettempdir()) / "cotune-suite"
+RIVALS = [policy for policy in POLICIES if any(policy in each.rivals for each in TARGETS)]
+# These policies run no code of the search, so their results outlive a change to it.
+NO_SEARCH = ("fixed:", "untuned", "bandit", "independent")
 
-CONGESTED = (0.695, 0.955)
-LOADS_JUDGED_S = 3600
-
-Runs = dict[str, Results]
+Models = Literal["open", "traps", "set-aside", "made-up"]
 
 
-class Case(NamedTuple):
-    scenario: Scenario
-    runs: Runs
+def scenario_path(seed: int, models: Models, corpus: Path, folder: Path) -> Path:
+    if models == "made-up":
+        return generate_from(seed, made_up.model, folder / models)
+    recordings = indexed(corpus / "set-aside" if models == "set-aside" else corpus)
+    if models == "traps":
+        return generate(seed, list(recordings), folder / models)
+    return generate_from(
+        seed, lambda draws: draws.choice(list(recordings.values()))(), folder / models
+    )
 
 
-class Target(NamedTuple):
-    what: str
-    floor: float
-    goal: float
-    # Gives one scenario's figure, or None if it has none.
-    measure: Callable[[Runs], float | None]
-    needs: tuple[str, ...] = ()
-    # Judged on the geometric mean over scenarios; else on the worst one.
-    averaged: bool = False
-    applies: Callable[[Scenario], bool] = lambda scenario: True
+@cache
+def sources(with_search: bool) -> str:
+    def counts(path: Path) -> bool:
+        searches = path.parent.name == "tuning" and path.stem not in ("fixed", "grants")
+        return with_search or not (searches or path.stem == "oracle")
 
-    def figure(self, case: Case) -> float | None:
-        judged = set(self.needs) <= set(case.runs) and self.applies(case.scenario)
-        return self.measure(case.runs) if judged else None
-
-    def shortfall(self, figure: float, bar: float) -> float:
-        return bar - figure if self.goal > self.floor else figure - bar
+    return digest(*(path.read_bytes() for path in sorted(SOURCE.rglob("*.py")) if counts(path)))
 
 
-def loads(scenario: Scenario) -> set[float]:
-    curves = map(scenario.load_curve, range(scenario.network.pods))
-    return {load for curve in curves for lasts, load in curve.segments(0, LOADS_JUDGED_S) if lasts}
+def digest(*parts: object) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest()[:20]
 
 
-def congested(scenario: Scenario) -> bool:
-    return all(CONGESTED[0] <= load <= CONGESTED[1] for load in loads(scenario))
+def kept(folder: Path, scenario: Scenario, key: object, kind: object, work: Callable[[], object]):
+    """A recording counts by its contents, as its path differs between machines."""
+    jobs = [(replace(job, recording=None), job.recording.digest) for job in scenario.jobs]
+    path = folder / f"{digest(replace(scenario, jobs=jobs), key)}.json"
+    if not path.exists():
+        unfinished = path.with_suffix(f".{os.getpid()}")
+        unfinished.write_bytes(msgspec.json.encode(work()))
+        unfinished.replace(path)
+    return msgspec.json.decode(path.read_bytes(), type=kind)
 
 
-def steady(scenario: Scenario) -> bool:
-    return len(loads(scenario)) == 1
+def finalists(path: Path, policies: list[str], folder: Path) -> dict[str, list[Entrant]]:
+    scenario = load(path)
+    check_names(scenario, policies)
+    work = partial(entrants, scenario, policies)
+    return kept(folder, scenario, (policies, sources(False)), dict[str, list[Entrant]], work)
 
 
-def time_of(results: Results) -> float:
-    return results.geomean_s or math.inf
+def result(path: Path, entrant: Entrant, folder: Path) -> Results:
+    scenario, code = load(path), sources(not entrant.policy.startswith(NO_SEARCH))
+    return kept(folder, scenario, (entrant, code), Results, partial(run_entrant, scenario, entrant))
 
 
-def lead_over(*rivals: str) -> Callable[[Runs], float | None]:
-    def measure(runs: Runs) -> float | None:
-        joint, rival = runs["joint"], min((runs[name] for name in rivals), key=time_of)
-        if joint.geomean_s is None or joint.tenants_kept < rival.tenants_kept - TENANTS_MARGIN:
-            return math.ulp(0)
-        return rival.geomean_s and rival.geomean_s / joint.geomean_s
-
-    return measure
-
-
-def behind(rival: str, figure: Callable[[Results], float]) -> Callable[[Runs], float | None]:
-    return lambda runs: runs[rival].geomean_s and figure(runs["joint"]) / figure(runs[rival])
-
-
-def worst_job(runs: Runs) -> float | None:
-    pairs = zip(runs["joint"].jobs, runs["best-fixed"].jobs, strict=True)
-    times = [(ours.time_to_loss_s or math.inf, theirs.time_to_loss_s) for ours, theirs in pairs]
-    return max((ours / theirs for ours, theirs in times if theirs), default=None)
-
-
-def ratio(what: str, floor: float, goal: float, *rivals: str) -> Target:
-    return Target(f"{what} over joint", floor, goal, lead_over(*rivals), rivals, True, congested)
-
-
-def own(
-    what: str, floor: float, goal: float, figure: Callable[[Results], float | None], **rest: object
-) -> Target:
-    return Target(what, floor, goal, lambda runs: figure(runs["joint"]), **rest)
-
-
-FIXED = ("best-fixed",)
-TARGETS = (
-    ratio("single knob", 1.18, 1.67, "precision-only", "accumulation-only"),
-    ratio("best-fixed", 1.10, 1.35, "best-fixed"),
-    ratio("selfish", 1.05, 1.25, "selfish"),
-    ratio("bandit", 1.25, 2.0, "bandit"),
-    Target("joint over oracle", 1.15, 1.05, behind("oracle", time_of), ("oracle",), True),
-    Target("joint over best-fixed, time", 1.03, 1.0, behind("best-fixed", time_of), FIXED),
-    Target(
-        "joint over best-fixed, worker-hours",
-        *(1.03, 1.0, behind("best-fixed", lambda results: results.worker_hours), FIXED),
-    ),
-    Target("one job over best-fixed", 1.5, 1.2, worst_job, FIXED),
-    own("tenants kept", 0.98, 0.995, lambda r: r.tenants_kept),
-    own("tenants kept, worst 10 s", 0.90, 0.97, lambda r: r.tenants_kept_worst_10s),
-    own("largest move", 0.25, 0.10, lambda r: r.herding.largest_move),
-    own(
-        "reversals, steady", 0.5, 0.1, lambda r: r.herding.reversals_per_job_minute, applies=steady
-    ),
-    own("swing, steady", 0.25, 0.10, lambda r: r.herding.swing, applies=steady),
-    own("rates settled, s", 10, 3, lambda r: r.settling.rates_s),
-    own("settings settled, s", 30, 10, lambda r: r.settling.settings_s),
-    own("repeated bad trials", 0, 0, lambda r: r.repeated_bad_trials),
-    own("violations", 0, 0, lambda r: len(r.violations)),
-    own("unfinished jobs", 0, 0, lambda r: sum(not job.reached for job in r.jobs)),
-)
-
-
-def fingerprint(policy: str) -> str:
-    patterns = SHARED_SOURCES + OWN_SOURCES.get(policy, TUNER_SOURCES)
-    paths = sorted(path for pattern in patterns for path in SOURCE.glob(pattern))
-    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
-
-
-def run(scenario: Scenario, policy: str, sources: str, cache: Path) -> Results:
-    content = hashlib.sha256(msgspec.msgpack.encode(scenario)).hexdigest()[:12]
-    saved = cache / f"{content}-{policy}-{sources}.json"
-    if not saved.exists():
-        saved.write_bytes(msgspec.json.encode(run_policy(scenario, policy)))
-    return msgspec.json.decode(saved.read_bytes(), type=Results)
-
-
-def run_all(pool: Executor, paths: list[Path], policies: list[str], cache: Path) -> list[Case]:
-    scenarios = list(pool.map(load, paths))
-    sources = {policy: fingerprint(policy) for policy in policies}
-    # The search for the best fixed setting takes longest, so it goes first.
-    futures = {
-        (index, policy): pool.submit(run, scenario, policy, sources[policy], cache)
-        for policy in sorted(policies, key=lambda policy: policy != "best-fixed")
-        for index, scenario in enumerate(scenarios)
-    }
+def run_all(pool, paths: list[Path], policies: list[str], folder: Path) -> list[Case]:
+    runs = {}
+    found = dict(
+        zip(
+            paths,
+            pool.map(partial(finalists, policies=policies, folder=folder), paths),
+            strict=True,
+        )
+    )
+    for path, by_policy in found.items():
+        for entrant in dict.fromkeys(each for own in by_policy.values() for each in own):
+            runs[path, entrant] = pool.submit(result, path, entrant, folder)
     return [
-        Case(scenario, {policy: futures[index, policy].result() for policy in policies})
-        for index, scenario in enumerate(scenarios)
+        Case(
+            load(path),
+            {
+                name: min((runs[path, e].result() for e in own), key=rank)
+                for name, own in by_policy.items()
+            },
+        )
+        for path, by_policy in found.items()
     ]
 
 
-def judge(cases: list[Case]) -> Iterator[dict[str, object]]:
-    for target in TARGETS:
-        measured = ((case.scenario.name, target.figure(case)) for case in cases)
-        figures = {name: figure for name, figure in measured if figure is not None}
-        if not figures:
-            continue
-        worst = max(figures, key=lambda name: target.shortfall(figures[name], target.floor))
-        value = geometric_mean(figures.values()) if target.averaged else figures[worst]
-        bars = {"goal": target.goal, "floor": target.floor}
-        met = [name for name, bar in bars.items() if target.shortfall(value, bar) <= 0]
-        yield {
-            "what": target.what,
-            "value": value,
-            "floor": target.floor,
-            "goal": target.goal,
-            "met": met[0] if met else "MISSED",
-            "scenarios": len(figures),
-            "worst": figures[worst],
-            "worst_scenario": worst,
-        }
+def over_joint(cases: list[Case]) -> dict[str, float | None]:
+    """Each policy's time over joint's, where both finished."""
+    times = [
+        {name: each.geomean_s for name, each in runs.items()}
+        | {"compute alone": compute_only_s(scenario)}
+        for scenario, runs in cases
+        if runs["joint"].geomean_s
+    ]
+    ratios = {name: [t[name] / t["joint"] for t in times if t[name]] for name in (times or [{}])[0]}
+    return {name: geometric_mean(each) if each else None for name, each in ratios.items()}
 
 
-def misses(case: Case) -> Iterator[str]:
-    """The floors that every scenario must meet by itself, and this one does not."""
-    for target in TARGETS:
-        figure = None if target.averaged else target.figure(case)
-        if figure is not None and target.shortfall(figure, target.floor) > 0:
-            yield f"{target.what} {figure:.3g}"
-
-
-def print_tables(cases: list[Case]) -> None:
-    rivals = list(cases[0].runs)[1:]
-    print(f"{'scenario':26}jobs  joint, s", *(f"{name[:10]:>10}" for name in rivals))
-    for case in cases:
-        joint, fixed = case.runs["joint"], case.runs.get("best-fixed")
-        ratios = (f"{time_of(case.runs[name]) / time_of(joint):10.3f}" for name in rivals)
-        remarks = f" {fixed.policy if fixed else '':14}{'; '.join(misses(case))}".rstrip()
-        print(f"{joint.scenario:26}{len(joint.jobs):4}{time_of(joint):10.1f}", *ratios, remarks)
-    print(f"\n{'':36}  value  floor   goal  met      worst")
-    row = "{what:36}{value:7.3f}{floor:7.3g}{goal:7.3g}  {met:7}{worst:7.3f} in {worst_scenario}"
-    for verdict in judge(cases):
-        print(row.format(**verdict))
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
-    )
-    rivals = [policy for policy in POLICIES if any(policy in each.needs for each in TARGETS)]
-    parser.add_argument("scenarios", nargs="*", type=Path)
-    parser.add_argument("--seeds", default="0:30", help="FIRST:END[:STEP], without END itself")
-    parser.add_argument("--policies", nargs="*", default=rivals, help="rivals to run beside joint")
-    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "cotune-suite")
-    parser.add_argument("--json", action="store_true")
-    options = parser.parse_args()
-    seeds = range(*map(int, options.seeds.split(":")))
-    policies = list(dict.fromkeys(["joint", *options.policies]))
-    options.cache.mkdir(parents=True, exist_ok=True)
-    with ProcessPoolExecutor(options.processes) as pool:
-        make = partial(generate, recordings=RECORDINGS, folder=options.cache)
-        paths = options.scenarios or list(pool.map(make, seeds))
-        cases = run_all(pool, paths, policies, options.cache)
-    if options.json:
-        times = {
-            scenario.name: {policy: results.geomean_s for policy, results in runs.items()}
+def report(cases: list[Case]) -> dict:
+    return {
+        "kind": "simulated",
+        "targets": [verdict for target in TARGETS if (verdict := target.judge(cases))],
+        "over_joint": {
+            "all": over_joint(cases),
+            "congested": over_joint([case for case in cases if congested(case.scenario)]),
+        },
+        "scenarios": {
+            scenario.name: {
+                "congested": congested(scenario),
+                "compute_only_s": compute_only_s(scenario),
+                "geomean_s": {name: each.geomean_s for name, each in runs.items()},
+                "ran_as": {name: each.policy for name, each in runs.items() if each.policy != name},
+            }
             for scenario, runs in cases
-        }
-        print(msgspec.json.encode({"targets": list(judge(cases)), "geomean_s": times}).decode())
-    else:
-        print_tables(cases)
+        },
+    }
+
+
+def print_tables(cases: list[Case], figures: dict) -> None:
+    rivals = list(cases[0].runs)[1:]
+    print(f"{'over joint':26}jobs  joint, s", *(f"{name[-12:]:>12}" for name in rivals))
+    for _, runs in cases:
+        joint, fixed = runs["joint"], runs.get("best-fixed")
+        ratios = (f"{time_of(runs[name]) / time_of(joint):12.3f}" for name in rivals)
+        head = f"{joint.scenario:26}{len(joint.jobs):4}{time_of(joint):10.1f}"
+        print(head, *ratios, fixed.policy if fixed else "")
+    for group, ratios in figures["over_joint"].items():
+        cells = (f"{ratios.get(name) or 0:12.3f}" for name in [*rivals, "compute alone"])
+        print(f"{group:40}", *cells, "(the last is compute alone)")
+    print(f"\n{'':40}  value  floor   goal  met      worst")
+    row = "{what:40}{value:7.3f}{floor:7.3g}{goal:7.3g}  {met:7}{worst:7.3f} in {worst_scenario}"
+    for verdict in figures["targets"]:
+        lists = (
+            f"; {key}: {', '.join(verdict[key])}"
+            for key in ("void", "rival_failed")
+            if verdict[key]
+        )
+        numbers = {key: float("nan") for key in ("value", "worst") if verdict[key] is None}
+        print(row.format(**verdict | numbers), *lists, sep="")
+
+
+def main(
+    files: Annotated[list[Path] | None, typer.Argument()] = None,
+    models: Models = "open",
+    seeds: Annotated[str, typer.Option(help="FIRST:END[:STEP], without END itself.")] = "0:30",
+    policy: Annotated[list[str] | None, typer.Option(help="Beside joint. Default: rivals.")] = None,
+    corpus: Path = CORPUS,
+    shard: str = "0/1",
+    processes: int = len(os.sched_getaffinity(0)),
+    cache: Path = CACHE,
+    as_json: Annotated[bool, typer.Option("--json")] = False,
+) -> None:
+    policies = list(dict.fromkeys(["joint", *(policy or RIVALS)]))
+    mine, shards = map(int, shard.split("/"))
+    cache.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(processes) as pool:
+        make = partial(scenario_path, models=models, corpus=corpus, folder=cache)
+        numbers = range(*map(int, seeds.split(":")))[mine::shards]
+        paths = files[mine::shards] if files else list(pool.map(make, numbers))
+        cases = run_all(pool, paths, policies, cache)
+    if as_json:
+        print(json.dumps({"models": "files" if files else models, "seeds": seeds} | report(cases)))
+    elif cases:
+        print_tables(cases, report(cases))
 
 
 if __name__ == "__main__":
-    main()
+    app = typer.Typer(add_completion=False, rich_markup_mode=None)
+    app.command(help=__doc__)(main)
+    app()

@@ -13,8 +13,8 @@ from cotune.tuning.search import SearchPolicy
 # The search with some of its levers taken away: the rivals, and then the ablations.
 SEARCHES = {
     "joint": Levers(),
-    "precision-only": Levers(accumulation=1, priority=False),
-    "accumulation-only": Levers(bits=16.0, priority=False),
+    "precision-only": Levers(accumulation=1, local_steps=1, priority=False),
+    "accumulation-only": Levers(bits=16.0, local_steps=1, priority=False),
     "selfish": Levers(prices=False, priority=False),
     "joint-no-prices": Levers(prices=False),
     "joint-no-priority": Levers(priority=False),

@@ -12,6 +12,7 @@ from functools import partial
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from cotune.core.configuration import FULL_BITS, Configuration, Grant, Reason, Setting
@@ -23,8 +24,8 @@ from cotune.tuning.fixed import nearest
 Reals = NDArray[np.float64]
 
 OPENING = Setting(2.0, 4)
-# An arm is played for at least this many steps.
-PULL_STEPS = 10
+# An arm is played for at least this many updates, and this many rounds.
+PULL_STEPS, PULL_ROUNDS = 10, 2
 # Samples are drawn this much closer to the mean than the posterior says, since runs are short.
 DARING = 0.1
 # Another arm must be drawn this much better, since a switch can cost steps.
@@ -35,6 +36,7 @@ EXPECTED_CRITICAL_BATCH = 8.0
 PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 # Prior mean and deviation of each effect on the fall per step, as shares of the fall.
 BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.12, 0.03), (0.0, 0.03)
+LOCAL_EFFECT = (-0.06, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
 # Past the first steps, an arm whose fall is surely below this share of the usual one is dropped.
@@ -95,9 +97,9 @@ class _Bandit:
         self._random = np.random.default_rng(
             [seed, zlib.crc32(spec.name.encode() + (memory or b""))]
         )
-        self._bits, self._batch = np.array([(s.bits, s.accumulation) for s in spec.offered]).T
+        self._bits, self._batch, self._local = np.array(list(map(astuple, spec.offered))).T
         self._worth = self._batch / (self._batch + EXPECTED_CRITICAL_BATCH)
-        self._features, priors = _fall_features(self._bits, self._batch)
+        self._features, priors = _fall_features(self._bits, self._batch, self._local)
         # The first weight is the loss itself, and the second its fall for an ordinary arm.
         means, deviations = np.array([(0.0, 100.0), (1.0, 0.5), *priors]).T
         self._fall = _Belief(means, np.diag(deviations**2))
@@ -131,7 +133,7 @@ class _Bandit:
         if self._pull and self._pull[0].setting != measurement.setting:
             self._learn()
         self._pull.append(measurement)
-        if len(self._pull) == PULL_STEPS:
+        if len(self._pull) >= max(PULL_ROUNDS, PULL_STEPS / measurement.setting.local_steps):
             self._learn()
             self._may_choose = True
 
@@ -150,7 +152,8 @@ class _Bandit:
 
     def _sample_rewards(self, current: Setting) -> Reals:
         fall = self._features @ self._fall.sample(self._random)[1:] * self._worth
-        step_s = self._time_features() @ np.maximum(self._time.sample(self._random), 1e-4)
+        weights = np.maximum(self._time.sample(self._random), 1e-4)
+        step_s = self._time_features(weights) @ weights
         shunned = shunned_after(self._spec.offered, self._state.failed)
         allowed = np.array([each not in shunned for each in self._spec.offered])
         # A jump in accumulation costs steps, so it goes one offered value at a time.
@@ -161,19 +164,25 @@ class _Bandit:
         rewards[held] += (LOYALTY - 1) * abs(rewards[held])
         return np.where(near if near.any() else allowed, rewards, -np.inf)
 
-    def _time_features(self) -> Reals:
-        congestion = self._bits / self._congestion.free(self._spec)
-        coded = self._bits < FULL_BITS
-        return np.column_stack([np.ones_like(congestion), self._batch, congestion, coded])
+    def _time_features(self, weights: Reals) -> Reals:
+        """Of one update. Under local steps only the longer of compute and crossing counts."""
+        congestion = self._bits / self._congestion.free(self._spec) / self._local
+        coded = (self._bits < FULL_BITS) / self._local
+        features = np.column_stack([np.ones_like(congestion), self._batch, congestion, coded])
+        hidden = features[:, 2:] @ weights[2:] < features[:, :2] @ weights[:2]
+        features[(self._local > 1) & hidden, 2:] = 0
+        features[(self._local > 1) & ~hidden, :2] = 0
+        return features
 
     def _learn(self) -> None:
         pull, self._pull = self._pull, []
         arm = self._spec.offered.index(pull[0].setting)
-        step_s = sum(each.step_s for each in pull) / len(pull)
+        step_s = sum(each.step_s for each in pull) / len(pull) / self._local[arm]
         self._time.covariance = TIME_MEMORY * self._time.covariance + (
             (1 - TIME_MEMORY) ** 2 * self._time_prior
         )
-        self._time.observe(self._time_features()[arm], step_s, (TIME_NOISE * step_s) ** 2)
+        features = self._time_features(self._time.mean)[arm]
+        self._time.observe(features, step_s, (TIME_NOISE * step_s) ** 2)
         self._learn_fall(arm, np.array([each.signals.loss for each in pull], dtype=np.float64))
         if self._state.progress > WARM_UP_PROGRESS:
             self._drop_if_useless(arm)
@@ -187,15 +196,15 @@ class _Bandit:
             belief.mean[1], belief.covariance[1, 1] = 0.7, belief.covariance[1, 1] + 0.25
 
     def _learn_fall(self, arm: int, losses: Reals) -> None:
-        state, batch = self._state, self._batch[arm]
+        state, batch = self._state, self._batch[arm] * self._local[arm]
         if not state.unit:
             end = self._spec.target_loss if self._spec.target_loss is not None else losses[0] / 2
             state.unit = max(float(losses[0] - end), 1e-3) / PHASE_SPAN
-        if len(losses) > 2:
+        if len(losses) > 2 and self._local[arm] == 1:
             variance = float(np.diff(losses).var() / 2 * batch)
             state.loss_variance += (variance - state.loss_variance) * (0.2 if state.progress else 1)
         before = math.log(PROGRESS_OFFSET + state.progress)
-        state.progress += float(self._worth[arm]) * len(losses)
+        state.progress += float(self._worth[arm] * self._local[arm]) * len(losses)
         phase = math.log(PROGRESS_OFFSET + state.progress) - before
         move = np.eye(len(self._fall.mean))
         move[0, 1:] = -phase * self._features[arm]
@@ -207,9 +216,11 @@ class _Bandit:
         self._fall.observe(middle, float(losses.mean()) / state.unit, noise)
 
 
-def _fall_features(bits: Reals, batch: Reals) -> tuple[Reals, list[tuple[float, float]]]:
-    """For each arm: 1, two trends, and a flag for its rung and for its batch; and their priors."""
-    levels = [column == value for column in (bits, batch) for value in np.unique(column)]
-    coarseness = np.maximum(np.log2(2 / bits), 0)
-    features = np.column_stack([np.ones_like(bits), np.log2(batch / 4), coarseness, *levels])
-    return features, [BATCH_EFFECT, COARSE_EFFECT, *[LEVEL_EFFECT] * len(levels)]
+def _fall_features(
+    bits: Reals, batch: Reals, local: Reals
+) -> tuple[Reals, list[tuple[float, float]]]:
+    """For each arm: 1, three trends, and a flag for the value of each knob; and their priors."""
+    levels = [column == value for column in (bits, batch, local) for value in np.unique(column)]
+    trends = np.log2(batch / 4), np.maximum(np.log2(2 / bits), 0), np.log2(local)
+    features = np.column_stack([np.ones_like(bits), *trends, *levels])
+    return features, [BATCH_EFFECT, COARSE_EFFECT, LOCAL_EFFECT, *[LEVEL_EFFECT] * len(levels)]

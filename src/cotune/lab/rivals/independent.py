@@ -19,6 +19,9 @@ CROSSING_SHARES = (0.15, 0.05)
 LEAST_BITS = 1.0
 # Accumulation follows the same rule, on all that is not compute.
 WAITING_SHARES = (0.45, 0.2)
+# Local steps rise while the step waits for the crossing for more than the first share of its time,
+# and fall once the crossing, hidden or not, lasts less than the second.
+LOCAL_SHARES = (0.3, 0.1)
 # The rate is cut to this share of what the job last got while its link is full, and restored after.
 FULL_LINK, RATE_CUT = 0.97, 0.7
 # As a share of the open ceiling, for links that give no floor.
@@ -70,14 +73,17 @@ class _Knobs:
         return replace(open_grant, ceiling=ceiling), Reason("reaction", text)
 
     def _turn(self, setting: Setting, crossing: float, waiting: float) -> None:
+        exposed = min(crossing, waiting)
         rungs = (each.bits for each in self._allowed if each.bits >= LEAST_BITS)
-        bits = _next(setting.bits, rungs, -_pressure(crossing, *CROSSING_SHARES))
+        bits = _next(setting.bits, rungs, -_pressure(exposed, *CROSSING_SHARES))
+        way = (exposed > LOCAL_SHARES[0]) - (crossing < LOCAL_SHARES[1])
+        local_steps = _next(setting.local_steps, (each.local_steps for each in self._allowed), way)
         batches = (each.accumulation for each in self._allowed)
         accumulation = _next(setting.accumulation, batches, _pressure(waiting, *WAITING_SHARES))
         compute_after = (1 - waiting) * accumulation / setting.accumulation
         if waiting / (waiting + compute_after) > max(WAITING_SHARES[0], waiting):
             accumulation = setting.accumulation  # On a coarse grid it would only jump back.
-        self.setting = nearest(self._allowed, Setting(bits, int(accumulation)))
+        self.setting = nearest(self._allowed, Setting(bits, int(accumulation), int(local_steps)))
 
     def _still_allowed(self) -> list[Setting]:
         shunned = shunned_after(self._spec.offered, self._diverged)

@@ -105,11 +105,13 @@ class PerJobPolicy:
 
 
 def shunned_after(offered: Sequence[Setting], failed: Sequence[Setting]) -> set[Setting]:
-    """Settings with no more bits and no smaller a batch than one that failed; never all."""
+    """Settings that are in no knob safer than one that failed; never all."""
     riskier = {
         each
         for each in offered
         for bad in failed
-        if each.bits <= bad.bits and each.accumulation >= bad.accumulation
+        if each.bits <= bad.bits
+        and each.accumulation >= bad.accumulation
+        and each.local_steps >= bad.local_steps
     }
     return next((ban for ban in (riskier, set(failed)) if set(offered) - ban), set())

@@ -61,7 +61,7 @@ def resolve(scenario: Scenario, policy: str) -> tuple[Scenario, str]:
     """What to run live for `policy`. Simulation chooses for the rivals that have hindsight."""
     winner, *others = finalists = entrants(scenario, [policy])[policy]
     if others:
-        winner = min(finalists, key=lambda each: _rank(run_entrant(scenario, each)))
+        winner = min(finalists, key=lambda each: rank(run_entrant(scenario, each)))
     name = f"{scenario.name}, as {winner.label}" if winner.menus else scenario.name
     return replace(winner.narrow(scenario), name=name), winner.policy
 
@@ -78,13 +78,13 @@ def _best(
         if len(own) == 1
     }
     runs = dict(zip(folders, each(run, folders, folders.values()), strict=True))
-    winners = {policy: min(own, key=lambda e: _rank(runs[e])) for policy, own in finalists.items()}
+    winners = {policy: min(own, key=lambda e: rank(runs[e])) for policy, own in finalists.items()}
     again = [policy for policy, out in outs.items() if out and out != folders[winners[policy]]]
     list(each(run, [winners[policy] for policy in again], [outs[policy] for policy in again]))
     return {policy: runs[winner] for policy, winner in winners.items()}
 
 
-def _rank(outcome: Results) -> tuple[int, float]:
+def rank(outcome: Results) -> tuple[int, float]:
     return sum(not job.reached for job in outcome.jobs), outcome.geomean_s or 0.0
 
 

@@ -1,7 +1,9 @@
 """Writes uneven scenarios, each decided by its seed alone."""
 
+import json
 import random
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
@@ -39,9 +41,38 @@ KINDS = (
 LOAD_POINTS = 16
 
 
+class Model(NamedTuple):
+    name: str
+    runs: Runs
+    target_loss: float
+    loss_noise: float
+
+
+def indexed(folder: Path) -> dict[Path, Callable[[], Model]]:
+    """The recordings that a folder's index lists, each with what reads it."""
+
+    def read(name: str, keys: dict[str, float]) -> Model:
+        return Model(name, list(read_recording(folder / f"{name}.csv").runs), **keys)
+
+    index = json.loads((folder / "index.json").read_text())
+    return {folder / f"{name}.csv": partial(read, name, keys) for name, keys in index.items()}
+
+
 def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
     """Write a scenario, and the recordings that it makes from the real ones; return its path."""
-    draws, kind = random.Random(f"scenario/{seed}"), KINDS[seed % len(KINDS)]
+    kind = KINDS[seed % len(KINDS)]
+    return _write(seed, kind, partial(_mixed, kind, recordings), folder)
+
+
+def generate_from(seed: int, draw: Callable[[random.Random], Model], folder: Path) -> Path:
+    """The same kinds of load, with models just as `draw` gives them."""
+    kind = KINDS[seed % len(KINDS)]
+    name = kind.name.removesuffix("-misleading").replace("misleading", "congested")
+    return _write(seed, kind._replace(name=name), draw, folder)
+
+
+def _write(seed: int, kind: Kind, draw: Callable[[random.Random], Model], folder: Path) -> Path:
+    draws = random.Random(f"scenario/{seed}")
     folder.mkdir(parents=True, exist_ok=True)
     name = f"{kind.name}-{seed}"
     pods = draws.choice(kind.pods)
@@ -53,7 +84,7 @@ def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
         "monitor": draws.random() < 0.8,
     }
     models = [
-        _model(draws, kind, recordings, folder / f"{name}-{index}.csv")
+        _keys(draws, draw(draws), folder / f"{name}-{index}.csv")
         for index in range(draws.randint(2, 4))
     ]
     tables = [
@@ -78,8 +109,7 @@ def write_toml(path: Path, tables: Iterable[tuple[str, Table]]) -> None:
     path.write_text(tomlkit.dumps(document))
 
 
-def _model(draws: random.Random, kind: Kind, recordings: Sequence[Path], path: Path) -> Table:
-    """Write one recording; return the keys that all jobs of this model share."""
+def _mixed(kind: Kind, recordings: Sequence[Path], draws: random.Random) -> Model:
     if draws.random() < (0.5 if kind.misleading else 0.15):
         name, runs = "made-up", made_up(draws)
     else:
@@ -89,12 +119,18 @@ def _model(draws: random.Random, kind: Kind, recordings: Sequence[Path], path: P
     if kind.misleading:
         for trap in draws.sample(sorted(TRAPS), draws.randint(1, 2)):
             name, runs = f"{name}+{trap}", TRAPS[trap](runs, draws)
-    write_recording(path, runs)
+    fall = max(run.losses[0] for run in runs if run.losses) - target
+    return Model(name, runs, target, fall * log_uniform(draws, 0.006, 0.075))
+
+
+def _keys(draws: random.Random, model: Model, path: Path) -> Table:
+    """Write one recording; return the keys that all jobs of this model share."""
+    write_recording(path, model.runs)
     return {
-        "name": name,
+        "name": model.name,
         "recording": path.name,
-        "target_loss": round(target, 4),
-        "loss_noise": round(log_uniform(draws, 0.02, 0.25), 3),
+        "target_loss": float(f"{model.target_loss:.6g}"),
+        "loss_noise": float(f"{model.loss_noise:.3g}"),
         **({"family": path.stem} if draws.random() < 0.7 else {}),
     }
 
@@ -102,7 +138,7 @@ def _model(draws: random.Random, kind: Kind, recordings: Sequence[Path], path: P
 def _target(draws: random.Random, runs: Runs) -> float:
     """A little above where the most precise runs end."""
     bits = max(run.setting.bits for run in runs)
-    precise = [run for run in runs if run.setting.bits == bits]
+    precise = [run for run in runs if (run.setting.bits, run.setting.local_steps) == (bits, 1)]
     first, last = precise[0].losses[0], max(run.lowest_loss for run in precise)
     return last + (first - last) * draws.uniform(0.015, 0.05)
 

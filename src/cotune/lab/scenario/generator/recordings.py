@@ -112,7 +112,7 @@ def _tempting(runs: Runs, draws: random.Random) -> Callable[[Setting], bool]:
 
 
 def _loss_partway(runs: Runs, draws: random.Random) -> float:
-    plain = max(runs, key=lambda run: (run.setting.bits, -run.setting.accumulation))
+    plain = max(runs, key=lambda run: (run.setting.bits, -run.setting.batches))
     return plain.loss_at(plain.steps[-1] * draws.uniform(0.05, 0.5))
 
 
