@@ -13,7 +13,7 @@ from cotune.lab.scenario.generator import KINDS, generate
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
 from cotune.lab.testbed.jobs import workload_command
-from tests.lab.scenario.samples import JOB, RECORDING, RECORDINGS, background, fault, sample, write
+from tests.lab.scenario.samples import JOB, RECORDINGS, background, fault, sample, write
 
 
 @pytest.mark.parametrize(
@@ -177,7 +177,9 @@ def test_a_real_model_gets_no_limit_that_the_scenario_did_not_give(tmp_path):
     assert "--max-accumulation" in limited
 
 
-def test_inside_one_pod_the_most_precise_runs_stand_for_no_codec(tmp_path):
-    recording = RECORDING.replace("\n32,", "\n16,")
-    spec = sample(tmp_path, job="pods = [1]", recording=recording).jobs[0].spec()
-    assert spec.offered == spec.harmless == tuple(Setting(32, each) for each in (1, 2, 8))
+def test_one_pod_is_offered_no_local_steps_and_one_worker_no_codec(tmp_path):
+    recording = "bits,accumulation,local_steps,step,loss\n16,2,1,1,1\n4,2,1,1,1\n4,1,8,1,1"
+    alone = JOB.format(name="alone").replace("workers = 2", "workers = 1")
+    jobs = sample(tmp_path, job="pods = [1]", rest=alone, recording=recording).jobs
+    for job, bits in zip(jobs, [(4, 16), (32,)], strict=True):
+        assert job.spec().offered == job.offered == tuple(Setting(each, 2) for each in bits)

@@ -116,7 +116,10 @@ class _Loader:
             **fields,
         )
         if len(job.pods_used) == 1:
-            job = replace(job, recording=job.recording.inside_a_pod)
+            whole = job.recording
+            job = replace(
+                job, recording=whole.in_one_pod if job.workers > 1 else whole.on_one_worker
+            )
         if not job.offered:
             largest = job.max_accumulation or DEFAULT_MAX_ACCUMULATION
             limits = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"

@@ -107,9 +107,13 @@ class Recording(Struct, frozen=True, dict=True):
         return {run.setting: run for run in self.runs}
 
     @cached_property
-    def inside_a_pod(self) -> "Recording":
-        """No codec runs there, and no local step. The most precise runs stand for 32 bits."""
-        plain = [run for run in self.runs if run.setting.local_steps == 1]
+    def in_one_pod(self) -> "Recording":
+        return Recording(self.path, tuple(run for run in self.runs if run.setting.local_steps == 1))
+
+    @cached_property
+    def on_one_worker(self) -> "Recording":
+        """No codec runs there, so the most precise runs stand for 32 bits."""
+        plain = self.in_one_pod.runs
         bits = max((run.setting.bits for run in plain), default=FULL_BITS)
         runs = (
             replace(run, setting=replace(run.setting, bits=FULL_BITS))
