@@ -30,10 +30,15 @@ def test_a_job_trains_as_written_until_the_link_fills_and_again_once_it_is_idle(
     assert 40 < strayed[0] < strayed[-1] < 110 < jobs["a"].ended
 
 
-def test_a_job_in_one_pod_gets_no_codec_under_any_policy(tmp_path):
+def test_a_job_of_one_worker_gets_no_codec_under_any_policy(tmp_path):
     for policy in ("joint", "fixed:1:2"):
-        _, jobs = play(tmp_path, policy, jobs=({"pods": [0]},))
+        _, jobs = play(tmp_path, policy, jobs=({"workers": 1},))
         assert {setting.bits for setting in used(jobs)} == {32}
+
+
+def test_a_job_in_one_pod_keeps_to_its_recipe_while_no_rung_saves_time(tmp_path):
+    _, jobs = play(tmp_path, jobs=({"pods": [0], "gradient": "1 MB"},))
+    assert used(jobs) == {RECIPE}
 
 
 def test_a_rival_is_not_held_to_the_promise(tmp_path):
