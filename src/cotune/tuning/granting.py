@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cotune.core.configuration import Grant, Reason
-from cotune.core.jobs import FleetSpec, JobSpec
+from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
 from cotune.tuning.damping import MoveBudget
 from cotune.tuning.grants import EqualGrants, is_stale
@@ -22,19 +22,12 @@ from cotune.tuning.policy import Decision, JobView
 _MOST_REGRANTS = 32
 # Real senders were measured to hold ratios of priority up to about the square of this.
 _HIGHEST = 16.0
-_GOLDEN = (math.sqrt(5) - 1) / 2
 
 
 class Granter:
     def __init__(self, fleet: FleetSpec, ranked: bool) -> None:
-        self._ranked, self._openings = ranked, -1
+        self._ranked = ranked
         self.shares = EqualGrants(fleet, ())
-
-    def opening(self, spec: JobSpec, is_guess: bool) -> Grant:
-        """A job's first, exact steps are its heaviest by far, so they go last, and in turns."""
-        self._openings += is_guess
-        place = self._openings * _GOLDEN % 1 if is_guess and self._ranked else 0.0
-        return replace(self.shares.of(spec), priority=_HIGHEST**-place)
 
     def decisions(
         self,

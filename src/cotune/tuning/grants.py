@@ -31,6 +31,10 @@ class EqualGrants:
         self._jobs_on.subtract(spec.pod_sizes.keys())
         self._by_pods.clear()
 
+    def most_jobs(self, spec: JobSpec) -> int:
+        """On any of a job's links."""
+        return max((self._jobs_on[pod] for pod in spec.pod_sizes), default=1)
+
     def of(self, spec: JobSpec) -> Grant:
         pods = tuple(spec.pod_sizes)
         if pods not in self._by_pods:

@@ -53,6 +53,9 @@ class Network:
             ]
         )
 
+    def is_monitored(self, now: float, uses: Reals) -> bool:
+        return bool(uses @ [forecast.monitored(now) for forecast in self._forecasts.values()])
+
     def news_at(self, uses: Reals) -> Reals:
         """For each job, when the load on one of its links last changed for good."""
         changed_at = [forecast.changed_at for forecast in self._forecasts.values()]

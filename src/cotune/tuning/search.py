@@ -75,7 +75,7 @@ class SearchPolicy:
         reason = Reason("opening", f"{setting} is {why}")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
-        grant = self._granter.opening(belief.spec, is_guess=not belief.timing.is_measured)
+        grant = self._granter.shares.of(belief.spec)
         return Decision(job, setting, grant, reason, warrant="evidence")
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
@@ -131,9 +131,12 @@ class SearchPolicy:
             return Board(list(self._seats.values()), before)
         return before
 
+    def _pace_alone(self, now: float, seat: Seat) -> float:
+        return float((seat.uses / self._capacity(now)).max(initial=0.0))
+
     def _terms(self, now: float, seat: Seat) -> tuple[float, float]:
         """What a byte takes to cross for a job, and the price of a byte a second."""
-        alone = float((seat.uses / self._capacity(now)).max(initial=0.0))
+        alone = self._pace_alone(now, seat)
         if self._planner:
             board, congestion = self._planner.board, self._planner.congestion
             if (alike := (board.uses == seat.uses).all(axis=1)).any():
@@ -142,12 +145,20 @@ class SearchPolicy:
         return alone, 0.0
 
     def _opening(self, now: float, belief: Belief) -> Setting:
-        """The owner's recipe or the nearest allowed, unless the job or a relative has been run."""
+        """The owner's batch and optimizer, unless the job or a relative has been run.
+
+        Two steps pass before a change can land. So where the link is known to be crowded, and they
+        would hold it for long, they are sent at a precision that is harmless.
+        """
         if belief.timing.is_measured:
             return self._best_opening(now, belief)
         seat = self._seats[belief.spec.name]
-        distance = np.abs(seat.grid.knobs - seat.grid.knobs[belief.default]).sum(axis=1)
-        return seat.first_choice(distance)
+        distance = np.abs(seat.grid.knobs - seat.grid.knobs[belief.default])
+        crowd = self._granter.shares.most_jobs(belief.spec)
+        wait_s = crowd * self._pace_alone(now, seat) * seat.outlook.sent_bytes
+        is_known = crowd > 1 or self._network.is_monitored(now, seat.uses)
+        delay = np.log(np.maximum(wait_s / self._fleet.control_interval, 1.0)) * is_known
+        return seat.first_choice(delay + distance @ (0.1, 10, 10))
 
     def _best_opening(self, now: float, belief: Belief) -> Setting:
         seat = self._seats[belief.spec.name]

@@ -48,7 +48,7 @@ def test_best_per_job_gives_the_heavy_job_its_own_setting(tmp_path):
 
 
 def test_best_single_knob_holds_the_other_knobs_at_their_best(tmp_path):
-    scenario = uneven(tmp_path, 0.9)
+    scenario = uneven(tmp_path, 0.94)
     best = run_policy(scenario, "best-single-knob", tmp_path / "run")
     assert "8 local steps" in best.policy
     assert results(read_history(tmp_path / "run")).geomean_s == best.geomean_s

@@ -2,6 +2,8 @@
 
 from statistics import median
 
+import pytest
+
 from cotune.core.configuration import Setting
 from tests.tuning.toy import Model, play, settings_of
 
@@ -18,8 +20,19 @@ def test_jobs_start_from_their_recipe_and_stay_below_4_bits_only_where_that_work
         model = Model(cost=lambda bits, cost=cost: cost if bits < 4 else 1)
         for job in play(tmp_path, model=model, jobs=(HEAVY,))[1].values():
             settings = settings_of(job)
-            assert settings[0] == RECIPE
+            assert settings[0].accumulation == 1 and settings[0].bits >= 4
             assert (median(each.bits for each in settings) >= 4) == is_left
+
+
+@pytest.mark.parametrize(
+    ("load", "monitor", "bits"), [(0, True, 32), (0.95, False, 32), (0.95, True, 8)]
+)
+def test_a_job_opens_exact_unless_its_link_is_known_to_be_crowded(tmp_path, load, monitor, bits):
+    late = {"start": "10 s"}
+    _, jobs = play(
+        tmp_path, model=Model(steps=5), loads=((0, load),), jobs=(late,), monitor=monitor
+    )
+    assert settings_of(jobs["a"])[0] == Setting(bits, 1)
 
 
 def test_a_job_trains_as_written_until_the_link_fills_and_again_once_it_is_idle(tmp_path):
