@@ -105,6 +105,7 @@ class Fragment:
             for coder in coders:
                 coder.finish(payloads, mean[part])
                 coder.commit()
+                coder.scale_residuals(design.pull)
         mean *= pods**design.outer / pods
         if design.stretch:
             own, shared = np.square(self.sent).mean(), np.square(self.sent.mean(axis=0)).mean()

@@ -19,6 +19,19 @@ class Buffers(Protocol):
     It looks both up at each `begin`.
     """
 
+    @property
+    def shapes(self) -> Shapes: ...
+
+    @property
+    def gradient(self) -> Floats: ...
+
+    @property
+    def result(self) -> Floats: ...
+
+
+class Arrays(Struct, frozen=True):
+    """The plainest `Buffers`."""
+
     shapes: Shapes
     gradient: Floats
     result: Floats

@@ -36,6 +36,11 @@ class Setting(
         """A worker's micro-batches in one round."""
         return self.accumulation * self.local_steps
 
+    @property
+    def gradient_bits(self) -> float:
+        """Under local steps the rung codes changes of the weights, and no gradient."""
+        return FULL_BITS if self.local_steps > 1 else self.bits
+
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""
         return f"{self.bits:g} bits x{self.accumulation}{local}"

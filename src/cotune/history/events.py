@@ -97,6 +97,15 @@ class GenerationEntered(Event, frozen=True):
     digest: int
 
 
+class InPod(Struct, frozen=True, array_like=True):
+    """What a worker did in a round of local steps."""
+
+    pod: int
+    updates: int
+    # Of its own weights after them.
+    digest: int
+
+
 class RoundApplied(Event, frozen=True):
     job: str
     rank: int
@@ -107,6 +116,8 @@ class RoundApplied(Event, frozen=True):
     foreign_stamps: tuple[Stamp, ...] = ()
     skipped: bool = False
     warrant: Warrant | None = None
+    # After local steps, `digest` is of the weights that the pods last agreed on.
+    local: InPod | None = None
 
 
 class RoundAborted(Event, frozen=True):

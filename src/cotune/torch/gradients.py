@@ -26,8 +26,8 @@ class Gradients:
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
-        self.local, self._local_views = self._allocate()
-        self.total, self._total_views = self._allocate()
+        self.local, self._local_views = self.allocate()
+        self.total, self._total_views = self.allocate()
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
@@ -128,7 +128,7 @@ class Gradients:
         groups = self._optimizer.param_groups
         return {p for group in groups for p in group["params"] if p.requires_grad}
 
-    def _allocate(self) -> tuple[Floats, list[Tensor]]:
+    def allocate(self) -> tuple[Floats, list[Tensor]]:
         sizes = [parameter.numel() for parameter in self.parameters]
         flat = torch.zeros(sum(sizes), dtype=torch.float32)
         parts = zip(torch.split(flat, sizes), self.shapes, strict=True)

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Generic
 
 import msgspec
@@ -23,14 +23,17 @@ from cotune.torch.loss_scale import LossScale
 from cotune.torch.sameness import SAY_IF_SHARDED
 from cotune.torch.state import TrainingState
 from cotune.torch.statistics import Statistics
-from cotune.torch.tally import Tally, spread
-from cotune.torch.updates import Goal, StepResult, Updater
+from cotune.torch.tally import Tally, digits_agree, spread
+from cotune.torch.updates import Goal, StepResult, Updater, smooth_loss
 from cotune.worker.trainer import Commit, Contribution
+
+NO_BATCH = "the loader gave no batch"
+OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
 
 _log = logging.getLogger(__name__)
 
 
-class _Offer(msgspec.Struct):
+class Offer(msgspec.Struct):
     """What one worker gives to all."""
 
     buffers: dict[str, Value]
@@ -40,7 +43,7 @@ class _Offer(msgspec.Struct):
         return msgspec.msgpack.encode(self) if self.buffers or self.next_opening else b""
 
     @classmethod
-    def unpack(cls, packed: bytes) -> "_Offer":
+    def unpack(cls, packed: bytes) -> "Offer":
         return msgspec.msgpack.decode(packed, type=cls) if packed else cls({}, {})
 
 
@@ -59,7 +62,9 @@ class Learner(Generic[Batch]):
     stop_requested: bool = False
     # This rank's script says that the target is reached; and, as of the last step, any rank's.
     claims_target: bool = False
-    _target_claimed: bool = False
+    target_claimed: bool = False
+    # Under local steps: this pod has stopped, and takes no more data.
+    resting: bool = False
     _statistics: Statistics = field(init=False)
 
     def __post_init__(self) -> None:
@@ -68,7 +73,7 @@ class Learner(Generic[Batch]):
 
     @property
     def reached_target(self) -> bool:
-        return self._target_claimed or self.goal.reached_target(self.state.progress)
+        return self.target_claimed or self.goal.reached_target(self.state.progress)
 
     def restore(self, shards: Sequence[bytes]) -> None:
         self.state.load(shards)
@@ -77,12 +82,16 @@ class Learner(Generic[Batch]):
         if self.rank == 0 and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from the checkpoint of step %d", news, progress.step)
-        self.stop_requested = self.claims_target = self._target_claimed = False
+        self.stop_requested = self.claims_target = self.target_claimed = False
+        self.forget()
+
+    def forget(self) -> None:
+        """Drops what no checkpoint holds, and so may differ between workers."""
         self.updater.reset()
         self._forget_statistics()
 
     def begin(self) -> None:
-        self._seek()
+        self.seek()
         self.gradients.begin()
         self.buffers.begin()
 
@@ -98,7 +107,7 @@ class Learner(Generic[Batch]):
         more = self.batches.more
         compute_s = time.perf_counter() - started
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
-        offer = _Offer(changes, {} if more else self.batches.offer())
+        offer = Offer(changes, {} if more else self.batches.offer())
         self.gradients.end()
         if self.loss_scale.scaler:
             # Before the exchange, so that a codec's residual is never in another step's scale.
@@ -126,8 +135,27 @@ class Learner(Generic[Batch]):
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
         progress = self.state.progress
         tally = Tally.unpack(commit.tally, setting.bits)
-        offer = _Offer.unpack(commit.offer)
-        self._check_data(tally, offer)
+        if not tally.micro_batches and progress.position == 0 and not progress.finished:
+            raise InputError(NO_BATCH)
+        result = self.update(commit, tally, setting, self.workers)
+        if result.applied:
+            self.updater.count(progress, tally, setting.accumulation)
+            smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
+            result = replace(result, samples_seen=progress.samples_seen)
+        if not progress.finished:
+            self.batches.adopt(Offer.unpack(commit.offer).next_opening)
+            progress.pass_data(self.batches.span(setting.accumulation), epoch_ends=not tally.more)
+        self.target_claimed = bool(tally.reached)
+        progress.finished = bool(tally.stop) or self.goal.met(progress)
+        return result, self.signals(result, tally)
+
+    def update(self, commit: Commit, tally: Tally, setting: Setting, workers: int) -> StepResult:
+        """Moves the model by a sum over so many workers, or skips the step."""
+        progress, offer = self.state.progress, Offer.unpack(commit.offer)
+        if not digits_agree(tally.fingerprint, workers):
+            unsent = [name for name, value in offer.buffers.items() if value.data is None]
+            names = unsent or self.buffers.too_large()
+            raise refuse_differing(names) if names else InputError(OTHER_DATA)
         progress.step += 1
         result = StepResult(
             "skipped",
@@ -146,23 +174,7 @@ class Learner(Generic[Batch]):
             self.buffers.undo()
         if tally.count > 0:
             self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
-
-        if not progress.finished:
-            self.batches.adopt(offer.next_opening)
-            progress.pass_data(self.batches.span(setting.accumulation), epoch_ends=not tally.more)
-        self._target_claimed = bool(tally.reached)
-        progress.finished = bool(tally.stop) or self.goal.met(progress)
-        return result, self._signals(result, tally)
-
-    def _check_data(self, tally: Tally, offer: _Offer) -> None:
-        progress = self.state.progress
-        if not tally.micro_batches and progress.position == 0 and not progress.finished:
-            raise InputError("the loader gave no batch")
-        if not tally.fingerprints_agree(self.workers):
-            unsent = [name for name, value in offer.buffers.items() if value.data is None]
-            if names := unsent or self.buffers.too_large():
-                raise refuse_differing(names)
-            raise InputError(f"the workers' loaders hold different data: {SAY_IF_SHARDED}")
+        return result
 
     def _estimate_noise(self, tally: Tally) -> None:
         in_counts = self._statistics.noise_scale(tally.sketch)
@@ -170,7 +182,7 @@ class Learner(Generic[Batch]):
             one_micro_batch_each = tally.count / tally.micro_batches * self.workers
             self.state.progress.noise_scale = in_counts / one_micro_batch_each
 
-    def _signals(self, result: StepResult, tally: Tally) -> Signals:
+    def signals(self, result: StepResult, tally: Tally) -> Signals:
         if math.isinf(result.grad_norm):
             return Signals(math.nan)
         if not result.applied:
@@ -189,15 +201,15 @@ class Learner(Generic[Batch]):
         self._statistics = Statistics(self.gradients, optimizer, self.rungs)
 
     def offer_start(self) -> bytes | None:
-        return None if self.rank else _Offer(self.buffers.offer_all(), self.batches.offer()).pack()
+        return None if self.rank else Offer(self.buffers.offer_all(), self.batches.offer()).pack()
 
     def adopt_start(self, packed: bytes) -> None:
-        offer = _Offer.unpack(packed)
+        offer = Offer.unpack(packed)
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
-        self._seek()  # A refusal here ends the job; in a step it looks like a lost worker.
+        self.seek()  # A refusal here ends the job; in a step it looks like a lost worker.
 
-    def _seek(self) -> None:
+    def seek(self) -> None:
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from typing import get_args
+from typing import Any, get_args
 
 from torch.optim import Optimizer
 
@@ -11,21 +11,29 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
+DEFAULT_MAX_LOCAL_STEPS = 32
+MOST_LOCAL_STEPS = 4096
+
 
 @dataclass(frozen=True)
 class Limits:
     accumulation: int
-    pin: tuple[float, int] | None
+    pin: tuple[float, int] | tuple[float, int, int] | None
     min_bits: float | None
     max_accumulation: int | None
     max_global_batch: int | None
     # Samples in a step at accumulation 1, where the loader tells.
     global_micro_batch: int | None
+    max_local_steps: int | None = None
 
     @property
     def default(self) -> Setting:
-        bits, accumulation = self.pin or (FULL_BITS, self.accumulation)
-        return Setting(float(bits), accumulation)
+        pin: Any = self.pin or (FULL_BITS, self.accumulation)
+        try:
+            return Setting(float(pin[0]), *pin[1:])
+        except (TypeError, ValueError):
+            words = "pin must be (bits, accumulation) or (bits, accumulation, local_steps)"
+            raise InputError(f"{words}, not {pin!r}") from None
 
     def offered(self) -> tuple[Setting, ...]:
         default, largest = self.default, self._largest_accumulation()
@@ -35,7 +43,11 @@ class Limits:
         if default.bits not in RUNGS:
             rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
             raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
-        require_positive(int, pin=default.accumulation)
+        require_positive(int, pin=default.accumulation, max_local_steps=self.max_local_steps)
+        require_positive(int, pin=default.local_steps)
+        most = self.max_local_steps or max(DEFAULT_MAX_LOCAL_STEPS, default.local_steps)
+        if not default.local_steps <= most <= MOST_LOCAL_STEPS:
+            raise InputError(f"local steps are at most {min(most, MOST_LOCAL_STEPS):,}")
         if default.bits < least or default.accumulation > largest:
             raise InputError(
                 f"the job's own setting, {default}, is outside its limits: at least "
@@ -45,11 +57,13 @@ class Limits:
             return (default,)
         accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
         rungs_allowed = [bits for bits in RUNGS if bits >= least]
-        return tuple(Setting(bits, a) for bits in rungs_allowed for a in sorted(accumulations))
+        counts = [(each, 1) for each in sorted(accumulations)]
+        counts += [(self.accumulation, 2**power) for power in range(1, most.bit_length())]
+        return tuple(Setting(bits, *each) for bits in rungs_allowed for each in counts)
 
     def vouch(self, spec: JobSpec) -> JobSpec:
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
-        return spec.vouched(self.min_bits, frees_batch)
+        return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1)
 
     def length(
         self,

@@ -28,10 +28,7 @@ class Lookahead:
     def __init__(self, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
         # Only of PyTorch's own optimizers is it known that an update is proportional to the rate.
-        self._is_proportional = any(
-            kind is not Optimizer and kind.__module__.startswith("torch.optim.")
-            for kind in type(optimizer).__mro__
-        )
+        self._is_proportional = is_stock(optimizer)
         self._offsets: dict[Tensor, Tensor] = {}
 
     def step(self, bits: float) -> None:
@@ -92,6 +89,13 @@ class _Move:
         torch.where(idle, weights, parameter, out=parameter)
         torch.where(idle, offset, update.mul_(share), out=offset)
         return offset if share or offset.any() else None
+
+
+def is_stock(optimizer: Optimizer) -> bool:
+    return any(
+        kind is not Optimizer and kind.__module__.startswith("torch.optim.")
+        for kind in type(optimizer).__mro__
+    )
 
 
 def _updates_ahead(group: dict[str, Any]) -> float:

@@ -88,11 +88,11 @@ class Schedule:
             for group, base in scaled:
                 group["lr"] = base
 
-    def advance(self, before: float, after: float, is_rescaled: bool = False) -> None:
+    def advance(self, before: float, after: float, may_overrun: bool = False) -> None:
         """Steps the scheduler once for each of the owner's own batches that has now passed."""
         if self.scheduler is not None:
             steps = _whole(after) - _whole(before)
-            if is_rescaled and isinstance(self.scheduler, OneCycleLR):
+            if may_overrun and isinstance(self.scheduler, OneCycleLR):
                 # Other workers pad an epoch otherwise, and a step past its end is an error.
                 steps = min(steps, self.scheduler.total_steps - self.scheduler.last_epoch)
             for _ in range(steps):
@@ -107,7 +107,7 @@ class Schedule:
         for group, options in zip(self.optimizer.param_groups, groups, strict=True):
             group.update(options)
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
-            self.advance(0, batches, is_rescaled=True)
+            self.advance(0, batches, may_overrun=True)
 
     def note_position(self) -> None:
         self._position = getattr(self.scheduler, "last_epoch", None)

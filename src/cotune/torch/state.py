@@ -1,9 +1,11 @@
 """All that a checkpoint holds."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from copy import copy, deepcopy
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import torch
@@ -16,6 +18,7 @@ from cotune.torch import snapshots
 from cotune.torch.recipe import Recipe
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
+_SCHEDULE = {"scheduler", "scaler"}
 # Every rank sends its own part to the lead, in one message and outside any grant.
 OWN_EXTRA_BYTES = 256 * 1024
 
@@ -29,7 +32,7 @@ class Stateful(Protocol):
 
 
 class Progress(msgspec.Struct):
-    """The same on every worker."""
+    """The same on every worker. Under local steps, a pod's counts are its best guess."""
 
     step: int = 0
     epoch: int = 0
@@ -47,6 +50,8 @@ class Progress(msgspec.Struct):
     # In units of the global batch at accumulation 1.
     noise_scale: float | None = None
     finished: bool = False
+    # The job has taken local steps, so what its script keeps of the weights may differ by pod.
+    parted: bool = False
 
     @property
     def own_steps(self) -> int:
@@ -58,6 +63,21 @@ class Progress(msgspec.Struct):
             self.epoch, self.position = self.epoch + 1, 0
         else:
             self.position += span
+
+
+class Agreed(NamedTuple):
+    """Under local steps, the job as it stood when the changes that were merged last were sent.
+
+    Optimizer state and buffers are not held back: a pod's present ones stand in for them.
+    """
+
+    progress: Progress
+    parts: dict[str, Any]
+    # Of the optimizer's parameter groups.
+    options: list[dict[str, Any]]
+    own_part: bytes
+    # In here the model has the agreed weights.
+    weights: Callable[[], AbstractContextManager[None]]
 
 
 class TrainingState:
@@ -77,16 +97,47 @@ class TrainingState:
                 f"state cannot use the name {min(clash)!r}, which the job saves already"
             )
         self.progress = Progress()
+        # While there is one, checkpoints, exports and digests are of it.
+        self.agreed: Agreed | None = None
+        self.optimizer = parts["optimizer"]
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
+    @property
+    def saved_step(self) -> int:
+        return (self.agreed or self).progress.step
+
+    def hold(self, weights: Callable[[], AbstractContextManager[None]]) -> Agreed:
+        parts = {**self._parts, **self._extra}
+        small = {name: parts[name].state_dict() for name in parts.keys() - {"model", "optimizer"}}
+        return Agreed(
+            copy(self.progress), deepcopy(small), self._options(), self._own_part(), weights
+        )
+
+    def pack_schedule(self) -> bytes:
+        parts = {name: self._parts[name].state_dict() for name in self._parts.keys() & _SCHEDULE}
+        progress = msgspec.to_builtins(self.progress)
+        return snapshots.pack({"progress": progress, "parts": parts, "options": self._options()})
+
+    def load_schedule(self, packed: bytes) -> None:
+        tree, schedule = snapshots.unpack([packed])[0], self._recipe.schedule
+        self.progress = msgspec.convert(tree["progress"], Progress)
+        for name, saved in tree["parts"].items():
+            self._parts[name].load_state_dict(saved)
+        for group, options in zip(schedule.optimizer.param_groups, tree["options"], strict=True):
+            group.update(options)
+        schedule.note_position()
+
     def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
         return snapshots.pack(self._tree(), shard, shards)
 
     def own_part(self) -> bytes:
+        return self.agreed.own_part if self.agreed else self._own_part()
+
+    def _own_part(self) -> bytes:
         """All of `extra` by its hash, and as much as fits in full: most is the same everywhere."""
         digests, copies, room = {}, {}, OWN_EXTRA_BYTES
         for name, part in self._extra.items():
@@ -100,11 +151,11 @@ class TrainingState:
 
     def pack(self) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
-        own = snapshots.bundle(self.progress.step, {self._rank: self.own_part()})
+        own = snapshots.bundle(self.saved_step, {self._rank: self.own_part()})
         return self.shared_shard(), own
 
     def export(self, folder: Path) -> None:
-        snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
+        snapshots.write_folder(folder, *self.pack(), self.saved_step, self._rank)
 
     def load(self, shards: Sequence[bytes]) -> None:
         tree, own_parts = snapshots.unpack(shards)
@@ -116,7 +167,7 @@ class TrainingState:
         schedule = self._recipe.schedule
         other_batch = progress.schedule_batch not in (0, schedule.own_batch)
         by_rank = {rank: part for (step, rank), part in own_parts.items() if step == progress.step}
-        own = self._take_own_part(by_rank, saved)
+        own = self._take_own_part(by_rank, saved, progress.parted)
         _load("model", parts.pop("model"), saved)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
@@ -132,22 +183,38 @@ class TrainingState:
                 progress.batches_seen = progress.samples / schedule.own_batch
             progress.schedule_batch = schedule.own_batch
             schedule.replay(progress.batches_seen)
-        self.progress = progress
+        self.progress, self.agreed = progress, None
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
 
     def digest(self) -> int:
+        with self._saved_weights():
+            return self.own_digest()
+
+    def own_digest(self) -> int:
         flat = (weight.detach().reshape(-1).view(torch.uint8) for weight in self._weights)
         return cores.digest(weight.numpy().data for weight in flat)
 
+    def _saved_weights(self) -> AbstractContextManager[None]:
+        return self.agreed.weights() if self.agreed else nullcontext()
+
+    def _options(self) -> list[dict[str, Any]]:
+        groups = self._recipe.schedule.optimizer.param_groups
+        return deepcopy([{k: v for k, v in group.items() if k != "params"} for group in groups])
+
     def _tree(self) -> dict[str, Any]:
-        parts = {
-            name: part.state_dict() for name, part in (*self._parts.items(), *self._extra.items())
-        }
-        progress = msgspec.to_builtins(self.progress)
+        with self._saved_weights():
+            parts = {name: p.state_dict() for name, p in {**self._parts, **self._extra}.items()}
+        if self.agreed:
+            parts |= self.agreed.parts
+            groups = zip(parts["optimizer"]["param_groups"], self.agreed.options, strict=True)
+            parts["optimizer"] = {**parts["optimizer"], "param_groups": [a | b for a, b in groups]}
+        progress = msgspec.to_builtins((self.agreed or self).progress)
         return {"progress": progress, "parts": parts, "buffers": self._buffers.state_dict()}
 
-    def _take_own_part(self, by_rank: Mapping[int, bytes], saved: dict[str, Any]) -> Any:
+    def _take_own_part(
+        self, by_rank: Mapping[int, bytes], saved: dict[str, Any], parted: bool
+    ) -> Any:
         """Puts this rank's copies of `extra` into `saved`, and returns the states of `own`."""
         if self._rank not in by_rank and self._extra:
             names = ", ".join(self._extra)
@@ -158,6 +225,8 @@ class TrainingState:
         for name in self._extra:
             if name in mine["copies"]:
                 saved[name] = snapshots.unpack([mine["copies"][name]])[0]["copy"]
+            elif parted:
+                continue
             elif mine["digests"][name] != xxh3_64_intdigest(snapshots.pack({"copy": saved[name]})):
                 raise InputError(
                     f"state {name!r} differs by rank, and a rank's own part holds at most "

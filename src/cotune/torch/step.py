@@ -64,8 +64,9 @@ class Step(Generic[Batch]):
             raise CotuneError("commit the step after the loop over its micro-batches, not inside")
         self.committed, self._awaits_backward = True, False
         self._engine.end_backward()
+        bits = self.setting.gradient_bits
         contribution = self._learner.contribute(
-            self._count, self._loss, self._taken, self._samples, self._started, self.setting.bits
+            self._count, self._loss, self._taken, self._samples, self._started, bits
         )
         result = self._engine.commit(contribution, self.setting) or self._aborted()
         self._on_commit(result)
@@ -73,7 +74,7 @@ class Step(Generic[Batch]):
 
     @property
     def has_more(self) -> bool:
-        if self.committed or self._learner.state.progress.finished:
+        if self.committed or self._learner.state.progress.finished or self._learner.resting:
             return False
         return self._taken < self.setting.accumulation and self._learner.batches.more
 

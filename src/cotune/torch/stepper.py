@@ -73,10 +73,11 @@ class Stepper(Generic[Batch]):
         scaler: GradScaler | None = None,
         # What the tuner may do.
         mode: Mode = "full",
-        pin: tuple[float, int] | None = None,
+        pin: tuple[float, int] | tuple[float, int, int] | None = None,
         min_bits: float | None = None,
         max_accumulation: int | None = None,
         max_global_batch: int | None = None,
+        max_local_steps: int | None = None,
         weight: float = 1.0,
         family: str | None = None,
         # Data and checkpoints.
@@ -104,9 +105,8 @@ class Stepper(Generic[Batch]):
         )
         global_micro_batch = batch_size and batch_size * self.workers
         finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples, max_steps)
-        limits = Limits(
-            accumulation, pin, min_bits, max_accumulation, max_global_batch, global_micro_batch
-        )
+        batch_limits = max_accumulation, max_global_batch, global_micro_batch
+        limits = Limits(accumulation, pin, min_bits, *batch_limits, max_local_steps)
         offered = limits.offered()
         rungs = sorted({setting.bits for setting in offered}, reverse=True)
 
@@ -234,6 +234,8 @@ class Stepper(Generic[Batch]):
             if not self.progress.finished:
                 return self._step
             self._step.commit()  # An empty round ends it.
+        if self._step and self._step.setting.local_steps > 1:
+            self._note_if_at_target()
         return None
 
     def stop(self, *, reached_target: bool = False) -> None:
@@ -260,9 +262,12 @@ class Stepper(Generic[Batch]):
         return Tuned(learner, self._placement, self._spec)
 
     def _on_commit(self, result: StepResult) -> None:
+        if result.applied and result.setting.local_steps == 1:
+            self._note_if_at_target()
+
+    def _note_if_at_target(self) -> None:
         goal = self._learner.goal
-        reached = goal.stops_at_target and goal.reached_target(self.progress)
-        if self.rank == 0 and result.applied and reached:
+        if self.rank == 0 and goal.stops_at_target and goal.reached_target(self.progress):
             self._note_target_reached()
 
     def _note_target_reached(self) -> None:

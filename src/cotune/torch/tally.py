@@ -44,10 +44,11 @@ class Tally:
         scalars, *vectors = np.split(values, ends)
         return cls(*scalars.tolist(), *vectors)
 
-    def fingerprints_agree(self, workers: int) -> bool:
-        """Numbers are all equal exactly when their variance is zero."""
-        sums, squares = self.fingerprint.astype(np.float64).reshape(2, DIGITS)
-        return bool((workers * squares == sums**2).all())
+
+def digits_agree(fingerprints: Floats, workers: int) -> bool:
+    """Given the sum of each worker's `spread`. Numbers are all equal if their variance is zero."""
+    sums, squares = fingerprints.astype(np.float64).reshape(2, DIGITS)
+    return bool((workers * squares == sums**2).all())
 
 
 def spread(fingerprint: int) -> Floats:

@@ -12,14 +12,17 @@ from typing import Any, TypeVar
 
 from torch import Tensor
 
+from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.gradients import Floats
 from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
 from cotune.torch.learner import Learner
+from cotune.torch.local import LocalSteps
 from cotune.torch.updates import StepResult
 from cotune.worker import run_worker
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Applied, Commit, Contribution
+from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
 
 T = TypeVar("T")
 
@@ -41,7 +44,8 @@ class _Compute:
 @dataclass(frozen=True)
 class _Apply:
     commit: Commit
-    answer: Future[Applied]
+    # `Applied`, or under local steps what `apply_in_pod` gives.
+    answer: Future[Any]
 
 
 @dataclass(frozen=True)
@@ -65,11 +69,21 @@ class _Trainer:
         self.requests: SimpleQueue[_Request] = SimpleQueue()
         self._learner = learner
         self.shapes = learner.gradients.shapes
-        self.gradient, self.result = learner.gradients.local, learner.gradients.total
+        self.in_pod: Buffers = Arrays(self.shapes, learner.gradients.local, learner.gradients.total)
+        self.local = LocalSteps(learner)
+        self._own_step = 0
         self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
         self.shards = self._shared_shards + 1
         # For a restart before the first checkpoint.
         self._start: Sequence[bytes] = learner.state.pack()
+
+    @property
+    def gradient(self) -> Floats:
+        return (self.local.changes or self.in_pod).gradient
+
+    @property
+    def result(self) -> Floats:
+        return (self.local.changes or self.in_pod).result
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -78,20 +92,31 @@ class _Trainer:
         self.requests.put(request)
         return await asyncio.wrap_future(request.answer)
 
-    async def apply(self, commit: Commit) -> Applied:
+    async def apply(self, commit: Commit) -> Any:
         request = _Apply(commit, Future())
         self.requests.put(request)
         return await asyncio.wrap_future(request.answer)
+
+    apply_in_pod = apply
+
+    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
+        return await self._call(lambda: self.local.send(configuration.setting, seat))
+
+    async def merge(self, commit: Commit) -> Applied:
+        return await self._call(lambda: self.local.merge(commit))
 
     async def snapshot(self, shard: int) -> bytes:
         state = self._learner.state
         return await self._call(lambda: state.shared_shard(shard, self._shared_shards))
 
     async def own_part(self) -> bytes:
-        return await self._call(self._learner.state.own_part)
+        state = self._learner.state
+        self._own_step, part = await self._call(lambda: (state.saved_step, state.own_part()))
+        return part
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
-        return snapshots.bundle(step, parts)
+        """A checkpoint counts updates, and `step` counts rounds."""
+        return snapshots.bundle(self._own_step, parts)
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:
@@ -100,6 +125,7 @@ class _Trainer:
             packed = await asyncio.gather(*map(fetch, range(shards)))
             self._start = []
         await self._call(lambda: self._learner.restore(packed))
+        await self._call(self.local.reset)
         return await self._call(self._learner.state.digest)
 
     async def offer_weights(self) -> None:
@@ -125,7 +151,7 @@ class Tuned:
     def __init__(self, learner: Learner[Any], placement: Placement, spec: JobSpec) -> None:
         self._learner = learner
         trainer = _Trainer(learner)
-        self._requests = trainer.requests
+        self._requests, self._local = trainer.requests, trainer.local
         self._unserved: _Request | None = None
         self._computing: _Compute | None = None
         self._stop: Future[None] = Future()
@@ -171,8 +197,12 @@ class Tuned:
             return None
         if not request.answer.set_running_or_notify_cancel():
             return None
-        result, signals = self._learner.apply(request.commit, setting)
         state = self._learner.state
+        if setting.local_steps > 1:
+            result = self._local.apply(request.commit, setting)
+            request.answer.set_result(None if self._local.stepping else state.own_digest())
+            return result
+        result, signals = self._learner.apply(request.commit, setting)
         share = self._learner.updater.clipping.take_residual_share()
         finished, reached = state.progress.finished, self._learner.reached_target
         applied = Applied(signals, state.digest(), finished, reached=reached, residual_share=share)

@@ -22,7 +22,7 @@ SETTLED_LOSS_WEIGHT = 0.25
 
 @dataclass(frozen=True)
 class StepResult:
-    """What became of a step. It is the same on every worker.
+    """What became of a step. It is the same on every worker, or under local steps in a pod.
 
     applied: the weights moved.
     skipped: they did not, as a gradient was not finite or nothing counted; the data is passed.
@@ -70,9 +70,8 @@ class Updater:
 
     def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
-        grad_norm = self.clipping.apply(
-            self.gradients.total, tally.count, tally.norm_sketch, skipped.setting.bits, skipped.step
-        )
+        total, bits = self.gradients.total, skipped.setting.gradient_bits
+        grad_norm = self.clipping.apply(total, tally.count, tally.norm_sketch, bits, skipped.step)
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
@@ -82,25 +81,21 @@ class Updater:
         factor = self.schedule.factor(skipped.setting.accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
             self._lookahead.step(skipped.setting.bits)
-        self._record(progress, tally, skipped.setting.accumulation)
         return replace(
             skipped,
             outcome="applied",
-            samples_seen=progress.samples_seen,
             loss=tally.loss / tally.count,
             grad_norm=grad_norm,
             lr=lr,
             lr_factor=factor,
         )
 
-    def _record(self, progress: Progress, tally: Tally, accumulation: int) -> None:
+    def count(self, progress: Progress, tally: Tally, accumulation: int) -> None:
+        """Moves the schedule and the counts of samples on by a step."""
         each = tally.micro_batches / self.workers
         self._advance_schedule(progress, tally, accumulation if tally.more else each)
         progress.samples += round(tally.samples)
         progress.samples_seen += round(tally.count)
-        kept = LOSS_DECAY**each
-        progress.loss_sum = kept * progress.loss_sum + (1 - kept) * tally.loss / tally.count
-        progress.loss_weight = kept * progress.loss_weight + (1 - kept)
 
     def _advance_schedule(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """It counts in the batch that it was written for, whatever a resume has made of that."""
@@ -113,7 +108,8 @@ class Updater:
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
-        self.schedule.advance(before, progress.batches_seen, is_rescaled=scale != 1)
+        # Under local steps, a pod may go on for a while after another has ended the job.
+        self.schedule.advance(before, progress.batches_seen, scale != 1 or progress.parted)
 
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""
@@ -130,7 +126,14 @@ class Updater:
         if not max_samples or not batch:
             return setting
         left = max(1, math.ceil((max_samples - progress.samples) / batch))
-        return Setting(setting.bits, min(setting.accumulation, left * self.own_accumulation))
+        accumulation = min(setting.accumulation, left * self.own_accumulation)
+        return msgspec.structs.replace(setting, accumulation=accumulation)
+
+
+def smooth_loss(progress: Progress, loss: float, micro_batches_each: float) -> None:
+    kept = LOSS_DECAY**micro_batches_each
+    progress.loss_sum = kept * progress.loss_sum + (1 - kept) * loss
+    progress.loss_weight = kept * progress.loss_weight + (1 - kept)
 
 
 @dataclass(frozen=True)

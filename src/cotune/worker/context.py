@@ -20,3 +20,4 @@ class Context(NamedTuple):
     open_exchange: OpenExchange
     # The size, in fp32, of the gradient that the exchange is planned for.
     gradient_bytes: int
+    offers_local_steps: bool = False

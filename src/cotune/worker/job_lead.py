@@ -36,6 +36,7 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.gathering import Gathering
+from cotune.worker.local import Stepped
 from cotune.worker.meeting import host_job
 from cotune.worker.relay import source_rank
 from cotune.worker.tasks import Tasks
@@ -145,7 +146,14 @@ class JobLead:
             self._uploads.expect(step)
         return sequel
 
-    def applied(self, setting: Setting, step_s: float, update_s: float, applied: Applied) -> None:
+    def applied(
+        self,
+        setting: Setting,
+        step_s: float,
+        update_s: float,
+        applied: Applied,
+        stepped: Stepped | None = None,
+    ) -> None:
         """Rank 0 has applied the step that was decided last."""
         assert self._vote
         self._trained, self._reached = applied.finished, applied.reached
@@ -153,6 +161,8 @@ class JobLead:
             return
         parts = parts_of(self._vote, self._placement.workers, step_s, update_s)
         measurement = _measure(self._spec.name, self._vote, setting, step_s, parts, applied)
+        if stepped:
+            measurement = stepped.measured(measurement, applied)
         self._recorder.measured(measurement)
         self._perform(self._lead.committed(self._clock(), measurement))
         self._share_setback(measurement)
@@ -226,6 +236,7 @@ class JobLead:
                 plan.pod_of,
                 {peer: answers[peer].ports.exchange for peer in peers if peer < rank},
                 None if source is None else answers[source].ports.relay,
+                {peer: at for peer in peers if peer < rank and (at := answers[peer].ports.in_pod)},
             )
 
     def _on_uploaded(self, report: Uploaded | OwnPart) -> None:

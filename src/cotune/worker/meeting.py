@@ -52,5 +52,6 @@ def as_seen_from_here(start: Start, lead: Address) -> Start:
     return replace(
         start,
         addresses={peer: seen(address) for peer, address in start.addresses.items()},
+        in_pod={peer: seen(address) for peer, address in start.in_pod.items()},
         checkpoint_source=start.checkpoint_source and seen(start.checkpoint_source),
     )

@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Stamp
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.worker.context import Context
@@ -21,7 +23,7 @@ from cotune.worker.core.round_messages import (
     Start,
     TreeMessage,
 )
-from cotune.worker.trainer import Contribution
+from cotune.worker.trainer import Commit, Contribution
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(TreeMessage).decode
@@ -33,6 +35,13 @@ class Settled(NamedTuple):
     foreign_stamps: tuple[Stamp, ...]
 
 
+def as_commit(verdict: Committed, ranks: Iterable[int]) -> Commit:
+    to_blame = verdict.non_finite_ranks
+    if not (to_blame or verdict.result_finite):
+        to_blame = tuple(ranks)  # Their sum overflowed.
+    return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame, verdict.offer)
+
+
 class Rounds:
     """Lasts one generation. It listens from the start, and `join` names its peers.
 
@@ -40,12 +49,12 @@ class Rounds:
     from the gradient that the trainer still holds, so the step loop sees only commits.
     """
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, buffers: Buffers | None = None) -> None:
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
         self.exchange = context.open_exchange(
-            place.ticket, place.rank, place.host, context.trainer, self
+            place.ticket, place.rank, place.host, buffers or context.trainer, self
         )
         self._loop = asyncio.get_running_loop()
         self._closed = False
@@ -77,10 +86,13 @@ class Rounds:
     def stamp(self) -> Stamp:
         return self._round.stamp
 
-    async def compare(self, digest: int, offer: bytes | None = None) -> Committed | None:
+    async def compare(
+        self, digest: int, offer: bytes | None = None, tally: bytes = b""
+    ) -> Committed | None:
         """A round with no data. None: not all hold these weights, and the round is still open."""
         self._verdict = self._loop.create_future()
-        self._perform(self._round.ready(Ready(self.stamp, digest, offer=self._signed(offer))))
+        vote = Ready(self.stamp, digest, tally, offer=self._signed(offer))
+        self._perform(self._round.ready(vote))
         return await self._verdict
 
     def begin(self, bits: float) -> None:

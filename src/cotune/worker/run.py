@@ -35,8 +35,9 @@ async def run_worker(
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(placement)))
+        local = any(setting.local_steps > 1 for setting in spec.offered)
         context = Context(
-            placement, trainer, recorder, tasks, randomness, exchange, spec.gradient_bytes
+            placement, trainer, recorder, tasks, randomness, exchange, spec.gradient_bytes, local
         )
         lead = None if placement.rank else JobLead(context, spec, fingerprint)
         address = await stack.enter_async_context(lead.serving()) if lead else placement.lead

@@ -17,13 +17,17 @@ from cotune.worker.core.round_messages import OwnPart, Uploaded
 from cotune.worker.trainer import HasOwnPart
 
 
-def uploaders(plan: Plan, store_pod: int | None) -> list[int]:
-    """The ranks that upload: those that need no spine for it, or else those that hold a grant."""
-    if store_pod is None:
-        return list(range(len(plan.pod_of)))
+def uploaders(plan: Plan, store_pod: int | None, apart: bool = False) -> list[int]:
+    """The ranks that upload: those that need no spine for it, or else those that hold a grant.
+
+    Pods that are `apart` have different optimizers, whose shards would not fit together.
+    """
     if store_pod in plan.pods:
         return list(plan.pods[store_pod].ranks)
-    return [rank for pod in plan.pods for rank in plan.gateways(pod)]
+    pods = list(plan.pods)[: 1 if apart else None]
+    if store_pod is None:
+        return sorted(rank for pod in pods for rank in plan.pods[pod].ranks)
+    return [rank for pod in pods for rank in plan.gateways(pod)]
 
 
 class Weighted(NamedTuple):
@@ -59,11 +63,9 @@ class Shards:
         self._uploading: list[asyncio.Task[None]] = []
         # On rank 0: the ranks' own parts, by the generation and step of their snapshot.
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
-        access, count = self._placement.ticket.store, self._trainer.shards
-        count -= isinstance(self._trainer, HasOwnPart)
-        ranks, rank = uploaders(plan, access.pod if access else None), self._placement.rank
-        self._mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
-        self._weight = download_weight(plan, rank, access.pod if access else None)
+        access, rank = self._placement.ticket.store, self._placement.rank
+        self._plan, self._store_pod = plan, access.pod if access else None
+        self._weight = download_weight(plan, rank, self._store_pod)
         self._restored = (restored.generation, restored.step) if restored else (0, 0)
         self._has_tidied = rank != 0
         self._failed: tuple[int, int] | None = None
@@ -88,10 +90,15 @@ class Shards:
     async def download(self, shard: Shard) -> bytes:
         return await self._source.get(shard)
 
-    async def snapshot(self, generation: int, step: int) -> None:
+    def _mine(self, apart: bool) -> list[int]:
+        count = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
+        ranks, rank = uploaders(self._plan, self._store_pod, apart), self._placement.rank
+        return [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
+
+    async def snapshot(self, generation: int, step: int, apart: bool = False) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         self.cancel()  # The lead follows one snapshot at a time.
-        shards = {index: await self._trainer.snapshot(index) for index in self._mine}
+        shards = {index: await self._trainer.snapshot(index) for index in self._mine(apart)}
         if shards:
             self._uploading.append(self._tasks.start(self._upload(generation, step, shards)))
         if isinstance(self._trainer, HasOwnPart):

@@ -9,15 +9,16 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
-from cotune.history.events import GenerationEntered, RoundApplied
+from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.worker.context import Context
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import Committed, OwnPart, Ports, Start, Uploaded
 from cotune.worker.job_lead import JobLead
+from cotune.worker.local import LocalRounds
 from cotune.worker.relay import Relay
-from cotune.worker.rounds import Rounds
+from cotune.worker.rounds import Rounds, as_commit
 from cotune.worker.shards import Shards
-from cotune.worker.trainer import Commit, Contribution, SharesWeights
+from cotune.worker.trainer import Contribution, SharesWeights, TakesLocalSteps
 
 
 class Generation:
@@ -30,17 +31,24 @@ class Generation:
         self._shards: Shards | None = None
         self._clock = asyncio.get_running_loop().time
         self._digest = 0
+        self._local: LocalRounds | None = None
+        if context.offers_local_steps:
+            assert isinstance(self._trainer, TakesLocalSteps)
+            self._local = LocalRounds(context, self._trainer, self._rounds)
+        self._apart = self._was_local = False
         # It ends when training has finished. The last uploads go on until `close`.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
 
     def listen(self) -> Ports:
         relay = self._relay.listen() if self._placement.keeps_checkpoints else None
-        return Ports(self._rounds.exchange.address, relay)
+        return Ports(self._rounds.exchange.address, relay, self._local and self._local.address)
 
     def start(self, start: Start, report: Callable[[Uploaded | OwnPart], None]) -> None:
         plan = Plan(start.pods, self._context.gradient_bytes)
         self._rounds.join(start, plan, self._lead.decide if self._lead else None)
+        if self._local:
+            self._local.join(start, plan)
         pacer = self._rounds.exchange.pacer
         self._shards = Shards(self._context, plan, start.checkpoint, pacer, report)
         if self._lead:
@@ -52,6 +60,8 @@ class Generation:
 
     def close(self) -> None:
         self._rounds.close()
+        if self._local:
+            self._local.close()
         self._relay.close()
         if self._lead:
             self._lead.on_own_part = None
@@ -63,22 +73,30 @@ class Generation:
         while not self.finished:
             verdict = await self._step()
             if self._placement.keeps_checkpoints and (verdict.snapshot or self.finished):
-                await shards.snapshot(verdict.stamp.generation, verdict.stamp.step)
+                await shards.snapshot(verdict.stamp.generation, verdict.stamp.step, self._apart)
         await self._rounds.compare(self._digest)
 
     async def _step(self) -> Committed:
         rounds, began = self._rounds, self._clock()
         step, configuration = rounds.stamp.step, rounds.configuration
-        rounds.begin(configuration.setting.bits)
-        contribution = await self._trainer.accumulate(step, configuration, rounds.ready)
-        contributed = self._clock()
-        verdict, foreign_stamps = await rounds.settle(contribution, self._digest)
-        waited_s = self._clock() - contributed
+        stepped, busy_s = None, 0.0
+        if self._local and (configuration.setting.local_steps > 1 or self._apart):
+            (verdict, foreign_stamps), stepped = await self._local.run(self._digest)
+            commit = as_commit(verdict, range(self._placement.workers))
+            applied = await self._local.trainer.merge(commit)
+        else:
+            rounds.begin(configuration.setting.bits)
+            contribution = await self._trainer.accumulate(step, configuration, rounds.ready)
+            contributed = self._clock()
+            verdict, foreign_stamps = await rounds.settle(contribution, self._digest)
+            busy_s = contribution.compute_s + self._clock() - contributed
+            commit = as_commit(verdict, range(self._placement.workers))
+            applied = await self._trainer.apply(commit)
 
-        commit = self._as_commit(verdict)
-        applied = await self._trainer.apply(commit)
-        rounds.exchange.scale_residuals(applied.residual_share)
-        self._digest, self.finished = applied.digest, applied.finished
+        # What a codec left out of gradients does not belong among changes of the weights.
+        was_local, self._was_local = self._was_local, stepped is not None
+        rounds.exchange.scale_residuals(applied.residual_share * (was_local or not stepped))
+        self._digest, self.finished, self._apart = applied.digest, applied.finished, applied.apart
         self._context.recorder.record(
             RoundApplied,
             self._placement.rank,
@@ -88,18 +106,12 @@ class Generation:
             foreign_stamps,
             skipped=bool(commit.non_finite_ranks),
             warrant=configuration.warrant,
+            local=stepped and InPod(self._placement.pod, stepped.updates, stepped.digest),
         )
         if self._lead:
             step_s = self._clock() - began
-            update_s = step_s - waited_s - contribution.compute_s
-            self._lead.applied(configuration.setting, step_s, update_s, applied)
+            self._lead.applied(configuration.setting, step_s, step_s - busy_s, applied, stepped)
         return verdict
-
-    def _as_commit(self, verdict: Committed) -> Commit:
-        to_blame = verdict.non_finite_ranks
-        if not (to_blame or verdict.result_finite):
-            to_blame = tuple(range(self._placement.workers))  # Their sum overflowed.
-        return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame, verdict.offer)
 
     async def _open(self, checkpoint: Manifest | None) -> None:
         stamp = self._rounds.stamp

@@ -5,8 +5,9 @@ from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
+from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration
-from cotune.core.gradients import Floats, Shapes
+from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 
 
@@ -42,20 +43,41 @@ class Applied(Struct, frozen=True):
     reached: bool = False
     # Clipping cut a spike, so the codecs are to keep only this share of their residuals.
     residual_share: float = 1.0
+    # Local steps have left the pods with different optimizers, and maybe weights. `digest` and
+    # snapshots are of the weights that they last agreed on.
+    apart: bool = False
+    # Some pod could apply none of the local steps whose changes were sent.
+    spoiled: bool = False
 
 
-class Trainer(Protocol):
+class PodSeat(Struct, frozen=True):
+    """A worker's place for local steps."""
+
+    workers: int
+    # It speaks for its pod; and for the job.
+    heads: bool
+    leads: bool
+
+
+class Sending(Struct, frozen=True):
+    """What crosses the spine while a round's local steps are taken."""
+
+    contribution: Contribution
+    # The rung for `gradient`, or None if only the contribution is sent. The same on every worker.
+    bits: float | None
+    # Whether this pod takes a step meanwhile.
+    stepping: bool
+
+
+class Trainer(Buffers, Protocol):
     """Called on the worker's event loop, one method at a time.
+
+    `gradient` is this worker's sum over its micro-batches. The exchange only reads it, so an
+    aborted round is redone from it without computing again.
 
     Any call may be cancelled when the generation ends; `restore` is then the next.
     """
 
-    shapes: Shapes
-    # This worker's sum over its micro-batches. The exchange only reads it, so an aborted round is
-    # redone from it without computing again.
-    gradient: Floats
-    # The exchange writes the sum over all workers here.
-    result: Floats
     # How many objects a checkpoint has.
     shards: int
 
@@ -76,6 +98,27 @@ class Trainer(Protocol):
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         """Go back to a checkpoint, or to the very start if `fetch` is None; return the digest."""
+
+
+@runtime_checkable
+class TakesLocalSteps(Protocol):
+    """A trainer that can run a setting with local steps.
+
+    Such a round is `send`; then `accumulate` and `apply_in_pod` for each step; then `merge`. So is
+    any round after one that left the pods `apart`, whatever its setting.
+    """
+
+    # `accumulate` fills this gradient instead, and gets the sum over its pod.
+    in_pod: Buffers
+
+    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
+        """Fill `gradient`, and leave it be until `merge`."""
+
+    async def apply_in_pod(self, commit: Commit) -> int | None:
+        """After the round's last step, a hash of the pod's own weights; else None."""
+
+    async def merge(self, commit: Commit) -> Applied:
+        """Take up `result`."""
 
 
 @runtime_checkable

@@ -1,4 +1,7 @@
-"""Each round runs under exactly one version on every worker, and leaves all with equal weights."""
+"""Each round runs under exactly one version on every worker, and leaves all with equal weights.
+
+Under local steps those are the agreed weights, and the workers of a pod also share their own.
+"""
 
 from cotune.history.check.evidence import JobEvidence
 from cotune.history.check.verdict import Verdict
@@ -7,12 +10,17 @@ from cotune.history.events import RoundApplied
 
 def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
     restored = {(event.generation, event.rank): event.after_step for event in job.entered}
+    pod_witnesses: dict[tuple[int, int, int], RoundApplied] = {}
     for (generation, rank), log in job.applied.items():
         last_step = restored.get((generation, rank), log[0].stamp.step - 1)
         for event in log:
             witness = job.rounds[generation, event.stamp.step]
             verdict.evidence["one-version"] += witness is not event
-            if fault := _fault(event, witness, last_step):
+            fault = _fault(event, witness, last_step)
+            if event.local and not fault:
+                key = generation, event.stamp.step, event.local.pod
+                fault = _local_fault(event, pod_witnesses.setdefault(key, event))
+            if fault:
                 where = f"rank {rank}, step {event.stamp.step} of generation {generation}"
                 verdict.breach("one-version", event.at, job.name, f"{where}: {fault}")
                 break  # All that this worker did later follows from it.
@@ -32,4 +40,15 @@ def _fault(event: RoundApplied, witness: RoundApplied, last_step: int) -> str | 
         return f"only one of it and rank {witness.rank} skipped the update"
     if event.digest != witness.digest:
         return f"its weights differ from those of rank {witness.rank}"
+    if (event.local is None) != (witness.local is None):
+        return f"only one of it and rank {witness.rank} took it for a round of local steps"
+    return None
+
+
+def _local_fault(event: RoundApplied, in_its_pod: RoundApplied) -> str | None:
+    assert event.local
+    if event.local.updates > (event.setting.local_steps if event.setting.local_steps > 1 else 0):
+        return f"took {event.local.updates} local steps at {event.setting}"
+    if event.local != in_its_pod.local:
+        return f"its local steps differ from those of rank {in_its_pod.rank}, in the same pod"
     return None

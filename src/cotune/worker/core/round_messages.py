@@ -96,6 +96,8 @@ class Ports(Struct, frozen=True, array_like=True):
     exchange: Address
     # For ranks that fetch the checkpoint from it; None if the job keeps none.
     relay: Address | None
+    # For local steps; None if the job is offered none.
+    in_pod: Address | None = None
 
 
 class Present(Message, frozen=True):
@@ -172,6 +174,8 @@ class Start(Message, frozen=True):
     addresses: dict[int, Address]
     # The relay that has the checkpoint for the receiver; None for the store.
     checkpoint_source: Address | None
+    # As `addresses`, for local steps.
+    in_pod: dict[int, Address] = {}
 
 
 FromLead = RollCall | Setback | Start | Finished | Stop | Ping

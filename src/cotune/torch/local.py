@@ -1,0 +1,269 @@
+"""One worker's side of rounds of local steps, on the user's thread. docs/local-steps.md has more.
+
+A pod hears of the others only when a round ends, and then of their steps in the round before. So it
+goes by its own progress, and stops at the end of an epoch or of the job. A round in which no pod
+takes a step *settles*: all then hold the same weights and progress, and only then does either end.
+"""
+
+import math
+from copy import copy
+from dataclasses import astuple, dataclass, fields, replace
+from statistics import fmean
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.errors import InputError
+from cotune.core.gradients import Floats
+from cotune.core.measurements import Signals
+from cotune.torch.changes import PULL, Changes
+from cotune.torch.learner import NO_BATCH, OTHER_DATA, Learner, Offer
+from cotune.torch.lookahead import is_stock
+from cotune.torch.parcel import Parcel
+from cotune.torch.tally import DIGITS, Tally, digits_agree, spread
+from cotune.torch.updates import StepResult, smooth_loss
+from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
+
+# Rounds an optimizer's moments, and keeps their signs.
+STATE_BITS = 16.0
+
+
+@dataclass
+class _News:
+    """What pods tell each other beside their changes. It is summed over workers."""
+
+    # Of the steps whose changes are sent; a pod's head speaks for it.
+    count: float = 0.0
+    samples: float = 0.0
+    # Of those that were applied.
+    loss: float = 0.0
+    loss_count: float = 0.0
+    micro_batches: float = 0.0
+    # The pod could apply none of them.
+    spoiled: float = 0.0
+    # As of now, of each worker. `stepping`: it will take a step in this round.
+    stepping: float = 0.0
+    more: float = 0.0
+    stop: float = 0.0
+    reached: float = 0.0
+
+
+class LocalSteps:
+    """A round is `send`, then `apply` for each step while `stepping`, and then `merge`."""
+
+    def __init__(self, learner: Learner[Any]) -> None:
+        self._learner = learner
+        self.reset()
+
+    def reset(self) -> None:
+        """After a restore, which gives all pods the same state."""
+        # The pods' optimizers differ, and maybe their weights too.
+        self.apart = False
+        self.changes: Changes | None = None
+        self._parcel: Parcel | None = None
+        self._settled = True
+        # Some pod has said that the epoch or the job is over, or the weights were not finite.
+        self._closing = False
+        # The most micro-batches that a worker has in this epoch; None until all have said.
+        self._epoch_batches: float | None = None
+        self._lengths_lie = self._spoiled = False
+        self._unsent = _News()
+        self._signals: list[Signals] = []
+        self._bits = FULL_BITS
+        self._learner.resting = False
+
+    @property
+    def stepping(self) -> bool:
+        """The same throughout a pod."""
+        if self._closing or self._learner.state.progress.finished or self._batches_left <= 0:
+            return False
+        return self._setting.local_steps > max(1, len(self._signals)) and self._parcel is None
+
+    @property
+    def _batches_left(self) -> float:
+        done = self._learner.state.progress.position / self._learner.batches.span(1)
+        return 0 if self._epoch_batches is None else float(np.ceil(self._epoch_batches - done))
+
+    def send(self, setting: Setting, seat: PodSeat) -> Sending:
+        learner, state = self._learner, self._learner.state
+        self._setting, self._seat, self._signals = setting, seat, []
+        if setting.local_steps == 1 and self._settled:
+            return self._send_optimizer()
+        self._parcel, self._bits = None, setting.bits if setting.local_steps > 1 else self._bits
+        self.changes = changes = self.changes or Changes(learner.gradients)
+        learner.seek()
+        state.progress.parted = True
+        self._held = state.hold(changes.agreed_weights)
+        state.agreed = state.agreed or self._held
+        if not self._settled:
+            changes.send()
+        offer = self._offer() if seat.leads and not self.stepping else None
+        contribution = Contribution(self._tell(), True, 0.0, offer)
+        return Sending(contribution, None if self._settled else self._bits, self.stepping)
+
+    def apply(self, commit: Commit, setting: Setting) -> StepResult:
+        """`commit` is the pod's. A step that it skips still counts, as the others take theirs."""
+        learner, progress = self._learner, self._learner.state.progress
+        tally = Tally.unpack(commit.tally, FULL_BITS)
+        result = learner.update(commit, tally, setting, self._seat.workers)
+        self.apart = True
+        self._signals.append(signals := learner.signals(result, tally))
+        self._note(tally, result, signals)
+        if not (learner.resting or progress.finished):
+            self._advance(tally, setting.accumulation)
+        # Empty steps keep this pod's script abreast of those that have yet to hear of the stop.
+        learner.resting |= bool(tally.stop)
+        progress.finished |= learner.goal.met(progress)
+        return replace(result, samples_seen=progress.samples_seen)
+
+    def merge(self, commit: Commit) -> Applied:
+        if self._parcel:
+            return self._take_optimizer(commit)
+        learner, state = self._learner, self._learner.state
+        assert self.changes
+        news, failed = self._hear(commit.tally), bool(commit.non_finite_ranks)
+        if not (self._settled or failed):
+            self.changes.merge(learner.workers)
+        self._true_up(news)
+        self._settled = not news.stepping
+        if self._settled or failed:
+            self.changes.settle()
+        learner.target_claimed |= bool(news.reached)
+        if learner.goal.stops_at_target and learner.reached_target:
+            learner.target_claimed = self._closing = True
+        self._closing |= bool(news.stop or not news.more or failed)
+        if self._settled:
+            self._settle(news, commit.offer)
+        else:
+            learner.batches.adopt({})
+        finished = self._settled and state.progress.finished
+        signals = Signals(math.nan) if failed else self._mean_signals()
+        self._spoiled = bool(news.spoiled or (self._spoiled and not news.samples))
+        share = 1.0 if failed or self._settled else PULL
+        return self._applied(signals, finished, share, self._spoiled)
+
+    def _applied(self, signals: Signals, finished: bool, share: float, spoiled: bool) -> Applied:
+        digest, reached = self._learner.state.digest(), self._learner.reached_target
+        if spoiled:
+            signals = Signals(None)
+        return Applied(signals, digest, finished, reached, share, self.apart, spoiled)
+
+    def _tell(self) -> Floats:
+        learner, batches = self._learner, self._learner.batches
+        news, self._unsent = self._unsent if self._seat.heads else _News(), _News()
+        news.spoiled = float(news.spoiled > 0 and not news.loss_count)
+        news.stepping, news.more = self.stepping, batches.more
+        news.stop, news.reached = learner.stop_requested, learner.claims_target
+        lengths = np.zeros(learner.workers)
+        lengths[learner.rank] = math.inf if batches.per_epoch is None else batches.per_epoch
+        parts = astuple(news), spread(batches.fingerprint), lengths
+        return np.concatenate(parts, dtype=np.float32)
+
+    def _hear(self, tally: Floats) -> _News:
+        count = len(fields(_News))
+        scalars, fingerprints, lengths = np.split(tally, [count, count + 2 * DIGITS])
+        if not digits_agree(fingerprints, self._learner.workers):
+            raise InputError(OTHER_DATA)
+        self._epoch_batches = math.inf if self._lengths_lie else float(lengths.max())
+        return _News(*scalars.tolist())
+
+    def _note(self, tally: Tally, result: StepResult, signals: Signals) -> None:
+        news = self._unsent
+        news.count += tally.count
+        news.samples += tally.samples
+        if result.applied:
+            news.loss += tally.loss
+            news.loss_count += tally.count
+            news.micro_batches += tally.micro_batches
+        elif tally.count and (signals.loss is None or math.isnan(signals.loss)):
+            news.spoiled += 1
+
+    def _advance(self, tally: Tally, accumulation: int) -> None:
+        """Takes the other pods to have done as much as this one, until `_true_up` knows better."""
+        learner, progress, left = self._learner, self._learner.state.progress, self._batches_left
+        scale = learner.workers / self._seat.workers
+        whole = replace(tally, count=scale * tally.count, samples=scale * tally.samples)
+        if left < math.inf:
+            taken = min(left, accumulation) * learner.workers
+            whole = replace(whole, micro_batches=taken, more=left > accumulation)
+        else:
+            whole = replace(whole, micro_batches=scale * tally.micro_batches)
+        if whole.micro_batches:
+            learner.updater.count(progress, whole, accumulation)
+        progress.pass_data(learner.batches.span(accumulation), epoch_ends=False)
+
+    def _true_up(self, news: _News) -> None:
+        state = self._learner.state
+        assert state.agreed
+        before, held, live = state.agreed.progress, self._held.progress, state.progress
+        samples = before.samples + round(news.samples) - held.samples
+        count = before.samples_seen + round(news.count) - held.samples_seen
+        for progress in held, live:
+            progress.samples += samples
+            progress.samples_seen += count
+            if news.loss_count:
+                each = news.micro_batches / self._learner.workers
+                smooth_loss(progress, news.loss / news.loss_count, each)
+        state.agreed = self._held
+
+    def _offer(self) -> bytes:
+        learner = self._learner
+        shared = Offer(learner.buffers.offer_all(), learner.batches.offer())
+        return msgspec.msgpack.encode((shared.pack(), learner.state.pack_schedule()))
+
+    def _settle(self, news: _News, offered: bytes) -> None:
+        learner, state = self._learner, self._learner.state
+        shared, schedule = msgspec.msgpack.decode(offered)
+        offer, counted = Offer.unpack(shared), copy(state.progress)
+        learner.buffers.adopt_all(offer.buffers)
+        state.agreed = None
+        state.load_schedule(schedule)
+        progress = state.progress
+        progress.samples, progress.samples_seen = counted.samples, counted.samples_seen
+        progress.loss_sum, progress.loss_weight = counted.loss_sum, counted.loss_weight
+        ended = bool(news.stop) or (learner.goal.stops_at_target and learner.target_claimed)
+        if news.more and self._batches_left <= 0:
+            self._lengths_lie, self._epoch_batches = True, math.inf
+        elif not news.more and not (progress.finished and not progress.position):
+            if not progress.position:
+                raise InputError(NO_BATCH)
+            learner.batches.adopt(offer.next_opening)
+            progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
+            progress.pass_data(0, epoch_ends=True)
+            if self._epoch_batches == math.inf:
+                self._epoch_batches, self._lengths_lie = None, False
+        progress.finished = ended or learner.goal.met(progress)
+        self._closing = False
+
+    def _mean_signals(self) -> Signals:
+        heard = [each for each in self._signals if each.loss is not None]
+        losses = [each.loss for each in heard if each.loss is not None and math.isfinite(each.loss)]
+        if not losses:
+            return heard[-1] if heard else Signals(None)
+        errors = dict(pair for each in heard for pair in each.codec_errors)
+        return msgspec.structs.replace(
+            heard[-1], loss=fmean(losses), codec_errors=tuple(errors.items())
+        )
+
+    def _send_optimizer(self) -> Sending:
+        learner, self.changes = self._learner, None
+        if self._parcel is None:
+            self._parcel = Parcel(
+                learner.state.optimizer.state_dict() if self._seat.leads else None
+            )
+        offer = self._parcel.fill(learner.gradients.local)
+        # Another maker's optimizer may hold a copy of the weights.
+        rounds = self._setting.bits < FULL_BITS and is_stock(learner.updater.schedule.optimizer)
+        contribution = Contribution(np.empty(0, np.float32), True, 0.0, offer)
+        return Sending(contribution, STATE_BITS if rounds else FULL_BITS, stepping=False)
+
+    def _take_optimizer(self, commit: Commit) -> Applied:
+        assert self._parcel
+        learner, failed = self._learner, bool(commit.non_finite_ranks)
+        if not failed and (saved := self._parcel.take(learner.gradients.total, commit.offer)):
+            learner.state.optimizer.load_state_dict(saved)
+            learner.forget()
+            self.reset()
+        return self._applied(Signals(math.nan if failed else None), False, 1.0, spoiled=False)
