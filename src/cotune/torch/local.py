@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.gradients import Floats
@@ -54,7 +55,8 @@ class LocalSteps:
     """A round is `send`, then `apply` for each step while `stepping`, and then `merge`."""
 
     def __init__(self, learner: Learner[Any]) -> None:
-        self._learner = learner
+        self._learner, gradients = learner, learner.gradients
+        self.in_pod: Buffers = Arrays(gradients.shapes, gradients.local, gradients.total)
         self.reset()
 
     def reset(self) -> None:
@@ -75,6 +77,11 @@ class LocalSteps:
         self._learner.resting = False
 
     @property
+    def arrays(self) -> Buffers:
+        """What the whole job sums."""
+        return self.changes or self.in_pod
+
+    @property
     def stepping(self) -> bool:
         """The same throughout a pod."""
         if self._closing or self._learner.state.progress.finished or self._batches_left <= 0:
@@ -92,9 +99,11 @@ class LocalSteps:
         if setting.local_steps == 1 and self._settled:
             return self._send_optimizer()
         self._parcel, self._bits = None, setting.bits if setting.local_steps > 1 else self._bits
+        # What a codec left out of gradients does not belong among changes of the weights.
+        self._residual_share = 0.0 if self.changes is None else 1.0
         self.changes = changes = self.changes or Changes(learner.gradients)
         learner.seek()
-        state.progress.parted = True
+        self.apart = state.progress.parted = True
         self._held = state.hold(changes.agreed_weights)
         state.agreed = state.agreed or self._held
         if not self._settled:
@@ -108,7 +117,6 @@ class LocalSteps:
         learner, progress = self._learner, self._learner.state.progress
         tally = Tally.unpack(commit.tally, FULL_BITS)
         result = learner.update(commit, tally, setting, self._seat.workers)
-        self.apart = True
         self._signals.append(signals := learner.signals(result, tally))
         self._note(tally, result, signals)
         if not (learner.resting or progress.finished):
@@ -141,7 +149,7 @@ class LocalSteps:
         finished = self._settled and state.progress.finished
         signals = Signals(math.nan) if failed else self._mean_signals()
         self._spoiled = bool(news.spoiled or (self._spoiled and not news.samples))
-        share = 1.0 if failed or self._settled else PULL
+        share = self._residual_share if failed or self._settled else PULL
         return self._applied(signals, finished, share, self._spoiled)
 
     def _applied(self, signals: Signals, finished: bool, share: float, spoiled: bool) -> Applied:

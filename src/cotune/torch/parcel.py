@@ -47,7 +47,7 @@ class Parcel:
         ]
         if sum(sizes) > len(self._pieces) * len(piece):
             return None
-        parts = torch.cat(self._pieces)[: sum(sizes)].split(sizes)
+        parts = torch.split(torch.cat(self._pieces)[: sum(sizes)], sizes)
         return rebuild(outline, dict(zip(kinds, map(_read, parts, types, shapes), strict=False)))
 
 

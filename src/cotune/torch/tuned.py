@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 
 from torch import Tensor
 
-from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.gradients import Floats
 from cotune.core.jobs import JobSpec
@@ -69,8 +68,8 @@ class _Trainer:
         self.requests: SimpleQueue[_Request] = SimpleQueue()
         self._learner = learner
         self.shapes = learner.gradients.shapes
-        self.in_pod: Buffers = Arrays(self.shapes, learner.gradients.local, learner.gradients.total)
         self.local = LocalSteps(learner)
+        self.in_pod = self.local.in_pod
         self._own_step = 0
         self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
         self.shards = self._shared_shards + 1
@@ -79,11 +78,11 @@ class _Trainer:
 
     @property
     def gradient(self) -> Floats:
-        return (self.local.changes or self.in_pod).gradient
+        return self.local.arrays.gradient
 
     @property
     def result(self) -> Floats:
-        return (self.local.changes or self.in_pod).result
+        return self.local.arrays.result
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]

@@ -35,14 +35,16 @@ class Generation:
         if context.offers_local_steps:
             assert isinstance(self._trainer, TakesLocalSteps)
             self._local = LocalRounds(context, self._trainer, self._rounds)
-        self._apart = self._was_local = False
+        self._apart = False
         # It ends when training has finished. The last uploads go on until `close`.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
 
     def listen(self) -> Ports:
         relay = self._relay.listen() if self._placement.keeps_checkpoints else None
-        return Ports(self._rounds.exchange.address, relay, self._local and self._local.address)
+        return Ports(
+            self._rounds.exchange.address, relay, self._local.address if self._local else None
+        )
 
     def start(self, start: Start, report: Callable[[Uploaded | OwnPart], None]) -> None:
         plan = Plan(start.pods, self._context.gradient_bytes)
@@ -93,9 +95,7 @@ class Generation:
             commit = as_commit(verdict, range(self._placement.workers))
             applied = await self._trainer.apply(commit)
 
-        # What a codec left out of gradients does not belong among changes of the weights.
-        was_local, self._was_local = self._was_local, stepped is not None
-        rounds.exchange.scale_residuals(applied.residual_share * (was_local or not stepped))
+        rounds.exchange.scale_residuals(applied.residual_share)
         self._digest, self.finished, self._apart = applied.digest, applied.finished, applied.apart
         self._context.recorder.record(
             RoundApplied,
@@ -106,7 +106,7 @@ class Generation:
             foreign_stamps,
             skipped=bool(commit.non_finite_ranks),
             warrant=configuration.warrant,
-            local=stepped and InPod(self._placement.pod, stepped.updates, stepped.digest),
+            local=InPod(self._placement.pod, stepped.updates, stepped.digest) if stepped else None,
         )
         if self._lead:
             step_s = self._clock() - began

@@ -63,6 +63,33 @@ def test_emulation_gives_the_weights_of_a_real_job_on_two_pods(tmp_path):
         torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
 
 
+def take_local_steps():
+    script = Script(WORKLOAD, seed=3, pin=(1, 1, 3), max_steps=STEPS)
+    for step in script.job.steps():
+        script.feed(step)
+        script.note(result := step.commit())
+    return state(script.model), result
+
+
+def test_emulated_local_steps_give_the_weights_of_real_ones(tmp_path):
+    (weights, last), (others, _) = Launcher(tmp_path, "cotune").run(take_local_steps)
+    job = EmulatedJob(WORKLOAD, Setting(1.0, 1, 3), seed=3, max_steps=STEPS)
+    assert [job.step() for _ in range(STEPS)][-1] == last
+    job.finish()
+    torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
+    torch.testing.assert_close(others, weights, rtol=0, atol=0)
+
+
+def test_pods_agree_again_after_local_steps_however_the_setting_changes():
+    job = EmulatedJob(WORKLOAD, Setting(32.0, 1), seed=0, pods=4)
+    for job.setting in [Setting(1.0, 1, 4), Setting(4.0, 1, 2), Setting(4.0, 1)] * 2:
+        for _ in range(9):
+            job.step()
+        digests = {pod.learner.state.own_digest() for pod in job.pods}
+        assert len(digests) == (4 if job.setting.local_steps > 1 else 1)
+        assert len({pod.learner.state.digest() for pod in job.pods}) == 1
+
+
 def test_a_switch_takes_effect_in_the_next_step_and_both_pods_agree():
     workload = replace(WORKLOAD, max_grad_norm=None)
     steady, switched = (EmulatedJob(workload, Setting(32, 1), seed=0) for _ in range(2))

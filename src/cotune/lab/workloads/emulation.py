@@ -1,4 +1,4 @@
-"""Real training by the product's own step and codecs, with two pods in one process.
+"""Real training by the product's own step and codecs, with all pods in one process.
 
 Each pod is a `Job` of one worker. Only the network and the step loop's messages are left out.
 """
@@ -17,14 +17,16 @@ from cotune.codecs import ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.interface import Coder
 from cotune.core.configuration import Setting
+from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
 from cotune.torch.generators import Generators
+from cotune.torch.local import LocalSteps
 from cotune.torch.step import Step
 from cotune.torch.updates import StepResult
-from cotune.worker.trainer import Commit, Contribution
+from cotune.worker.trainer import Commit, Contribution, PodSeat, Sending
 
 PODS = 2
 
@@ -39,8 +41,8 @@ def shuffled(samples: int, seed: int) -> Iterator[int]:
 class EmulatedSpine:
     """Sums the pods' gradients as the exchange would."""
 
-    def __init__(self, shapes: Shapes) -> None:
-        self._chunks = split(shapes)
+    def __init__(self, shapes: Shapes, pods: int = PODS) -> None:
+        self._chunks, self._pods = split(shapes), pods
         self._bits: float | None = None
         # By chunk, then by pod.
         self._coders: list[list[Coder]] = [[] for _ in self._chunks]
@@ -51,6 +53,8 @@ class EmulatedSpine:
         for chunk, coders in zip(self._chunks, self._coders, strict=True):
             span = slice(chunk.start, chunk.stop)
             payloads = [coder.encode(pod_sums[pod][span], step) for pod, coder in enumerate(coders)]
+            if self._pods > 2:
+                payloads = [coders[0].merge(payloads)]
             for coder in coders:
                 coder.finish(payloads, out[span])
                 coder.commit()
@@ -65,21 +69,22 @@ class EmulatedSpine:
         for chunk, coders in zip(self._chunks, self._coders, strict=True):
             coders[:] = [
                 ladder.coder(bits, chunk.shapes, pod, chunk.start, replacing=replaced)
-                for pod, replaced in enumerate(coders or [None] * PODS)
+                for pod, replaced in enumerate(coders or [None] * self._pods)
             ]
 
 
 class EmulatedPod:
     """A rank's script, and the `Engine` under it, which only keeps what the step contributes."""
 
-    def __init__(self, workload: Workload, seed: int, rank: int, **options: Any) -> None:
-        launch = {"RANK": str(rank), "WORLD_SIZE": str(PODS)}
+    def __init__(self, workload: Workload, seed: int, rank: int, pods: int, **options: Any) -> None:
+        launch = {"RANK": str(rank), "WORLD_SIZE": str(pods)}
         with patch.dict(os.environ, launch | {"COTUNE_TICKET": "", "COTUNE_RESUME": ""}):
             self.script = Script(workload, seed, **options)
         self.learner = self.script.job._learner
         # A job with no ticket would probe no rung.
         self.learner.rungs = ladder.RUNGS
         self.learner._forget_statistics()
+        self.local = LocalSteps(self.learner)
         self._hooks = ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())
         self._generators = Generators({})
@@ -104,6 +109,18 @@ class EmulatedPod:
         self.script.note(result)
         return result, signals
 
+    def send(self, setting: Setting) -> Sending:
+        with self.turn():
+            return self.local.send(setting, PodSeat(1, heads=True, leads=self.learner.rank == 0))
+
+    def step_alone(self, setting: Setting) -> StepResult:
+        learner = self.learner
+        setting = learner.updater.within(learner.goal, learner.state.progress, setting)
+        commit = _verdict([self.contribute(setting)])
+        np.copyto(learner.gradients.total, learner.gradients.local)
+        self.script.note(result := self.local.apply(commit, setting))
+        return result
+
     def next_step(self) -> None:
         pass
 
@@ -121,17 +138,24 @@ class EmulatedPod:
 
 
 class EmulatedJob:
-    """Assign to `setting` between steps to switch. `options` go to each pod's `Job`."""
+    """Assign to `setting` to switch, from the next round on. `options` go to each pod's `Job`.
 
-    def __init__(self, workload: Workload, setting: Setting, seed: int, **options: Any) -> None:
+    Under local steps `model` is the first pod's, until `finish`.
+    """
+
+    def __init__(
+        self, workload: Workload, setting: Setting, seed: int, pods: int = PODS, **options: Any
+    ) -> None:
         self.setting = setting
-        self.pods = [EmulatedPod(workload, seed, rank, **options) for rank in range(PODS)]
+        self.pods = [EmulatedPod(workload, seed, rank, pods, **options) for rank in range(pods)]
         first = self.pods[0]
         self.model, self.optimizer = first.script.model, first.script.optimizer
         self.shapes = first.learner.gradients.shapes
-        self.spine = EmulatedSpine(self.shapes)
-        self.steps = 0
-        # What the lead would report of the last step, and the latest error probed for each rung.
+        self.spine = EmulatedSpine(self.shapes, pods)
+        self.steps = self.rounds = 0
+        # Of the round of local steps that is under way.
+        self._open: tuple[Setting, list[Sending]] | None = None
+        # What the lead would report of the last round, and the latest error probed for each rung.
         self.signals = Signals(None)
         self.codec_errors: dict[float, float] = {}
         with first.turn():
@@ -141,11 +165,56 @@ class EmulatedJob:
                 pod.learner.adopt_start(offer)
 
     def step(self) -> StepResult:
+        """One update."""
         self.steps += 1
+        while not self._open and (self.setting.local_steps > 1 or self.pods[0].local.apart):
+            if self._send():
+                raise CotuneError("the job has finished")
+        if not self._open:
+            return self._step_together()
+        results = [pod.step_alone(self._open[0]) for pod in self.pods if pod.local.stepping]
+        if not any(pod.local.stepping for pod in self.pods):
+            self._merge()
+        return results[0]
+
+    def finish(self) -> None:
+        """Ends the job as a trainer may, so that all pods hold the same weights."""
+        for pod in self.pods:
+            pod.learner.state.progress.finished = pod.learner.stop_requested = True
+        if self._open:
+            self._merge()
+        while self.pods[0].local.changes and not self._send():
+            pass
+
+    def _send(self) -> bool:
+        """Opens a round, and merges it at once if it has no steps. True if that ends the job."""
+        self._open = self.setting, (sent := [pod.send(self.setting) for pod in self.pods])
+        return not any(each.stepping for each in sent) and self._merge()
+
+    def _merge(self) -> bool:
+        assert self._open
+        sent, self._open = self._open[1], None
+        self.rounds += 1
+        commit = _verdict([each.contribution for each in sent])
+        if bits := sent[0].bits:
+            first, *others = arrays = [pod.local.arrays for pod in self.pods]
+            self.spine.add([each.gradient for each in arrays], bits, self.rounds, first.result)
+            for other in others:
+                np.copyto(other.result, first.result)
+            if not np.isfinite(first.result).all():
+                commit = Commit(commit.tally, tuple(range(len(sent))), commit.offer)
+        applied, *_ = [pod.local.merge(commit) for pod in self.pods]
+        self.spine.scale_residuals(applied.residual_share)
+        self.signals = applied.signals
+        self.codec_errors.update(self.signals.codec_errors)
+        return applied.finished
+
+    def _step_together(self) -> StepResult:
+        self.rounds += 1
         contributions = [pod.contribute(self.setting) for pod in self.pods]
         first, *others = gradients = [pod.learner.gradients for pod in self.pods]
         pod_sums = [each.local for each in gradients]
-        self.spine.add(pod_sums, self.setting.bits, self.steps, first.total)
+        self.spine.add(pod_sums, self.setting.bits, self.rounds, first.total)
         for other in others:
             np.copyto(other.total, first.total)
         commit = _verdict(contributions)
