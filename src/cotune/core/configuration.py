@@ -9,6 +9,8 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 
 FULL_BITS = 32.0
+# The lowest rung for the sum of a local step inside its pod.
+IN_POD_BITS = 16.0
 
 # A generation and a step in it. A job's measurements, and its states, are in this order.
 Position: TypeAlias = tuple[int, int]
@@ -38,8 +40,8 @@ class Setting(
 
     @property
     def gradient_bits(self) -> float:
-        """Under local steps the rung codes changes of the weights, and no gradient."""
-        return FULL_BITS if self.local_steps > 1 else self.bits
+        """Under local steps the rung is for changes of the weights, and gradients get no lower."""
+        return max(self.bits, IN_POD_BITS) if self.local_steps > 1 else self.bits
 
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""

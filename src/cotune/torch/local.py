@@ -110,13 +110,14 @@ class LocalSteps:
             changes.send()
         offer = self._offer() if seat.leads and not self.stepping else None
         contribution = Contribution(self._tell(), True, 0.0, offer)
-        return Sending(contribution, None if self._settled else self._bits, self.stepping)
+        bits = None if self._settled else self._bits
+        return Sending(contribution, bits, self.stepping, alike=True)
 
     def apply(self, commit: Commit, setting: Setting) -> StepResult:
         """`commit` is the pod's. A step that it skips still counts, as the others take theirs."""
         learner, progress = self._learner, self._learner.state.progress
-        tally = Tally.unpack(commit.tally, FULL_BITS)
-        result = learner.update(commit, tally, setting, self._seat.workers)
+        tally = Tally.unpack(commit.tally, setting.gradient_bits)
+        result = learner.update(commit, tally, setting, len(self._seat.ranks))
         self._signals.append(signals := learner.signals(result, tally))
         self._note(tally, result, signals)
         if not (learner.resting or progress.finished):
@@ -133,7 +134,7 @@ class LocalSteps:
         assert self.changes
         news, failed = self._hear(commit.tally), bool(commit.non_finite_ranks)
         if not (self._settled or failed):
-            self.changes.merge(learner.workers)
+            self.changes.merge(self._seat.workers)
         self._true_up(news)
         self._settled = not news.stepping
         if self._settled or failed:
@@ -172,7 +173,7 @@ class LocalSteps:
     def _hear(self, tally: Floats) -> _News:
         count = len(fields(_News))
         scalars, fingerprints, lengths = np.split(tally, [count, count + 2 * DIGITS])
-        if not digits_agree(fingerprints, self._learner.workers):
+        if not digits_agree(fingerprints, self._seat.workers):
             raise InputError(OTHER_DATA)
         self._epoch_batches = math.inf if self._lengths_lie else float(lengths.max())
         return _News(*scalars.tolist())
@@ -191,7 +192,7 @@ class LocalSteps:
     def _advance(self, tally: Tally, accumulation: int) -> None:
         """Takes the other pods to have done as much as this one, until `_true_up` knows better."""
         learner, progress, left = self._learner, self._learner.state.progress, self._batches_left
-        scale = learner.workers / self._seat.workers
+        scale = self._seat.workers / len(self._seat.ranks)
         whole = replace(tally, count=scale * tally.count, samples=scale * tally.samples)
         if left < math.inf:
             taken = min(left, accumulation) * learner.workers

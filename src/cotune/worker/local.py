@@ -55,20 +55,6 @@ class Stepped:
         )
 
 
-class _PodPlan(Plan):
-    """One pod by itself, led by its head."""
-
-    def __init__(self, plan: Plan, rank: int) -> None:
-        self.pod_of, self.gateways_per_pod = plan.pod_of, 1
-        self.pods = {plan.pod_of[rank]: plan.pod(rank)}
-
-    def share(self, rank: int) -> None:
-        return None
-
-    def vote_parent(self, rank: int) -> int | None:
-        return self.pod(rank).parent(rank, 0)
-
-
 class LocalRounds:
     """Lasts one generation. It listens from the start, but connects only once it is needed."""
 
@@ -83,10 +69,11 @@ class LocalRounds:
 
     def join(self, start: Start, plan: Plan) -> None:
         rank = self._context.placement.rank
-        self._start, self._plan = replace(start, addresses=start.in_pod), _PodPlan(plan, rank)
-        self._ranks = plan.pod(rank).ranks
-        heads = self._plan.vote_parent(rank) is None
-        self._seat = PodSeat(len(self._ranks), heads, leads=plan.vote_parent(rank) is None)
+        self._start, self._ranks = replace(start, addresses=start.in_pod), plan.pod(rank).ranks
+        self._plan = Plan(plan.pod_of, self._context.gradient_bytes, self._ranks)
+        self._seat = PodSeat(
+            self._ranks, len(plan.ranks), rank == self._plan.lead, rank == plan.lead
+        )
 
     def close(self) -> None:
         self._pod.close()
@@ -110,7 +97,7 @@ class LocalRounds:
     async def _cross(self, sending: Sending, digest: int) -> Settled:
         contribution = sending.contribution
         if sending.bits is not None:
-            self._rounds.begin(sending.bits)
+            self._rounds.begin(sending.bits, sending.alike)
             return await self._rounds.settle(contribution, digest)
         verdict = None
         while verdict is None:
@@ -127,7 +114,7 @@ class LocalRounds:
         ticket = struct.pack("<2q", step, configuration.version)
         mark = xxhash.xxh3_64_intdigest(ticket, self._own_digest)
         while True:
-            pod.begin(FULL_BITS)
+            pod.begin(configuration.setting.gradient_bits if len(self._ranks) > 1 else FULL_BITS)
             contribution = await self._context.trainer.accumulate(step, configuration, pod.ready)
             contributed = self._clock()
             verdict, _ = await pod.settle(contribution, mark)

@@ -53,6 +53,8 @@ class Applied(Struct, frozen=True):
 class PodSeat(Struct, frozen=True):
     """A worker's place for local steps."""
 
+    ranks: tuple[int, ...]
+    # In all pods together.
     workers: int
     # It speaks for its pod; and for the job.
     heads: bool
@@ -67,6 +69,8 @@ class Sending(Struct, frozen=True):
     bits: float | None
     # Whether this pod takes a step meanwhile.
     stepping: bool
+    # All workers of a pod hold the same `gradient`.
+    alike: bool = False
 
 
 class Trainer(Buffers, Protocol):

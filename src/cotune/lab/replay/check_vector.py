@@ -1,6 +1,7 @@
 """The short vector that a replay worker sends in place of a gradient."""
 
 import hashlib
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -24,12 +25,14 @@ class CheckVectors:
     """
 
     def __init__(self, job: str, rank: int, workers: int) -> None:
-        by_rank = _small_integers(job, workers)
-        self._own = by_rank[rank].copy()
-        self._total: Floats = by_rank.sum(axis=0)
-        self._workers = workers
+        self._by_rank = _small_integers(job, workers)
+        self._own = self._by_rank[rank]
 
-    def own_and_sum(self, step: int, configuration: Configuration) -> tuple[Floats, Floats]:
+    def own_and_sum(
+        self, step: int, configuration: Configuration, ranks: Sequence[int] = ()
+    ) -> tuple[Floats, Floats]:
+        """The sum is over `ranks`, by default all."""
         name = f"{configuration.job}/{step}/{configuration.version}/{configuration.setting}"
         of_round = _small_integers(name, 1)[0]
-        return self._own + of_round, self._total + self._workers * of_round
+        summed = self._by_rank[list(ranks)] if ranks else self._by_rank
+        return self._own + of_round, summed.sum(axis=0) + len(summed) * of_round

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
@@ -19,7 +20,7 @@ from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import Replay
-from cotune.worker.trainer import Applied, Commit, Contribution
+from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
 
 FORMAT = 1
 _MOST_SHARDS = 8
@@ -51,6 +52,7 @@ class ReplayTrainer:
         """Only rank 0 calls `record`. `restarted` says that this process replaces a lost one."""
         self.gradient: Floats = np.zeros(LENGTH, np.float32)
         self.result: Floats = np.zeros(LENGTH, np.float32)
+        self.in_pod: Buffers = Arrays(SHAPES, self.gradient.copy(), self.result.copy())
         self.shards = min(job.workers, _MOST_SHARDS)
         self._job = job
         self._rank = rank
@@ -61,14 +63,18 @@ class ReplayTrainer:
         self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
         self._digest = 0
         self._round: tuple[int, Setting, Floats]
+        self._seat: PodSeat
         self._last_failure: tuple[Setting, Failure | None] | None = None
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
         started = time.monotonic()
-        self.gradient[:], right_sum = self._vectors.own_and_sum(step, configuration)
-        self._round = step, configuration.setting, right_sum
+        if configuration.setting.local_steps > 1:
+            own, self._pod_sum = self._vectors.own_and_sum(step, configuration, self._seat.ranks)
+            self.in_pod.gradient[:] = own
+        else:
+            self._begin_round(step, configuration)
         ends = started + self._compute_time(configuration.setting.accumulation)
         if overlap_s := self._job.overlap * self._job.compute:
             await _sleep_until(ends - overlap_s)
@@ -88,6 +94,21 @@ class ReplayTrainer:
         self._record_truth(step, setting)
         return Applied(self._replay.signals(), self._digest, reached, reached)
 
+    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
+        """A recording knows nothing of pods, so they are never apart."""
+        self._begin_round(step, configuration)
+        self._seat, self._steps_left = seat, configuration.setting.local_steps
+        contribution = Contribution(np.ones(1, np.float32), True, 0.0)
+        return Sending(contribution, configuration.setting.bits, stepping=True)
+
+    async def apply_in_pod(self, commit: Commit) -> int | None:
+        if not np.array_equal(self.in_pod.result, self._pod_sum):
+            raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in its pod")
+        self._steps_left -= 1
+        return None if self._steps_left else xxhash.xxh3_64_intdigest(self.in_pod.result.data)
+
+    merge = apply
+
     async def snapshot(self, shard: int) -> bytes:
         size = self._job.checkpoint_bytes // self.shards
         ballast = np.random.default_rng([self._digest, shard]).bytes(size)
@@ -106,6 +127,10 @@ class ReplayTrainer:
             self._replay.cursor, self._digest = saved.cursor, saved.digest
         await _sleep_until(ends)
         return self._digest
+
+    def _begin_round(self, step: int, configuration: Configuration) -> None:
+        self.gradient[:], right_sum = self._vectors.own_and_sum(step, configuration)
+        self._round = step, configuration.setting, right_sum
 
     def _compute_time(self, accumulation: int) -> float:
         deviation = self._job.compute_jitter * math.sqrt(accumulation)

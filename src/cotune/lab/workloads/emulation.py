@@ -111,7 +111,8 @@ class EmulatedPod:
 
     def send(self, setting: Setting) -> Sending:
         with self.turn():
-            return self.local.send(setting, PodSeat(1, heads=True, leads=self.learner.rank == 0))
+            rank, workers = self.learner.rank, self.learner.workers
+            return self.local.send(setting, PodSeat((rank,), workers, heads=True, leads=not rank))
 
     def step_alone(self, setting: Setting) -> StepResult:
         learner = self.learner
