@@ -146,9 +146,11 @@ def test_where_gradients_do_not_depend_on_the_weights_nothing_is_lost_or_counted
 
 def test_a_bad_batch_costs_its_pod_one_step_and_leaves_the_schedule_in_step(runs):
     ranks = runs["schedule"]
-    skipped = [[r.step for r in each.results if not r.applied] for each in ranks]
-    assert skipped == [[], [], [6], [6], []]
-    assert ranks[2].results[5].non_finite_ranks == (3,)
+    blamed = [
+        {r.step: r.non_finite_ranks for r in it.results if r.non_finite_ranks} for it in ranks
+    ]
+    assert blamed == [{}, {}, {6: (3,)}, {6: (3,)}, {}]
+    assert all(r.applied and math.isfinite(r.loss) for each in ranks for r in each.results)
     assert len(ranks[0].results) == 14 and np.isfinite(ranks[0].weights).all()
     assert len({tuple(result.lr for result in each.results[6:]) for each in ranks}) == 1
 

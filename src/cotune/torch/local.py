@@ -73,7 +73,7 @@ class LocalSteps:
         self._lengths_lie = self._spoiled = False
         self._unsent = _News()
         self._signals: list[Signals] = []
-        self._bits = FULL_BITS
+        self._bits, self._loss = FULL_BITS, math.nan
         self._learner.resting = False
 
     @property
@@ -114,14 +114,18 @@ class LocalSteps:
         return Sending(contribution, bits, self.stepping, alike=True)
 
     def apply(self, commit: Commit, setting: Setting) -> StepResult:
-        """`commit` is the pod's. A step that it skips still counts, as the others take theirs."""
+        """`commit` is the pod's. A step that it must skip counts, as the others take theirs.
+
+        The script sees it as applied too, or whatever it counts would differ from pod to pod.
+        """
         learner, progress = self._learner, self._learner.state.progress
         tally = Tally.unpack(commit.tally, setting.gradient_bits)
         result = learner.update(commit, tally, setting, len(self._seat.ranks))
         self._signals.append(signals := learner.signals(result, tally))
         self._note(tally, result, signals)
-        if not (learner.resting or progress.finished):
-            self._advance(tally, setting.accumulation)
+        self._loss = result.loss if result.applied else self._loss
+        if not (learner.resting or progress.finished) and self._advance(tally, setting):
+            result = replace(result, outcome="applied", loss=self._loss)
         # Empty steps keep this pod's script abreast of those that have yet to hear of the stop.
         learner.resting |= bool(tally.stop)
         progress.finished |= learner.goal.met(progress)
@@ -189,10 +193,10 @@ class LocalSteps:
         elif tally.count and (signals.loss is None or math.isnan(signals.loss)):
             news.spoiled += 1
 
-    def _advance(self, tally: Tally, accumulation: int) -> None:
+    def _advance(self, tally: Tally, setting: Setting) -> bool:
         """Takes the other pods to have done as much as this one, until `_true_up` knows better."""
         learner, progress, left = self._learner, self._learner.state.progress, self._batches_left
-        scale = self._seat.workers / len(self._seat.ranks)
+        scale, accumulation = self._seat.workers / len(self._seat.ranks), setting.accumulation
         whole = replace(tally, count=scale * tally.count, samples=scale * tally.samples)
         if left < math.inf:
             taken = min(left, accumulation) * learner.workers
@@ -202,6 +206,7 @@ class LocalSteps:
         if whole.micro_batches:
             learner.updater.count(progress, whole, accumulation)
         progress.pass_data(learner.batches.span(accumulation), epoch_ends=False)
+        return bool(whole.micro_batches)
 
     def _true_up(self, news: _News) -> None:
         state = self._learner.state
