@@ -9,6 +9,7 @@ from pathlib import Path
 
 import xxhash
 
+from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards
@@ -53,7 +54,7 @@ class Launch:
 
     @property
     def disabled(self) -> bool:
-        return self.environment.get("COTUNE_DISABLE", "").lower() not in ("", "0", "false", "no")
+        return is_disabled(self.environment)
 
     @property
     def rendezvous(self) -> str:
@@ -66,8 +67,8 @@ class Launch:
 
     def placement(self, checkpoint_every: float) -> Placement | None:
         """None if the job has no ticket, or is switched off."""
-        path = self.path("COTUNE_TICKET")
-        if path is None or self.disabled:
+        path = ticket_path(self.environment)
+        if path is None:
             return None
         ticket = read_ticket(path)
         port, *spare_ports = self._lead_ports(ticket)

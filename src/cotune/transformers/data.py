@@ -1,0 +1,54 @@
+"""Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
+
+from collections.abc import Iterable, Iterator
+from itertools import cycle, islice
+from typing import Any
+
+from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher
+from torch.utils.data import BatchSampler, DataLoader, Sampler
+
+_KEPT = (
+    "num_workers",
+    "collate_fn",
+    "pin_memory",
+    "timeout",
+    "worker_init_fn",
+    "multiprocessing_context",
+    "generator",
+    "prefetch_factor",
+    "persistent_workers",
+)
+
+
+def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
+    """The loader, and whether it holds only this worker's part."""
+    loader = getattr(prepared, "base_dataloader", prepared)
+    shard = getattr(loader, "batch_sampler", None)
+    if not isinstance(shard, BatchSamplerShard):
+        return loader, not isinstance(prepared, DataLoaderDispatcher)
+    batches = shard.batch_sampler
+    if type(batches) is BatchSampler and (shard.even_batches or batches.drop_last):
+        samples = _Evened(
+            batches.sampler, batches.batch_size * shard.num_processes, batches.drop_last
+        )
+        batches = BatchSampler(samples, batches.batch_size, drop_last=False)
+    options = {name: getattr(loader, name) for name in _KEPT}
+    return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
+
+
+class _Evened(Sampler[int]):
+    """Cut short, or filled from its own start, so that each worker has as many whole batches."""
+
+    def __init__(self, sampler: Any, multiple: int, drops: bool) -> None:
+        self.sampler, self._multiple, self._drops = sampler, multiple, drops
+
+    def __len__(self) -> int:
+        size = len(self.sampler)
+        return size - size % self._multiple if self._drops else size + -size % self._multiple
+
+    def __iter__(self) -> Iterator[int]:
+        return islice(cycle(self.sampler), len(self))
+
+    def set_epoch(self, epoch: int) -> None:
+        if hasattr(self.sampler, "set_epoch"):
+            self.sampler.set_epoch(epoch)

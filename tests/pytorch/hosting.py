@@ -1,0 +1,93 @@
+"""Runs a trainer's cases one after another, on two workers that share a process group."""
+
+import os
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from unittest.mock import patch
+
+import torch
+
+from cotune.history.events import CheckpointAcknowledged
+from cotune.history.files import read_history
+from cotune.torch.plain import Alone
+from cotune.torch.stepper import Stepper
+from tests.pytorch.launching import Launcher, agreed_port
+
+
+class Crash(Exception):
+    pass
+
+
+def launch(folder, cluster_folder, issue_ticket, jobs, work):
+    """`work(folder)` may use a ticket for each of `jobs`; by default the job is switched off."""
+    folder.mkdir()
+    for job in jobs:
+        issue_ticket(job, folder / f"{job}.ticket")
+    launcher = Launcher(folder, "ddp")
+    launcher.environment |= {"COTUNE_CLUSTER": cluster_folder, "LOCAL_WORLD_SIZE": 2}
+    return launcher.run(_as_torchrun, work, folder)
+
+
+def _as_torchrun(work, folder):
+    os.environ |= {
+        "LOCAL_RANK": os.environ["RANK"],
+        "TORCHELASTIC_RUN_ID": "test",
+        "GROUP_RANK": "0",
+    }
+    return work(folder)
+
+
+@contextmanager
+def on_cluster(folder, job):
+    variables = {"COTUNE_TICKET": str(folder / f"{job}.ticket"), "COTUNE_PORT": agreed_port()}
+    variables |= {"COTUNE_DISABLE": "0", "COTUNE_HISTORY": str(folder / f"{job}.history")}
+    with patch.dict(os.environ, variables):
+        yield
+
+
+def cotune(*arguments):
+    if torch.distributed.get_rank() == 0:
+        subprocess.run([sys.executable, "-m", "cotune", *map(str, arguments)], check=True)
+    torch.distributed.barrier()
+
+
+def crash_once_saved(step):
+    """On both workers. It dawdles, as a snapshot is published only after some more steps."""
+    history = read_history(Path(os.environ["COTUNE_HISTORY"]))
+    saved = torch.tensor(int(any(isinstance(e, CheckpointAcknowledged) for e in history)))
+    torch.distributed.all_reduce(saved)
+    if saved:
+        raise Crash
+    time.sleep(0.01 * step)
+
+
+@contextmanager
+def aborting(saves_before, aborts):
+    """One worker, whose step `aborts` is aborted once, as when another worker is replaced."""
+
+    class Aborting(Alone):
+        saved, goes_back, has_aborted = None, False, False
+
+        def next_step(self):
+            if self.goes_back:
+                self._learner.restore(self.saved)
+                self.goes_back = False
+            elif self._learner.state.progress.step + 1 == saves_before:
+                self.saved = self._learner.state.pack()
+            return super().next_step()
+
+        def commit(self, contribution, setting):
+            if self._learner.state.progress.step + 1 == aborts and not self.has_aborted:
+                self.goes_back = self.has_aborted = True
+                return None
+            return super().commit(contribution, setting)
+
+    def engine(job, stack):
+        stack.enter_context(job._learner.gradients.collected_during_backward())
+        return Aborting(job._learner, job._spec.default)
+
+    with patch.object(Stepper, "_engine", engine):
+        yield

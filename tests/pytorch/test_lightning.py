@@ -1,0 +1,232 @@
+"""`cotune.lightning.Trainer` beside the stock one."""
+
+import os
+import time
+from collections import Counter
+from contextlib import suppress
+from unittest.mock import patch
+
+import lightning.pytorch as pl
+import numpy as np
+import pytest
+import torch
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning.pytorch.loggers import Logger
+from torch.nn.functional import cross_entropy
+from torch.optim import lr_scheduler
+
+from cotune.core.errors import InputError
+from cotune.lightning import Trainer
+from tests.pytorch import hosting
+from tests.pytorch.hosting import Crash, on_cluster
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import classifier, points, weights
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+CASES = {
+    "steps": {"gradient_clip_val": 0.5, "val_check_interval": 4},
+    "epochs": {"gradient_clip_val": 0.05, "gradient_clip_algorithm": "value"},
+    "plateau": {"max_epochs": 4, "limit_train_batches": 6},
+    "bf16": {"precision": "bf16-mixed", "max_steps": 9},
+    "early": {"max_epochs": 9},
+}
+LONG = {"max_epochs": 10}
+
+
+class Module(pl.LightningModule):
+    def __init__(self, case):
+        super().__init__()
+        self.net, self.case = classifier(dropout=0.2), case
+
+    def training_step(self, batch, batch_idx):
+        loss = cross_entropy(self.net(batch[0]), batch[1])
+        self.log("loss", loss, on_epoch=True)
+        return loss
+
+    def validation_step(self, batch, batch_idx):
+        self.log("held_out", cross_entropy(self.net(batch[0]), batch[1]), sync_dist=True)
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD(self.parameters(), lr=0.1, momentum=0.9)
+        if self.case == "epochs":
+            return [optimizer], [lr_scheduler.ExponentialLR(optimizer, 0.5)]
+        if self.case == "plateau":
+            plateau = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0, threshold=0.9)
+            return [optimizer], [{"scheduler": plateau, "monitor": "held_out"}]
+        cycle = lr_scheduler.OneCycleLR(optimizer, 0.2, self.trainer.estimated_stepping_batches)
+        return [optimizer], [{"scheduler": cycle, "interval": "step"}]
+
+
+class Listener(pl.Callback):
+    def __init__(self, after_batch):
+        self.heard, self.after_batch = Counter(), after_batch
+        events = "train_epoch_start train_epoch_end train_batch_start before_backward "
+        events += "after_backward before_optimizer_step before_zero_grad validation_end train_end"
+        for event in events.split():
+            setattr(self, f"on_{event}", lambda *_, event=event, **__: self.heard.update([event]))
+
+    def on_train_batch_end(self, trainer, *_):
+        self.after_batch(trainer.global_step)
+
+
+class Notes(Logger):
+    name, version = "notes", 0
+
+    def __init__(self):
+        super().__init__()
+        self.rows = []
+
+    def log_metrics(self, metrics, step):
+        self.rows.append({**metrics, "step": step})
+
+    def log_hyperparams(self, params):
+        pass
+
+
+def fit(output, case="steps", stock=False, after_batch=int, cotune=None, resume=None, **options):
+    pl.seed_everything(0, verbose=False)
+    module, listener = options.pop("kind", Module)(case), Listener(after_batch)
+    saving = ModelCheckpoint(output, "{step}", every_n_train_steps=5, save_top_k=-1)
+    stopping = [EarlyStopping("held_out", min_delta=9, patience=2)] * (case == "early")
+    workers = int(os.environ.get("WORLD_SIZE", 1))
+    settings = {"accelerator": "cpu", "devices": workers, "max_epochs": 2, "logger": Notes()}
+    settings |= {"accumulate_grad_batches": 2, "log_every_n_steps": 5}
+    settings |= {"callbacks": [listener, saving, *stopping], "enable_model_summary": False}
+    settings |= {} if stock else {"cotune": cotune or {"pin": (32, 2)}}
+    trainer = (pl.Trainer if stock else Trainer)(**settings | CASES[case] | options)
+    trainer.fit(module, points(96, shuffle=True), points(16), ckpt_path=resume)
+    return {
+        "weights": weights(module),
+        "heard": listener.heard,
+        "logs": trainer.logger.rows,
+        "place": (trainer.global_step, trainer.current_epoch),
+        "saved": sorted(int(path.stem[5:].partition("-")[0]) for path in output.glob("*.ckpt")),
+        "outcome": getattr(trainer, "job", None) and trainer.job.outcome,
+    }
+
+
+def everything(folder):
+    runs = {}
+    for case in CASES:
+        runs[f"stock {case}"] = fit(folder / f"stock-{case}", case, stock=True)
+        with on_cluster(folder, f"pl-{case}"):
+            runs[case] = fit(folder / case, case)
+
+    with patch.object(torch.nn.Dropout, "forward", lambda _, inputs: inputs):
+        # Lightning's checkpoints hold no random state.
+        runs["unbroken"] = fit(folder / "unbroken", stock=True)
+        with on_cluster(folder, "pl-resumed"):
+            runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
+
+    runs["stock"] = fit(folder / "stock", stock=True, **LONG)
+    often = {"pin": (32, 2), "checkpoint_every": 0.1}
+    with on_cluster(folder, "pl-restarted"), suppress(Crash):
+        fit(folder / "restarted", after_batch=hosting.crash_once_saved, cotune=often, **LONG)
+    with on_cluster(folder, "pl-restarted"):
+        runs["restarted"] = fit(folder / "restarted", cotune=often, **LONG)
+
+    def pin(step):
+        if step == 3:
+            hosting.cotune("pin", "pl-changed", "--accumulation", 4)
+        time.sleep(0.01)
+
+    with on_cluster(folder, "pl-changed"):
+        limits = {"min_bits": 32, "max_accumulation": 4}
+        runs["changed"] = fit(folder / "changed", after_batch=pin, cotune=limits, **LONG)
+    return runs
+
+
+def assert_alike(ours, stock, tolerance=1e-5):
+    np.testing.assert_allclose(ours["weights"], stock["weights"], atol=tolerance)
+    assert ours["place"] == stock["place"]
+
+
+def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
+    """One test, as the launch is dear and another test process would repeat it."""
+    jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
+    for case in CASES:
+        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
+    check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
+    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
+
+
+def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
+    for runs in ranks:
+        ours, stock = runs[case], runs[f"stock {case}"]
+        tolerance = 2e-3 if case == "bf16" else 1e-5
+        assert_alike(ours, stock, tolerance)
+        assert np.abs(ours["weights"] - weights(classifier())).max() > 10 * tolerance
+        assert (ours["outcome"], ours["heard"]) == ("finished", stock["heard"])
+        assert ours["logs"] == [pytest.approx(log, rel=10 * tolerance) for log in stock["logs"]]
+    assert ranks[0][case]["saved"] == ranks[0][f"stock {case}"]["saved"] != []
+    assert (ranks[0][case]["weights"] == ranks[1][case]["weights"]).all()
+
+
+def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
+    assert ranks[0]["resumed"]["heard"]["before_optimizer_step"] == 2
+    assert_alike(ranks[0]["resumed"], ranks[0]["unbroken"])
+
+
+def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):
+    assert 0 < ranks[0]["restarted"]["heard"]["before_optimizer_step"] < 60
+    assert_alike(ranks[0]["restarted"], ranks[0]["stock"], 1e-4)
+
+
+def check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks):
+    ours, stock = ranks[0]["changed"], ranks[0]["stock"]
+    assert ours["heard"]["before_optimizer_step"] < 60
+    assert ours["place"] == stock["place"] == (60, 10)
+    for event in ("train_batch_start", "train_epoch_end", "validation_end"):
+        assert ours["heard"][event] == stock["heard"][event]
+    for due in stock["saved"]:
+        assert any(due <= step < due + 2 for step in ours["saved"])
+    logged = [[log["step"] for log in run["logs"] if "loss_step" in log] for run in (ours, stock)]
+    assert logged[0] == logged[1]
+
+
+@pytest.fixture
+def ticket(tmp_path):
+    path = Launcher(tmp_path, "cotune").environment["COTUNE_TICKET"]
+    return patch.dict(os.environ, COTUNE_TICKET=str(path))
+
+
+def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
+    ours, stock = fit(tmp_path / "ours"), fit(tmp_path / "stock", stock=True)
+    assert ours["outcome"] is None
+    assert_alike(ours, stock, 0)
+
+
+def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path, ticket):
+    stock = fit(tmp_path / "stock", "early", stock=True)
+    with ticket, hosting.aborting(saves_before=20, aborts=27):
+        ours = fit(tmp_path / "ours", "early")
+    assert ours["heard"]["before_optimizer_step"] == stock["heard"]["before_optimizer_step"] + 7
+    assert_alike(ours, stock)
+
+
+class Manual(Module):
+    automatic_optimization = False
+
+
+class OwnUpdate(Module):
+    def optimizer_step(self, *arguments):
+        super().optimizer_step(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("deepspeed", {"strategy": "deepspeed"}),
+        ("fsdp", {"strategy": "fsdp"}),
+        ("manual optimization", {"kind": Manual, "accumulate_grad_batches": 1}),
+        ("optimizer_step", {"kind": OwnUpdate}),
+        ("reload_dataloaders", {"reload_dataloaders_every_n_epochs": 1}),
+        ("would ignore it", {"stock": True}),
+    ],
+)
+def test_what_cannot_work_is_refused_by_name(tmp_path, ticket, name, options):
+    with ticket, pytest.raises(InputError, match=name):
+        fit(tmp_path, "early", **options)

@@ -1,0 +1,266 @@
+"""`cotune.transformers.Trainer` beside the stock one."""
+
+import os
+import time
+from collections import Counter
+from contextlib import suppress
+from unittest.mock import patch
+
+import numpy as np
+import peft
+import pytest
+import safetensors.torch
+import torch
+import transformers
+
+from cotune.core.errors import InputError
+from cotune.transformers import Seq2SeqTrainer, Trainer
+from tests.pytorch import hosting
+from tests.pytorch.hosting import Crash, on_cluster
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import weights
+
+GPT2 = {"n_layer": 1, "n_head": 2, "n_embd": 16, "n_positions": 16, "vocab_size": 32}
+GPT2 |= {"bos_token_id": 0, "eos_token_id": 0, "pad_token_id": 0}
+ARGUMENTS = {
+    "use_cpu": True,
+    "disable_tqdm": True,
+    "per_device_train_batch_size": 3,
+    "gradient_accumulation_steps": 2,
+    "num_train_epochs": 2,
+    # Adam would hide a gradient of the wrong size.
+    "optim": "sgd",
+    "learning_rate": 0.3,
+    "warmup_steps": 2,
+    "max_grad_norm": 1.5,
+    "logging_steps": 3,
+    "eval_strategy": "steps",
+    "eval_steps": 3,
+    "save_steps": 3,
+}
+CASES = {
+    "tokens": {"include_num_input_tokens_seen": "non_padding"},
+    "lora": {"activation_checkpointing": True, "optim": "adamw_torch", "learning_rate": 0.01},
+    "bf16": {"bf16": True, "dataloader_drop_last": True, "num_train_epochs": 1.5},
+    "classes": {"eval_strategy": "epoch", "lr_scheduler_type": "reduce_lr_on_plateau"}
+    | {"lr_scheduler_kwargs": {"patience": 0, "threshold": 0.9}, "num_train_epochs": 3},
+    "seq2seq": {"predict_with_generate": True, "max_steps": 4},
+    "stream": {"max_steps": 5},
+    "early": {"load_best_model_at_end": True, "num_train_epochs": 5},
+}
+LONG = {"max_steps": 60, "eval_steps": 7, "save_steps": 7, "logging_steps": 7}
+
+
+def texts(count, classes=False):
+    draws = torch.Generator().manual_seed(count)
+    rows = []
+    for _ in range(count):
+        tokens = torch.randint(1, 32, (12,), generator=draws)
+        mask = torch.arange(12) < torch.randint(3, 12, (), generator=draws)
+        labels = tokens[0] % 2 if classes else tokens.masked_fill(~mask, -100)
+        rows.append({"input_ids": tokens * mask, "attention_mask": mask.long(), "labels": labels})
+    return rows
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return iter(texts(36))
+
+
+def model_for(case):
+    transformers.set_seed(0)
+    if case == "seq2seq":
+        sizes = {"d_model": 16, "d_kv": 8, "d_ff": 16, "num_layers": 1, "num_heads": 2}
+        config = transformers.T5Config(vocab_size=32, decoder_start_token_id=0, **sizes)
+        return transformers.T5ForConditionalGeneration(config)
+    if case == "classes":
+        return transformers.GPT2ForSequenceClassification(transformers.GPT2Config(**GPT2))
+    # A stream is opened in another way, so dropout draws other numbers.
+    still = {f"{part}_pdrop": 0.0 for part in ("resid", "embd", "attn") if case == "stream"}
+    model = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2, **still))
+    if case == "lora":
+        lora = peft.LoraConfig(task_type="CAUSAL_LM", fan_in_fan_out=True)
+        return peft.get_peft_model(model, lora)
+    return model
+
+
+class Listener(transformers.TrainerCallback):
+    def __init__(self, after_step):
+        self.heard, self.after_step = Counter(), after_step
+        events = "epoch_begin epoch_end step_begin substep_end optimizer_step evaluate save"
+        for event in events.split():
+            setattr(self, f"on_{event}", lambda *_, event=event, **__: self.heard.update([event]))
+
+    def on_step_end(self, args, state, control, **_):
+        self.heard["step_end"] += 1
+        self.after_step(state.global_step)
+
+
+def build(output, case="tokens", stock=False, after_step=int, cotune=None, **arguments):
+    kind, settings = transformers.Trainer if stock else Trainer, transformers.TrainingArguments
+    if case == "seq2seq":
+        kind = transformers.Seq2SeqTrainer if stock else Seq2SeqTrainer
+        settings = transformers.Seq2SeqTrainingArguments
+    listener = Listener(after_step)
+    trainer = kind(
+        model=model_for(case),
+        args=settings(str(output), **ARGUMENTS | CASES[case] | arguments),
+        train_dataset=Stream() if case == "stream" else texts(40, case == "classes"),
+        eval_dataset=texts(7, case == "classes"),
+        callbacks=[listener] + [transformers.EarlyStoppingCallback(2, 9.0)] * (case == "early"),
+        **{} if stock else {"cotune": cotune or {"pin": (32, 2)}},
+    )
+    return trainer, listener.heard
+
+
+def train(output, *case, resume=None, **options):
+    trainer, heard = build(output, *case, **options)
+    trainer.train(resume)
+    kept = "step", "epoch", "loss", "eval_loss", "learning_rate", "grad_norm"
+    logs = [{k: v for k, v in log.items() if k in kept} for log in trainer.state.log_history]
+    return {
+        "weights": weights(trainer.model),
+        "heard": heard,
+        "logs": logs,
+        "tokens": trainer.state.num_input_tokens_seen,
+        "saved": sorted(int(path.name.partition("-")[2]) for path in output.glob("checkpoint-*")),
+        "outcome": getattr(trainer, "job", None) and trainer.job.outcome,
+    }
+
+
+def beside_stock(folder):
+    runs = {}
+    for case in CASES:
+        runs[f"stock {case}"] = train(folder / f"stock-{case}", case, stock=True)
+        with on_cluster(folder, f"hf-{case}"):
+            runs[case] = train(folder / case, case)
+    with on_cluster(folder, "hf-resumed"):
+        runs["resumed"] = train(folder / "resumed", resume=folder / "stock-tokens/checkpoint-6")
+    return runs
+
+
+def through_changes(folder):
+    runs = {"stock": train(folder / "stock", stock=True, **LONG)}
+    often = {"pin": (32, 2), "checkpoint_every": 0.1}
+    with on_cluster(folder, "hf-restarted"), suppress(Crash):
+        train(folder / "restarted", after_step=hosting.crash_once_saved, cotune=often, **LONG)
+    with on_cluster(folder, "hf-restarted"):
+        runs["restarted"] = train(folder / "restarted", cotune=often, **LONG)
+
+    def pin(step):
+        if step == 3:
+            hosting.cotune("pin", "hf-changed", "--accumulation", 8)
+        time.sleep(0.02)
+
+    with on_cluster(folder, "hf-changed"):
+        limits = {"min_bits": 32, "max_accumulation": 8}
+        runs["changed"] = train(folder / "changed", after_step=pin, cotune=limits, **LONG)
+    return runs
+
+
+def everything(folder):
+    return beside_stock(folder) | through_changes(folder)
+
+
+def assert_alike(ours, stock, tolerance=1e-5):
+    np.testing.assert_allclose(ours["weights"], stock["weights"], atol=tolerance)
+    assert ours["tokens"] == stock["tokens"]
+
+
+def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
+    """One test, as the launch is dear and another test process would repeat it."""
+    jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
+    for case in CASES:
+        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
+    check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
+    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
+    for case in ("tokens", "lora"):
+        check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case)
+    check_an_export_resumes_with_the_cluster_switched_off(ranks, tmp_path)
+
+
+def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
+    for runs in ranks:
+        ours, stock = runs[case], runs[f"stock {case}"]
+        tolerance = 2e-3 if case == "bf16" else 1e-5
+        assert_alike(ours, stock, tolerance)
+        assert np.abs(ours["weights"] - weights(model_for(case))).max() > 10 * tolerance
+        assert (ours["outcome"], ours["heard"]) == ("finished", stock["heard"])
+        assert ours["logs"] == [pytest.approx(log, rel=10 * tolerance) for log in stock["logs"]]
+    assert ranks[0][case]["saved"] == ranks[0][f"stock {case}"]["saved"] != []
+    assert (ranks[0][case]["weights"] == ranks[1][case]["weights"]).all()
+
+
+def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
+    assert ranks[0]["resumed"]["heard"]["step_end"] == 2
+    assert_alike(ranks[0]["resumed"], ranks[0]["stock tokens"])
+
+
+def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):
+    ours, stock = ranks[0]["restarted"], ranks[0]["stock"]
+    assert 0 < ours["heard"]["step_end"] < 60
+    assert_alike(ours, stock, 1e-4)
+    assert [log["step"] for log in ours["logs"]] == [log["step"] for log in stock["logs"]]
+
+
+def check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks):
+    ours, stock = ranks[0]["changed"], ranks[0]["stock"]
+    assert ours["heard"]["optimizer_step"] < 60 == ours["heard"]["step_end"]
+    for event in ("step_begin", "epoch_begin", "epoch_end"):
+        assert ours["heard"][event] == stock["heard"][event]
+    for due in stock["saved"]:
+        assert any(due <= step < due + 4 for step in ours["saved"])
+        assert any(due <= log["step"] < due + 4 for log in ours["logs"] if "eval_loss" in log)
+    assert ours["tokens"] == stock["tokens"]
+
+
+def check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case):
+    cotune("export", f"hf-{case}", tmp_path / case)
+    model = model_for(case)
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / case / "model.safetensors"))
+    assert (weights(model) == ranks[0][case]["weights"]).all()
+
+
+def check_an_export_resumes_with_the_cluster_switched_off(ranks, tmp_path):
+    launcher = Launcher(tmp_path, "ddp")
+    launcher.environment["COTUNE_RESUME"] = tmp_path / "lora"
+    ours, _ = launcher.run(train, tmp_path, "lora")
+    assert ours["heard"]["step_end"] == 0
+    assert (ours["weights"] == ranks[0]["lora"]["weights"]).all()
+
+
+@pytest.fixture
+def ticket(tmp_path):
+    path = Launcher(tmp_path, "cotune").environment["COTUNE_TICKET"]
+    return patch.dict(os.environ, COTUNE_TICKET=str(path))
+
+
+def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
+    ours, stock = train(tmp_path / "ours"), train(tmp_path / "stock", stock=True)
+    assert ours["outcome"] is None
+    assert_alike(ours, stock, 0)
+
+
+def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path, ticket):
+    stock = train(tmp_path / "stock", "early", stock=True)
+    with ticket, hosting.aborting(saves_before=5, aborts=9):
+        ours = train(tmp_path / "ours", "early")
+    assert ours["heard"]["step_end"] == stock["heard"]["step_end"] + 4
+    assert_alike(ours, stock)
+    assert [log["step"] for log in ours["logs"]] == [log["step"] for log in stock["logs"]]
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("FSDP", {"fsdp": True}),
+        ("auto_find_batch_size", {"auto_find_batch_size": True}),
+        ("split_batches", {"accelerator_config": {"split_batches": True}}),
+        ("would ignore it", {"stock": True}),
+    ],
+)
+def test_what_cannot_work_is_refused_by_name(tmp_path, ticket, name, options):
+    with ticket, pytest.raises(InputError, match=name):
+        train(tmp_path, **options)
