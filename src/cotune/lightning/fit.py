@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any
 from unittest.mock import patch
 
@@ -161,7 +162,7 @@ class _Batches:
         return int(self._length)
 
     def __iter__(self) -> Iterator[Any]:
-        return (batch for batch, _, _ in self.combined)
+        return islice((batch for batch, _, _ in self.combined), sized_len(self))
 
     def set_epoch(self, epoch: int) -> None:
         for loader in self.combined.flattened:
