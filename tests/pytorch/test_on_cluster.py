@@ -1,5 +1,6 @@
 """Real training on a real cluster: restarts, switches, long pauses and exports."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -13,10 +14,16 @@ import safetensors.torch
 import torch
 from torch.utils.data import DataLoader
 
+from cotune.cluster import find_cluster
+from cotune.cluster.jobs import operator
+from cotune.controller.requests import FindCheckpoint
+from cotune.core.entries import Manifest
 from cotune.core.tickets import read_ticket
 from cotune.history.check import check
 from cotune.history.events import RoundAborted, StepMeasured
 from cotune.history.files import read_history
+from cotune.storage.checkpoints.failures import StoreError
+from cotune.storage.checkpoints.store import Store
 from cotune.torch import Job
 from tests.pytorch import restarting
 from tests.pytorch.launching import Launcher
@@ -35,7 +42,7 @@ def resume_export(folder):
     return list(job.steps()), weights(model)
 
 
-def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, tmp_path):
+def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, cluster_folder, tmp_path):
     variables = launcher(cotune, tmp_path, "restarted").environment
     environment = {name: str(value) for name, value in variables.items() if "COTUNE" in name}
     torchrun = [sys.executable, "-m", "torch.distributed.run", "--max-restarts=1"]
@@ -58,6 +65,19 @@ def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, tmp_path):
     assert (exported == first["weights"]).all()
     model.load_state_dict(safetensors.torch.load_file(tmp_path / "export" / "model.safetensors"))
     assert (weights(model) == exported).all()
+
+    store = Store(find_cluster(cluster_folder).store_access("restarted"), patience=0)
+    [shard, *_] = asyncio.run(
+        operator(find_cluster(cluster_folder)).ask(FindCheckpoint("restarted"), Manifest)
+    ).shards
+    assert asyncio.run(store.get(shard))
+    cotune("delete", "restarted")
+    with pytest.raises(StoreError):
+        for _ in range(300):
+            asyncio.run(store.get(shard))
+            time.sleep(0.1)
+    with pytest.raises(subprocess.CalledProcessError):
+        cotune("export", "restarted", tmp_path / "gone")
 
 
 SAMPLES = 200

@@ -96,6 +96,16 @@ def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -
 
 
 @app.command()
+def delete(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Delete an ended job's checkpoints and records, for good. Export first."""
+    from cotune.controller.core.work import Delete
+
+    _save(folder, Delete(job))
+    words = f"Deleted {job}. The store frees its checkpoints in the background."
+    _tell({"job": job, "deleted": True}, words, json)
+
+
+@app.command()
 def freeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop all tuning, and end any trial. Pins, restarts and checkpoints go on."""
     from cotune.controller.core.work import Freeze

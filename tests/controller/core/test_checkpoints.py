@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core import records, retention
-from cotune.controller.core.work import Cancel, Collect, Seed
+from cotune.controller.core.work import Cancel, Collect, Delete, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
@@ -171,3 +171,50 @@ def test_a_forgotten_jobs_objects_are_deleted_and_its_name_never_starts_afresh()
     assert (again.configuration, again.stopped) == (None, "refused")
     world.start("newest")
     assert collections_by_a_new_leader() == []
+
+
+def keys_of(world, name):
+    prefixes = records.job_prefix(name), records.entry_prefix(name), records.archive_key(name)
+    return [key for key in world.ledger if key.startswith(prefixes)]
+
+
+def test_a_deleted_job_leaves_the_ledger_before_its_objects_go_and_its_name_is_refused(world):
+    job, other = world.start(), world.start("other")
+    job.checkpoint()
+    with pytest.raises(InputError, match="cancel it first"):
+        world.command(Delete("job"))
+    job.finish()
+    world.settle()
+    world.kill(job)
+    world.collected.clear()
+
+    other.finish()
+    world.deliver_reports()  # A write is in flight.
+    world.command(Delete("job"))
+    world.tick()
+    assert keys_of(world, "job") and not world.collected
+    world.settle()
+    assert not keys_of(world, "job") and keys_of(world, "other")
+    assert Collect("job", ()) in world.collected
+
+    world.elect()
+    world.command(Delete("job"))
+    with pytest.raises(InputError, match="no job named 'jib'"):
+        world.command(Delete("jib"))
+    world.controller.emptied("job")
+    again = world.submit("job")
+    world.settle()
+    assert (again.configuration, again.stopped) == (None, "refused")
+
+
+def test_a_lead_that_slept_through_the_deletion_cannot_bring_its_checkpoint_back(world):
+    job = world.start()
+    job.checkpoint()
+    world.kill(job)
+    world.command(Cancel("job"))
+    world.settle()
+    world.command(Delete("job"))
+    world.settle()
+    [send] = world.controller.report(world.now, "job", job.last_report)
+    assert "deleted" in send.update.refusal.text
+    assert not world.controller.jobs["job"].behind

@@ -56,7 +56,8 @@ class Batch:
 
     def forget(self, job: str) -> None:
         self.put.pop(records.archive_key(job), None)
-        self.delete.append(records.archive_key(job))
+        keys = records.archive_key(job), records.job_prefix(job), records.entry_prefix(job)
+        self.delete += (key for key in keys if key not in self.delete)
         self.collections[job] = Collect(job, ())
 
     def _put(self, key: str, value: object) -> None:

@@ -37,6 +37,17 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
             job.pin(setting)
 
 
+def require_at_rest(job: Job, is_owing: bool) -> None:
+    """Nothing may use the job's checkpoints, or be about to write its record."""
+    if job.behind:
+        raise _lost_entries(job)
+    if job.live or job.request:
+        advice = "it has yet to stop" if job.cancelled else "cancel it first"
+        raise InputError(f"job {job.name!r} has not ended: {advice}")
+    if is_owing or job.saved is not job.latest:
+        raise InputError(f"job {job.name!r} is being saved; try again")
+
+
 def unknown_job(name: str, known: Iterable[str]) -> InputError:
     hint = "".join(f"; did you mean {near!r}?" for near in get_close_matches(name, known, n=1))
     return InputError(f"there is no job named {name!r}{hint}")
@@ -49,9 +60,13 @@ def _require_unused(job: Job) -> None:
         raise InputError(f"the name {job.name!r} belongs to a cancelled job")
 
 
+def _lost_entries(job: Job) -> InputError:
+    return InputError(f"the ledger has lost entries of job {job.name!r}; see `cotune adopt`")
+
+
 def _require_live(job: Job) -> None:
     if job.behind:
-        raise InputError(f"the ledger has lost entries of job {job.name!r}; see `cotune adopt`")
+        raise _lost_entries(job)
     if job.latest.entry is None:
         raise InputError(f"no job named {job.name!r} has started")
     # A launcher may be about to start a failed job again.

@@ -11,14 +11,24 @@ from cotune.controller.core import records
 from cotune.controller.core.admission import MAX_LIVE_JOBS, spec_fault
 from cotune.controller.core.author import Author, switches
 from cotune.controller.core.batch import Batch
-from cotune.controller.core.commands import apply_command, unknown_job
+from cotune.controller.core.commands import apply_command, require_at_rest, unknown_job
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.controller.core.shelf import load_jobs
 from cotune.controller.core.tuner import Tuner
-from cotune.controller.core.work import Collect, Command, Done, Freeze, Seed, Send, StepDown, Work
+from cotune.controller.core.work import (
+    Collect,
+    Command,
+    Delete,
+    Done,
+    Freeze,
+    Seed,
+    Send,
+    StepDown,
+    Work,
+)
 from cotune.controller.core.writer import Writer
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
@@ -145,6 +155,10 @@ class Controller:
             self.tuner.frozen = command.frozen
             self._fleet_commands.append(command_id)
             return self._write(now)
+        if isinstance(command, Delete):
+            self._delete(now, command.job)
+            self._fleet_commands.append(command_id)
+            return self._write(now)
         if not self.find(now, command.job) and not isinstance(command, Seed):
             raise unknown_job(command.job, self.jobs)
         if command.job in self._retention.uncollected:
@@ -165,6 +179,17 @@ class Controller:
         self._writer.saved(now)
         return self._announce(now) + self._write(now)
 
+    def _delete(self, now: float, name: str) -> None:
+        job = self.find(now, name)
+        # A repeat is harmless, and follows a failover that hid the first one's success.
+        if self._retention.refusal(job or self._blank(now, name)):
+            return
+        if job is None:
+            raise unknown_job(name, self.jobs)
+        require_at_rest(job, job in self._owing)
+        del self.jobs[name]
+        self._retention.forget(name)
+
     def _blank(self, now: float, name: str) -> Job:
         return Job(name, JobRecord(), now, self.fleet.control_interval)
 
@@ -175,6 +200,8 @@ class Controller:
     def _hear_witness(self, job: Job, report: Report) -> list[Work]:
         """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
         job.lost_touch()
+        if why := self._retention.refusal(job):  # Its entry would name a deleted checkpoint.
+            return [Send(job.name, job.update(refusal=Reason("refused", why)))]
         spec = report.spec
         usable = spec and not spec_fault(job.name, spec, self.links.specs)
         job.testimony.hear(report.witnessed, report.entry, spec if usable else None)
@@ -208,6 +235,7 @@ class Controller:
             self._stage(now, job, batch)
         if any(not job.live for job in batch.jobs):
             self._retention.expire(self.jobs, self._owing, batch)
+        self._retention.stage_forgotten(batch)
         periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
         if periodic or self.tuner.has_lesson or self._fleet_commands or batch.collections:
             batch.put_fleet(self._retention.noted_in(self.tuner.fleet_record()))

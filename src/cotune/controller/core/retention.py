@@ -1,7 +1,7 @@
 """What is kept of jobs that have ended.
 
-The latest stay whole. An older one is archived: one record, with its last checkpoint. Only if the
-operator has set `ended_jobs_kept` is any forgotten, and that checkpoint deleted.
+The latest stay whole. An older one is archived: one record, with its last checkpoint. Only at the
+operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted.
 """
 
 from collections import deque
@@ -40,13 +40,27 @@ class Retention:
         # its checkpoints would be deleted with the old ones.
         self.uncollected = list(fleet.uncollected)
         self.forgotten = deque(fleet.forgotten, _FORGOTTEN_NAMES)
+        self._unwritten: list[str] = []
         self._retry_at = -inf
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
-        if job.latest == JobRecord() and xxh3_64_intdigest(job.name.encode()) in self.forgotten:
-            return "its checkpoints were deleted under ended_jobs_kept; take a new name"
+        if job.latest == JobRecord() and self.has_forgotten(job.name):
+            return "its checkpoints were deleted, by command or ended_jobs_kept; take a new name"
         return None
+
+    def has_forgotten(self, name: str) -> bool:
+        return xxh3_64_intdigest(name.encode()) in self.forgotten
+
+    def forget(self, name: str) -> None:
+        """The next write takes it from the ledger. Only then are its objects deleted."""
+        self.uncollected.append(name)
+        self.forgotten.append(xxh3_64_intdigest(name.encode()))
+        self._unwritten.append(name)
+
+    def stage_forgotten(self, batch: Batch) -> None:
+        while self._unwritten:
+            batch.forget(self._unwritten.pop(0))
 
     def noted_in(self, fleet: FleetRecord) -> FleetRecord:
         return replace(fleet, uncollected=tuple(self.uncollected), forgotten=tuple(self.forgotten))
@@ -73,9 +87,7 @@ class Retention:
             room = _MAX_UNCOLLECTED - len(self.uncollected)
             for name in list(islice(self.archive, max(0, min(surplus, room)))):
                 del self.archive[name]
-                self.uncollected.append(name)
-                self.forgotten.append(xxh3_64_intdigest(name.encode()))
-                batch.forget(name)
+                self.forget(name)
 
     def retries(self, now: float) -> list[Collect]:
         """Call only while all that has been expired is saved."""

@@ -21,6 +21,12 @@ class Cancel(Struct, frozen=True, tag=True):
     job: str
 
 
+class Delete(Struct, frozen=True, tag=True):
+    """Forget a job that has ended, and delete its checkpoints."""
+
+    job: str
+
+
 class Freeze(Struct, frozen=True, tag=True):
     frozen: bool
 
@@ -38,7 +44,7 @@ class Adopt(Struct, frozen=True, tag=True):
     job: str
 
 
-Command: TypeAlias = Pin | Cancel | Freeze | Seed | Adopt
+Command: TypeAlias = Pin | Cancel | Delete | Freeze | Seed | Adopt
 
 
 class Send(Struct, frozen=True):
