@@ -18,7 +18,7 @@ from pathlib import Path
 
 import torch
 from peers_arena import Arena, RunFailed
-from peers_races import enter, step_time, summary
+from peers_races import enter, say, step_time, summary
 from peers_suite import PEERS, PODS, RACES, SUITE, stored
 from peers_timing import speed
 
@@ -31,10 +31,6 @@ WORKERS_SHARE_OF_CORES = 0.75
 CONTENDER = re.compile(rf"{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
 DEFAULT_CONTENDERS = (*PEERS, "joint", "fixed:0.25:1")
 OUT_OF_REACH = 1.3
-
-
-def say(text):
-    print(text, file=sys.stderr, flush=True)
 
 
 def take_part(arena, race, contender):

@@ -1,6 +1,7 @@
 """The outside peers, each as one rank of a gloo process group that really trains a workload."""
 
 import time
+import warnings
 from contextlib import nullcontext
 from copy import deepcopy
 from math import inf
@@ -21,6 +22,9 @@ ONE_BUCKET_MB = 1024
 # PowerSGD sends this many steps in fp32, while DDP lays out its buckets.
 LAYOUT_STEPS = 2
 ADDED_MOMENTUM = 0.9
+
+# Its successor is not in the older versions of PyTorch that cotune supports.
+warnings.filterwarnings("ignore", "`broadcast_buffers` is deprecated")
 
 
 def with_nesterov(optimizer):

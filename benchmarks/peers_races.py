@@ -1,5 +1,6 @@
 """One contender's part in a race, and the ratios that follow from many."""
 
+import sys
 from collections import defaultdict
 from math import inf, log
 from statistics import geometric_mean
@@ -16,6 +17,10 @@ LEAST_STRIDE, MOST_STRIDE = 1.1, 1.5
 LEAST_SLOPE = 0.02
 STEP_TIMING_S = 8
 SHORTEST_TIMED_STEP_S = 0.1
+
+
+def say(text):
+    print(text, file=sys.stderr, flush=True)
 
 
 def enter(arena, race, contender):
@@ -36,6 +41,7 @@ def enter(arena, race, contender):
         outcome = arena.run(race, method, options, batches, checkout)
         kept = "held_out_loss", "batches_needed", "training_s", "median_step_s", "settings"
         runs.append({key: outcome[key] for key in kept if key in outcome})
+        say(f"  {arena.model} {arena.seed} {race} {contender}: {runs[-1]}")
         return outcome
 
     if race == "annealed":

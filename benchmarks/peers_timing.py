@@ -50,6 +50,8 @@ def speed(model, at_once):
     """Timed with `at_once` jobs computing, as the races share the machine so."""
     find(model).held_out()
     times = run_all(dict.fromkeys(range(at_once), (_time_parts, model)), at_once).values()
+    if None in times:
+        raise SystemExit(f"{model} failed to train")
     parts = map(median, zip(*times, strict=True))
     return dict(zip(("forward_s", "micro_batch_s", "step_s"), parts, strict=True))
 
