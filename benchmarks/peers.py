@@ -28,8 +28,8 @@ from cotune.core.errors import CotuneError
 FIRST_SEED = 1
 # The rest is for the controllers, the tenants and the emulated links.
 WORKERS_SHARE_OF_CORES = 0.75
-CONTENDER = re.compile(rf"{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
-DEFAULT_CONTENDERS = (*PEERS, "joint", "fixed:0.25:1")
+CONTENDER = re.compile(rf"peers|{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
+DEFAULT_CONTENDERS = ("peers", "joint", "fixed:0.25:1")
 OUT_OF_REACH = 1.3
 
 
@@ -50,30 +50,40 @@ def take_part(arena, race, contender):
     return entry
 
 
-def matters(model, race, contender):
-    """By default a peer runs only if a figure needs it, or if the sweep left it a chance to win."""
-    if contender not in PEERS or (contender == "ddp" and race != "annealed"):
-        return True
+def contending_peers(model, race):
+    """Those that a figure needs, or to which the sweep left a chance of being the best."""
     found = {peer: stored(model, peer)[race] for peer in PEERS}
     times = {p: own["trials"][0]["estimated_s"] / own["micro_batch_s"] for p, own in found.items()}
-    return times[contender] <= OUT_OF_REACH * min(times.values())
+    close = [peer for peer in PEERS if times[peer] <= OUT_OF_REACH * min(times.values())]
+    return close if race == "annealed" else ["ddp", *close]
+
+
+def entrants(model, race, contenders):
+    stored(model, "goals")
+    if race == "step-time":
+        ours = [name for name in contenders if name.startswith("joint")]
+        return ["ddp", *ours] if ours else []
+    peers = contending_peers(model, race) if "peers" in contenders else []
+    names = dict.fromkeys([*peers, *(name for name in contenders if name != "peers")])
+    for peer in names.keys() & PEERS:
+        stored(model, peer)
+    return names
 
 
 def measure(options):
-    for model in options.models:
-        for part in {"goals", *PEERS} & {"goals", *options.contenders}:
-            stored(model, part)
-    speeds = {model: speed(model, options.at_once) for model in options.models}
-    arenas = [Arena(m, seed, speeds[m], options.out) for m in speeds for seed in options.seeds]
-    timed = [name for name in options.contenders if name == "ddp" or name.startswith("joint")]
     # The longest go first, so that few cores are idle at the end.
     parts = [
-        (arena, race, contender)
+        (model, race, contender)
         for race in ("annealed", "mid-curve", "step-time")
         if race in options.races
-        for contender in (timed if race == "step-time" else options.contenders)
-        for arena in arenas
-        if options.contenders is not DEFAULT_CONTENDERS or matters(arena.model, race, contender)
+        for model in options.models
+        for contender in entrants(model, race, options.contenders)
+    ]
+    speeds = {model: speed(model, options.at_once) for model in options.models}
+    parts = [
+        (Arena(model, seed, speeds[model], options.out), race, contender)
+        for model, race, contender in parts
+        for seed in options.seeds
     ]
     with ThreadPoolExecutor(options.at_once) as pool:
         return list(pool.map(lambda part: take_part(*part), parts))
@@ -100,8 +110,9 @@ def arguments():
         nargs="+",
         type=contender,
         default=DEFAULT_CONTENDERS,
-        help=f"{', '.join(PEERS)}, joint, fixed:BITS:ACCUMULATION[:LOCAL_STEPS], or joint@FOLDER"
-        f" for another checkout (default: {' '.join(DEFAULT_CONTENDERS)})",
+        help=f"{', '.join(PEERS)}; peers, for those of them that can matter; joint; joint@FOLDER,"
+        " for another checkout; fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"
+        f" (default: {' '.join(DEFAULT_CONTENDERS)})",
     )
     parser.add_argument("--seeds", nargs="+", type=int, default=[FIRST_SEED])
     at_once = max(1, int(cores * WORKERS_SHARE_OF_CORES) // PODS)
