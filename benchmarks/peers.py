@@ -30,7 +30,7 @@ FIRST_SEED = 1
 WORKERS_SHARE_OF_CORES = 0.75
 CONTENDER = re.compile(rf"peers|{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
 DEFAULT_CONTENDERS = ("peers", "joint", "fixed:0.25:1")
-OUT_OF_REACH = 1.3
+OUT_OF_REACH = 1.5
 
 
 def take_part(arena, race, contender):
