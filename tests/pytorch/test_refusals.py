@@ -103,7 +103,8 @@ def test_a_scheduler_that_the_script_steps_too():
 
 def test_the_owners_limits_bound_what_is_offered():
     limits = Limits(3, None, 8, None, max_global_batch=256, global_micro_batch=48)
-    assert set(limits.offered()) == {Setting(b, a) for b in (32, 16, 8) for a in (1, 2, 3, 4)}
+    counts = [(1,), (2,), (3,), (4,), *((3, steps) for steps in (2, 4, 8, 16, 32))]
+    assert set(limits.offered()) == {Setting(b, *each) for b in (32, 16, 8) for each in counts}
 
 
 def test_slurm_gives_rank_and_lead_and_the_ticket_gives_the_pod(tmp_path, monkeypatch):
