@@ -31,6 +31,7 @@ CASES = {
     "bf16": {"precision": "bf16-mixed", "max_steps": 9},
     "early": {"max_epochs": 9},
 }
+LOCAL = "steps", "epochs", "plateau", "early"
 LONG = {"max_epochs": 10}
 
 
@@ -99,6 +100,7 @@ def fit(output, case="steps", stock=False, after_batch=int, cotune=None, resume=
     return {
         "weights": weights(module),
         "heard": listener.heard,
+        "rate": trainer.optimizers[0].param_groups[0]["lr"],
         "logs": trainer.logger.rows,
         "place": (trainer.global_step, trainer.current_epoch),
         "saved": sorted(int(path.stem[5:].partition("-")[0]) for path in output.glob("*.ckpt")),
@@ -118,6 +120,10 @@ def everything(folder):
         runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
+
+    for case in LOCAL:
+        with on_cluster(folder, f"pl-local-{case}"):
+            runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
 
     runs["stock"] = fit(folder / "stock", stock=True, **LONG)
     often = {"pin": (32, 2), "checkpoint_every": 0.1}
@@ -145,11 +151,13 @@ def assert_alike(ours, stock, tolerance=1e-5):
 def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
     jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    jobs += [f"pl-local-{case}" for case in LOCAL]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_local_steps_keep_the_events_and_the_schedule(ranks)
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
 
 
@@ -168,6 +176,14 @@ def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
 def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
     assert ranks[0]["resumed"]["heard"]["before_optimizer_step"] == 2
     assert_alike(ranks[0]["resumed"], ranks[0]["unbroken"])
+
+
+def check_local_steps_keep_the_events_and_the_schedule(ranks):
+    for case in LOCAL:
+        ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
+        for what in ("heard", "saved", "place", "rate"):
+            assert ours[what] == stock[what]
+        assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):
@@ -199,11 +215,15 @@ def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
     assert_alike(ours, stock, 0)
 
 
-def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path, ticket):
+@pytest.mark.parametrize("saves_before", [20, 25])
+def test_an_aborted_step_takes_the_trainer_back(tmp_path, ticket, saves_before):
     stock = fit(tmp_path / "stock", "early", stock=True)
-    with ticket, hosting.aborting(saves_before=20, aborts=27):
+    with ticket, hosting.aborting(saves_before, aborts=27):
         ours = fit(tmp_path / "ours", "early")
-    assert ours["heard"]["before_optimizer_step"] == stock["heard"]["before_optimizer_step"] + 7
+    assert (
+        ours["heard"]["before_optimizer_step"]
+        == stock["heard"]["before_optimizer_step"] + 27 - saves_before
+    )
     assert_alike(ours, stock)
 
 

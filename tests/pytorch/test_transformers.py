@@ -48,6 +48,7 @@ CASES = {
     "stream": {"max_steps": 5},
     "early": {"load_best_model_at_end": True, "num_train_epochs": 5},
 }
+LOCAL = "tokens", "classes", "early"
 LONG = {"max_steps": 60, "eval_steps": 7, "save_steps": 7, "logging_steps": 7}
 
 
@@ -141,6 +142,11 @@ def beside_stock(folder):
 
 def through_changes(folder):
     runs = {"stock": train(folder / "stock", stock=True, **LONG)}
+    for case in LOCAL:
+        with on_cluster(folder, f"hf-local-{case}"):
+            runs[f"local {case}"] = train(
+                folder / f"local-{case}", case, cotune={"pin": (32, 2, 2)}
+            )
     often = {"pin": (32, 2), "checkpoint_every": 0.1}
     with on_cluster(folder, "hf-restarted"), suppress(Crash):
         train(folder / "restarted", after_step=hosting.crash_once_saved, cotune=often, **LONG)
@@ -170,11 +176,13 @@ def assert_alike(ours, stock, tolerance=1e-5):
 def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
     jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    jobs += [f"hf-local-{case}" for case in LOCAL]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, tmp_path / "runs")
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
     for case in ("tokens", "lora"):
         check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case)
@@ -196,6 +204,15 @@ def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
 def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
     assert ranks[0]["resumed"]["heard"]["step_end"] == 2
     assert_alike(ranks[0]["resumed"], ranks[0]["stock tokens"])
+
+
+def check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, folder):
+    for case in LOCAL:
+        ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
+        assert (ours["heard"], ours["saved"]) == (stock["heard"], stock["saved"])
+        assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
+    last = transformers.GPT2LMHeadModel.from_pretrained(folder / "local-tokens/checkpoint-8")
+    assert (weights(last) == ranks[0]["local tokens"]["weights"]).all()
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):

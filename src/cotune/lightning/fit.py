@@ -29,6 +29,9 @@ class FitLoop(_FitLoop):
         self.epoch_loop = StepLoop(trainer, trainer.min_steps, trainer.max_steps)
         self.job: Stepper[Any] | None = None
         self._options = options
+        # Callbacks have heard it begin, but not end; maybe in another process, if `was_restored`.
+        self.open_epoch: int | None = None
+        self.was_restored = False
 
     def setup_data(self) -> None:
         if self._combined_loader is None:
@@ -89,38 +92,53 @@ class FitLoop(_FitLoop):
         self.epoch_loop.restarting = False  # The job knows its place, so Lightning need not guess.
         self.on_iteration_done()
         self.reset()
-        self._follow(job)
+        self._follow(job, job.progress.epoch)
         self.on_run_start()
-        open_epoch = None
         with self.epoch_loop.optimizer_events(), job.running():
-            while step := job.next_step(ends=self._stops_early):
-                self._follow(job)
-                if open_epoch != job.progress.epoch:
-                    open_epoch = job.progress.epoch
-                    self.on_advance_start()
-                else:
-                    self.epoch_progress.increment_ready()
-                    self.epoch_progress.increment_started()
-                if self.epoch_loop.train(job, step).outcome == "aborted":
-                    open_epoch = None
-                elif (
-                    job.progress.epoch != open_epoch or job.progress.finished or self._stops_early()
-                ):
-                    self.on_advance_end()
-                elif trainer.received_sigterm:
+            while step := job.next_step(ends=self._between_steps):
+                self._enter(job.progress.epoch)
+                if self.epoch_loop.train(job, step).outcome != "aborted":
+                    self._between_steps()
+                if trainer.received_sigterm:
                     raise SIGTERMException
-        if open_epoch is None:
-            self._follow(job)
+        if self.open_epoch is None:
+            self._follow(job, job.progress.epoch)
+        self._end_epoch()
         self.on_run_end()
 
-    def _stops_early(self) -> bool:
+    def _between_steps(self) -> bool:
+        """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
+        assert self.job
+        if self.open_epoch != self.job.progress.epoch:
+            self._end_epoch()
         return self.trainer.should_stop and self._can_stop_early
 
-    def _follow(self, job: Stepper[Any]) -> None:
+    def _enter(self, epoch: int) -> None:
+        assert self.job
+        self._follow(self.job, epoch)
+        if self.open_epoch == epoch and not self.was_restored:
+            self.epoch_progress.increment_ready()
+            self.epoch_progress.increment_started()
+        else:
+            self.open_epoch, self.was_restored = epoch, False
+            self.on_advance_start()
+
+    def _end_epoch(self) -> None:
+        assert self.job
+        if self.open_epoch is None:
+            return
+        if self.was_restored:
+            self._enter(self.open_epoch)
+        if self.open_epoch < self.job.progress.epoch:
+            self.epoch_loop.end_epoch()
+        self.on_advance_end()
+        self.open_epoch, self.epoch_loop.has_ended_epoch = None, False
+
+    def _follow(self, job: Stepper[Any], epoch: int) -> None:
         """Sets Lightning's counters from the job's, which a checkpoint may have replaced."""
         self.epoch_progress.reset()
-        self.epoch_progress.increment_by(job.progress.epoch)
-        self.epoch_loop.follow(job)
+        self.epoch_progress.increment_by(epoch)
+        self.epoch_loop.follow(job, epoch)
 
     def _place_resumed(self) -> tuple[int, int]:
         """The epoch and the batch at which Lightning's own checkpoint goes on."""
@@ -138,16 +156,20 @@ class _Books:
         self._trainer = trainer
 
     def state_dict(self) -> dict[str, Any]:
+        loop = self._trainer.fit_loop
         return {
             "callbacks": call._call_callbacks_state_dict(self._trainer),
             "should_stop": self._trainer.should_stop,
-            "batches": self._trainer.fit_loop.epoch_loop.batch_progress.total.state_dict(),
+            "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
+            "batches": loop.epoch_loop.batch_progress.total.state_dict(),
         }
 
     def load_state_dict(self, saved: Any) -> None:
         call._call_callbacks_load_state_dict(self._trainer, saved)
         self._trainer.should_stop = saved["should_stop"]
-        self._trainer.fit_loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
+        loop = self._trainer.fit_loop
+        (loop.open_epoch, loop.epoch_loop.has_ended_epoch), loop.was_restored = saved["epoch"], True
+        loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
 
 
 class _Batches:

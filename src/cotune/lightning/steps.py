@@ -27,12 +27,17 @@ class StepLoop(_TrainingEpochLoop):
         # What the job does not do is left to Lightning.
         self.jobs_scheduler: object = None
         self.job_clips = True
+        # The epoch's last validation and its schedulers have had their turn.
+        self.has_ended_epoch = False
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
 
-    def follow(self, job: Stepper[Any]) -> None:
+    def follow(self, job: Stepper[Any], epoch: int) -> None:
+        done, whole = job.batches_done, self.trainer.num_training_batches
+        if epoch < job.progress.epoch and isinstance(whole, int):
+            done = whole
         self.batch_progress.reset_on_run()
-        self.batch_progress.current.increment_by(job.batches_done)
+        self.batch_progress.current.increment_by(done)
         self._count_steps(job.progress.own_steps)
         self._batches_that_stepped = job.progress.own_steps
 
@@ -46,20 +51,32 @@ class StepLoop(_TrainingEpochLoop):
                     self.advance(fetcher)
             except StopIteration:
                 raise InputError("on_train_batch_start cannot end an epoch of a job") from None
-            self.commit_if_whole()  # If this worker had no batch, or its last was None.
+            if not step.committed:  # This worker had no batch, or its last was None.
+                self.commit_if_whole()
+                self.has_ended_epoch = self.batch_progress.is_last_batch = False
             if self._result.outcome != "aborted":
                 self.on_advance_end(fetcher)
         self._batches_that_stepped = job.progress.own_steps
         return self._result
 
+    def end_epoch(self) -> None:
+        """What Lightning does after an epoch's last batch, if that was not known to be the last."""
+        self.batch_progress.is_last_batch = True
+        if not self.has_ended_epoch:
+            self.has_ended_epoch, self._passed = True, range(0)
+            self._first_batch = self._batches_so_far()
+            self.update_lr_schedulers("epoch", update_plateau_schedulers=False)
+            self.on_advance_end(None)  # type: ignore[arg-type]
+
     def commit_if_whole(self) -> None:
-        if self.step.has_more or self.step.committed:
+        if self.step.has_more:
             return
         job, trainer = self._job, self.trainer
         self._result = self.step.commit()
         self._passed = passed = range(self.global_step + 1, job.progress.own_steps + 1)
-        self.batch_progress.is_last_batch = job.progress.epoch != self._result.epoch
-        if not self.batch_progress.is_last_batch:  # Another worker may have had more batches.
+        self.has_ended_epoch = job.progress.epoch != self._result.epoch
+        self.batch_progress.is_last_batch = self.has_ended_epoch
+        if not self.has_ended_epoch:  # Another worker may have had more batches.
             others = job.batches_done - self.batch_progress.current.ready
             self.batch_progress.increment_by(others)
         self._count_steps(job.progress.own_steps)
@@ -94,6 +111,9 @@ class StepLoop(_TrainingEpochLoop):
                 self._update_learning_rates(interval, update_plateau_schedulers)
 
     def _should_check_val_fx(self, data_fetcher: Any) -> bool:
+        is_last = self.batch_idx + 1 >= self.trainer.num_training_batches
+        if is_last and not self.has_ended_epoch:
+            return False
         every = self.trainer.val_check_batch
         leapt = range(self._first_batch + 1, self._batches_so_far() + 1)
         if isinstance(every, int) and _due(leapt, every):
@@ -104,7 +124,7 @@ class StepLoop(_TrainingEpochLoop):
         return not self._passed
 
     def _num_ready_batches_reached(self) -> bool:
-        return self.batch_progress.is_last_batch and self.step.committed
+        return self.has_ended_epoch
 
     def _broadcast_sigterm_tensor(self) -> None:
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""

@@ -23,15 +23,21 @@ class Books:
     def __init__(self, trainer: Any) -> None:
         self._trainer = trainer
         self.stopped_early = False
+        # Callbacks have heard it begin, but not end.
+        self.open_epoch: int | None = None
 
     def state_dict(self) -> dict[str, Any]:
         state = {name: getattr(self._trainer.state, name) for name in _FIELDS}
         callbacks = {name: each.state()["attributes"] for name, each in self._callbacks().items()}
-        return {"json": json.dumps([state, callbacks, self.stopped_early], default=float)}
+        return {
+            "json": json.dumps(
+                [state, callbacks, self.stopped_early, self.open_epoch], default=float
+            )
+        }
 
     def load_state_dict(self, saved: Any) -> None:
         trainer = self._trainer
-        state, callbacks, self.stopped_early = json.loads(saved["json"])
+        state, callbacks, self.stopped_early, self.open_epoch = json.loads(saved["json"])
         vars(trainer.state).update(state)
         for name, callback in self._callbacks().items():
             vars(callback).update(callbacks.get(name, {}))

@@ -11,6 +11,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
 
 from cotune.torch import Step, StepResult
+from cotune.torch.hosts import refuse
 from cotune.torch.stepper import Stepper
 from cotune.transformers.books import Books
 from cotune.transformers.data import unprepare
@@ -67,17 +68,37 @@ class Loop:
             epoch, steps = divmod(trainer.state.global_step, self._epoch_steps)
             skipped = 0 if trainer.args.ignore_data_skip else steps * self._accumulation
             job.start_at(trainer.state.global_step, epoch, skipped)
-        epoch_is_open = True
+        self._has_begun = True
         with self._optimizer_events(), job.running():
-            while step := job.next_step(ends=lambda: self._books.stopped_early):
-                if not epoch_is_open:
-                    self._tell("on_epoch_begin")
-                epoch_is_open = self._train(step)
+            while step := job.next_step(ends=self._between_steps):
+                self._train(step)
+        self._end_epoch()
         trainer.control.should_training_stop = True
 
-    def _train(self, step: Step[Any]) -> bool:
-        """Whether the epoch goes on."""
+    def _between_steps(self) -> bool:
+        """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
+        if self._books.open_epoch != self.job.progress.epoch:
+            self._end_epoch()
+        return self._books.stopped_early
+
+    def _end_epoch(self) -> None:
+        if self._books.open_epoch is not None:
+            self._books.open_epoch = None
+            self._tell("on_epoch_end")
+            self._log_evaluate_save()
+            self._note_stop()
+
+    def _note_stop(self) -> None:
+        state, control = self._trainer.state, self._trainer.control
+        self._books.stopped_early |= (
+            control.should_training_stop and state.global_step < state.max_steps
+        )
+
+    def _train(self, step: Step[Any]) -> None:
         trainer, job = self._trainer, self.job
+        if self._books.open_epoch is None and not self._has_begun:
+            self._tell("on_epoch_begin")
+        self._books.open_epoch, self._has_begun = job.progress.epoch, False
         before, trainer.state.global_step = job.progress.batches_seen, job.progress.own_steps
         trainer.control.should_training_stop = False
         if not self._step_is_open:
@@ -92,7 +113,7 @@ class Loop:
         result = step.commit()
         self._model.zero_grad()
         if result.outcome == "aborted":
-            return True
+            return
         if trainer.args.include_num_input_tokens_seen != "no":
             everywhere = trainer.accelerator.gather(torch.tensor(tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
@@ -100,25 +121,17 @@ class Loop:
             self._last = result
             trainer._tr_loss += result.loss * (job.progress.batches_seen - before)
         trainer.state.epoch = result.epoch + (job.batches_done or done) / self._epoch_batches
-        self._end_steps()
-
-        control, goes_on = trainer.control, job.progress.epoch == result.epoch
-        if goes_on and control.should_epoch_stop:
-            job.end_epoch()
-        if (
-            not goes_on
-            or control.should_epoch_stop
-            or control.should_training_stop
-            or job.progress.finished
-        ):
-            self._tell("on_epoch_end")
+        is_local = step.setting.local_steps > 1
+        # The last evaluation and save wait for the weights that the pods agree on.
+        if self._end_steps() and not (is_local and job.progress.finished):
             self._log_evaluate_save()
-            goes_on = False
-        is_early = trainer.state.global_step < trainer.state.max_steps
-        self._books.stopped_early = trainer.control.should_training_stop and is_early
-        return goes_on
+        self._note_stop()
+        if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
+            refuse("should_epoch_stop", is_local, "with local steps; pass max_local_steps=1")
+            job.end_epoch()
+        self._between_steps()
 
-    def _end_steps(self) -> None:
+    def _end_steps(self) -> bool:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""
         trainer, requests = self._trainer, set()
         passed = range(trainer.state.global_step + 1, self.job.progress.own_steps + 1)
@@ -128,9 +141,8 @@ class Loop:
             self._tell("on_step_end")
             self._step_is_open = False
             requests |= {name for name in _REQUESTS if getattr(trainer.control, name)}
-        if passed:
-            vars(trainer.control).update(dict.fromkeys(requests, True))
-            self._log_evaluate_save()
+        vars(trainer.control).update(dict.fromkeys(requests, True))
+        return bool(passed)
 
     def _log_evaluate_save(self) -> None:
         trainer, last = self._trainer, self._last
