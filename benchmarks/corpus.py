@@ -25,6 +25,7 @@ import numpy as np
 import torch
 import typer
 
+from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.lab.scenario.recording import Row, Run
 from cotune.lab.scenario.recording_csv import write_recording
@@ -33,7 +34,9 @@ from cotune.lab.workloads.catalogue import CORPUS, SET_ASIDE, WORKLOADS
 from cotune.lab.workloads.emulation import EmulatedJob
 
 EXACT = Setting(FULL_BITS, 1)
-RUNGS = (32.0, 4.0, 2.0, 1.0, 0.5, 0.125, 0.03125)
+LOCAL = [
+    Setting(bits, 1, 2**power) for bits in (16.0, 4.0, 2.0, 1.0, 0.25) for power in range(1, 6)
+]
 # The target is the loss of the exact run after this share of the owner's budget.
 LATE = 0.75
 
@@ -75,15 +78,18 @@ def grid(name: str, work: Path) -> Iterator[Task]:
     done = read(reference(name).path(work))
     critical, budget = done.run.noise_scale(), WORKLOADS[name].budget
     accumulations = [a for a in (1, 2, 4, 8, 16) if a <= max(4, 2 * critical)]
-    for setting in (Setting(*knobs) for knobs in product(RUNGS, accumulations)):
+    for setting in (*(Setting(*knobs) for knobs in product(RUNGS, accumulations)), *LOCAL):
         cap = round(LATE * budget * (2.5 + 1.5 * setting.accumulation))
-        work_done = (setting.accumulation + min(critical, 10)) / (1 + min(critical, 10))
-        seconds = done.seconds * work_done * (2 if setting.bits < 1 else 1)
+        batches = (setting.accumulation + min(critical, 10)) / (1 + min(critical, 10))
+        seconds = done.seconds * batches * (1.5 if setting.bits < 1 or setting in LOCAL else 1)
         yield Task("grid", name, setting, 0, late_target(done.run), cap, seconds)
 
 
 def annealed(name: str) -> Iterator[Task]:
-    settings = [Setting(bits, 1) for bits in RUNGS] + [Setting(FULL_BITS, a) for a in (2, 4)]
+    settings = [Setting(bits, 1) for bits in RUNGS if bits not in (16, 8)] + [
+        Setting(FULL_BITS, a) for a in (2, 4)
+    ]
+    settings += [Setting(4.0, 1, count) for count in (2, 8, 32)]
     yield from (Task("annealed", name, setting) for setting in settings)
     yield from (Task("annealed", name, EXACT, seed) for seed in (1, 2))
 
@@ -93,8 +99,9 @@ def run(task_and_work: tuple[Task, Path]) -> None:
     workload, began = WORKLOADS[task.name], time.process_time()
     if task.stage == "annealed":
         job = EmulatedJob(workload, task.setting, task.seed)
-        while job.steps * task.setting.batches < workload.budget:
+        while job.steps * task.setting.accumulation < workload.budget:
             job.step()
+        job.finish()
         result = trace.Trace(task.setting, [Row(job.steps, workload.held_out_loss(job.model))])
     else:
         workload = replace(workload.steady(), target_loss=task.target)

@@ -35,6 +35,10 @@ def record(
     accumulation: Annotated[
         list[int] | None, typer.Option(min=1, help="Repeat it. Default: 1, 2, 4, 8 and 16.")
     ] = None,
+    local_steps: Annotated[
+        list[int] | None,
+        typer.Option(min=2, help="Also record so many, at the least accumulation; repeat it."),
+    ] = None,
     max_batches: Annotated[
         int, typer.Option(min=1, help="End a run that has not reached its target by then.")
     ] = 6000,
@@ -53,16 +57,17 @@ def record(
     # As with `python -m`, the user's module may lie in the current folder.
     sys.path.append(os.getcwd())
     target = catalogue.find(workload).target_loss
-    settings = _grid(bits, accumulation)
+    settings = _grid(bits, accumulation, local_steps)
     runs = _runs_so_far(out, resume)
     missing = [setting for setting in settings if setting not in runs]
     noises = []
     for trace in recorder.record(workload, missing, seed, max_batches, processes):
         run = runs[trace.setting] = trace.run()
-        noises += [trace.loss_noise()] if trace.diverges_at == math.inf else []
+        noises += [trace.loss_noise()] if trace.setting.local_steps == 1 else []
         _save(out, runs)
         steps = _steps_to(target, run)
         progress_console.print(f"{run.setting}: {f'{steps} steps' if steps else 'target missed'}")
+    noises = list(filter(math.isfinite, noises))
     keys = {"target_loss": target} | ({"loss_noise": median(noises)} if noises else {})
     if as_json:
         rows = [asdict(each) | {"steps": _steps_to(target, runs[each])} for each in sorted(runs)]
@@ -72,7 +77,9 @@ def record(
         console.print(f"{out} holds {len(runs)} runs; replay it with {advice}")
 
 
-def _grid(bits: list[float] | None, accumulations: list[int] | None) -> list[Setting]:
+def _grid(
+    bits: list[float] | None, accumulations: list[int] | None, local_steps: list[int] | None
+) -> list[Setting]:
     from cotune.codecs.ladder import RUNGS
 
     if unknown := set(bits or ()) - set(RUNGS):
@@ -80,6 +87,8 @@ def _grid(bits: list[float] | None, accumulations: list[int] | None) -> list[Set
         raise InputError(f"--bits {min(unknown):g} is not a rung; the rungs are {rungs}")
     # The longest runs go first, so that the processes end together.
     grid = {Setting(b, a) for b in bits or RUNGS for a in accumulations or ACCUMULATIONS}
+    least = min(each.accumulation for each in grid)
+    grid |= {Setting(b, least, count) for b in bits or RUNGS for count in local_steps or ()}
     return sorted(grid, key=lambda setting: (-setting.accumulation, setting.bits))
 
 

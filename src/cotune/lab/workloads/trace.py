@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
-from statistics import fmean, median, stdev
+from statistics import fmean, median
 
 from msgspec import Struct
 
@@ -25,9 +25,8 @@ class Trace(Struct):
     setting: Setting
     # The signals are means over the steps since the last row.
     rows: list[Row]
-    # What was reported of each step.
+    # The training loss of each step.
     losses: list[float] = []
-    slowdowns: list[float | None] = []
     diverges_at: float = math.inf
 
     def smoothed_losses(self) -> list[float]:
@@ -42,11 +41,9 @@ class Trace(Struct):
         return Run.of(self.setting, rows, self.diverges_at)
 
     def loss_noise(self) -> float:
-        """As scenarios give it: at accumulation 1. The first steps' fall would pass for noise."""
-        changes = [
-            after - before for before, after in pairwise(self.losses[len(self.losses) // 4 :])
-        ]
-        return stdev(changes) * math.sqrt(self.setting.batches / 2) if len(changes) > 1 else 0.0
+        """As scenarios give it: at accumulation 1. The first steps are left out."""
+        deviation = _deviation(self.losses[len(self.losses) // 4 :])
+        return deviation * math.sqrt(self.setting.accumulation)
 
     def noise_scale(self) -> float:
         known = [row.noise_scale for row in self.rows if not math.isnan(row.noise_scale)]
@@ -54,26 +51,23 @@ class Trace(Struct):
 
 
 def train(workload: Workload, setting: Setting, seed: int, max_batches: int) -> Trace:
-    """Until it is past its target, diverges, or has used `max_batches`."""
+    """Until it is past its target, diverges, or has used `max_batches`.
+
+    Under local steps the loss is that of one pod's weights, as a job's own would be.
+    """
     job = EmulatedJob(workload, setting, seed)
     trace = Trace(setting, [Row(0, workload.held_out_loss(job.model))])
-    most_steps = math.ceil(max_batches / setting.batches)
+    most_steps = math.ceil(max_batches / setting.accumulation)
     while job.steps < most_steps and not _is_past(trace, workload.target_loss):
         steps = min(math.ceil(max(1, job.steps * (ROW_GROWTH - 1))), most_steps - job.steps)
-        reports = [_report(job) for _ in range(steps)]
+        results, reports = zip(*((job.step(), job.signals) for _ in range(steps)), strict=True)
         loss = workload.held_out_loss(job.model)
-        if not math.isfinite(loss) or all(each.loss is None for each in reports):
+        if not (math.isfinite(loss) and any(result.applied for result in results)):
             trace.diverges_at = job.steps
             break
-        trace.losses += [each.loss for each in reports if each.loss is not None]
-        trace.slowdowns += [each.slowdown for each in reports]
+        trace.losses += [result.loss for result in results if result.applied]
         trace.rows.append(_row(job, loss, reports))
     return trace
-
-
-def _report(job: EmulatedJob) -> Signals:
-    job.step()
-    return job.signals
 
 
 def _is_past(trace: Trace, target: float) -> bool:
@@ -84,14 +78,22 @@ def _is_past(trace: Trace, target: float) -> bool:
 def _row(job: EmulatedJob, loss: float, reports: Sequence[Signals]) -> Row:
     bits = job.setting.bits
     probed = [dict(each.codec_errors).get(bits) for each in reports if each.codec_errors]
+    slowdowns = [each.slowdown for each in reports if each.slowdown is not None]
     return Row(
         job.steps,
         loss,
         _mean(each.noise_scale for each in reports),
         _mean(probed or [job.codec_errors.get(bits)]),
         _mean(each.learning_rate for each in reports),
-        _mean(each.slowdown for each in reports),
+        _mean(slowdowns),
+        _deviation(slowdowns),
     )
+
+
+def _deviation(values: Sequence[float]) -> float:
+    """From one value to the next, so that a trend does not pass for noise."""
+    changes = [(after - before) ** 2 for before, after in pairwise(values)]
+    return math.sqrt(_mean(changes) / 2)
 
 
 def _mean(values: Iterable[float | None]) -> float:
