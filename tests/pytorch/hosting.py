@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest.mock import patch
 
@@ -48,20 +48,41 @@ def on_cluster(folder, job):
         yield
 
 
-def cotune(*arguments):
-    if torch.distributed.get_rank() == 0:
-        subprocess.run([sys.executable, "-m", "cotune", *map(str, arguments)], check=True)
-    torch.distributed.barrier()
+def ticket(folder):
+    """For one worker, and no cluster."""
+    path = Launcher(folder, "cotune").environment["COTUNE_TICKET"]
+    return patch.dict(os.environ, COTUNE_TICKET=str(path))
 
 
-def crash_once_saved(step):
-    """On both workers. It dawdles, as a snapshot is published only after some more steps."""
-    history = read_history(Path(os.environ["COTUNE_HISTORY"]))
-    saved = torch.tensor(int(any(isinstance(e, CheckpointAcknowledged) for e in history)))
-    torch.distributed.all_reduce(saved)
-    if saved:
-        raise Crash
-    time.sleep(0.01 * step)
+def restarted(folder, job, run):
+    """`run(name, after_step, options)` crashes on both workers once it is saved, and runs again."""
+
+    def crash_once_saved(step):
+        history = read_history(Path(os.environ["COTUNE_HISTORY"]))
+        saved = torch.tensor(int(any(isinstance(e, CheckpointAcknowledged) for e in history)))
+        torch.distributed.all_reduce(saved)
+        if saved:
+            raise Crash
+        time.sleep(0.01 * step)  # A snapshot is published only after some more steps.
+
+    often = {"pin": (32, 2), "checkpoint_every": 0.1}
+    with on_cluster(folder, job), suppress(Crash):
+        run(job, crash_once_saved, often)
+    with on_cluster(folder, job):
+        return run(job, int, often)
+
+
+def changed(folder, job, run, accumulation):
+    """An operator raises the accumulation after step 3."""
+
+    def pin(step):
+        if step == 3 and torch.distributed.get_rank() == 0:
+            command = ["cotune", "pin", job, "--accumulation", str(accumulation)]
+            subprocess.run([sys.executable, "-m", *command], check=True)
+        time.sleep(0.02)
+
+    with on_cluster(folder, job):
+        return run(job, pin, {"min_bits": 32, "max_accumulation": accumulation})
 
 
 @contextmanager

@@ -1,9 +1,7 @@
 """`cotune.lightning.Trainer` beside the stock one."""
 
 import os
-import time
 from collections import Counter
-from contextlib import suppress
 from unittest.mock import patch
 
 import lightning.pytorch as pl
@@ -18,8 +16,7 @@ from torch.optim import lr_scheduler
 from cotune.core.errors import InputError
 from cotune.lightning import Trainer
 from tests.pytorch import hosting
-from tests.pytorch.hosting import Crash, on_cluster
-from tests.pytorch.launching import Launcher
+from tests.pytorch.hosting import on_cluster
 from tests.pytorch.toys import classifier, points, weights
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -126,20 +123,12 @@ def everything(folder):
             runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
 
     runs["stock"] = fit(folder / "stock", stock=True, **LONG)
-    often = {"pin": (32, 2), "checkpoint_every": 0.1}
-    with on_cluster(folder, "pl-restarted"), suppress(Crash):
-        fit(folder / "restarted", after_batch=hosting.crash_once_saved, cotune=often, **LONG)
-    with on_cluster(folder, "pl-restarted"):
-        runs["restarted"] = fit(folder / "restarted", cotune=often, **LONG)
 
-    def pin(step):
-        if step == 3:
-            hosting.cotune("pin", "pl-changed", "--accumulation", 4)
-        time.sleep(0.01)
+    def run(name, hook, options):
+        return fit(folder / name, after_batch=hook, cotune=options, **LONG)
 
-    with on_cluster(folder, "pl-changed"):
-        limits = {"min_bits": 32, "max_accumulation": 4}
-        runs["changed"] = fit(folder / "changed", after_batch=pin, cotune=limits, **LONG)
+    runs["restarted"] = hosting.restarted(folder, "pl-restarted", run)
+    runs["changed"] = hosting.changed(folder, "pl-changed", run, accumulation=4)
     return runs
 
 
@@ -203,12 +192,6 @@ def check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ra
     assert logged[0] == logged[1]
 
 
-@pytest.fixture
-def ticket(tmp_path):
-    path = Launcher(tmp_path, "cotune").environment["COTUNE_TICKET"]
-    return patch.dict(os.environ, COTUNE_TICKET=str(path))
-
-
 def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
     ours, stock = fit(tmp_path / "ours"), fit(tmp_path / "stock", stock=True)
     assert ours["outcome"] is None
@@ -216,9 +199,9 @@ def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
 
 
 @pytest.mark.parametrize("saves_before", [20, 25])
-def test_an_aborted_step_takes_the_trainer_back(tmp_path, ticket, saves_before):
+def test_an_aborted_step_takes_the_trainer_back(tmp_path, saves_before):
     stock = fit(tmp_path / "stock", "early", stock=True)
-    with ticket, hosting.aborting(saves_before, aborts=27):
+    with hosting.ticket(tmp_path), hosting.aborting(saves_before, aborts=27):
         ours = fit(tmp_path / "ours", "early")
     assert (
         ours["heard"]["before_optimizer_step"]
@@ -247,6 +230,6 @@ class OwnUpdate(Module):
         ("would ignore it", {"stock": True}),
     ],
 )
-def test_what_cannot_work_is_refused_by_name(tmp_path, ticket, name, options):
-    with ticket, pytest.raises(InputError, match=name):
+def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
+    with hosting.ticket(tmp_path), pytest.raises(InputError, match=name):
         fit(tmp_path, "early", **options)

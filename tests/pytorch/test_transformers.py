@@ -1,10 +1,6 @@
 """`cotune.transformers.Trainer` beside the stock one."""
 
-import os
-import time
 from collections import Counter
-from contextlib import suppress
-from unittest.mock import patch
 
 import numpy as np
 import peft
@@ -16,7 +12,7 @@ import transformers
 from cotune.core.errors import InputError
 from cotune.transformers import Seq2SeqTrainer, Trainer
 from tests.pytorch import hosting
-from tests.pytorch.hosting import Crash, on_cluster
+from tests.pytorch.hosting import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
 
@@ -147,20 +143,12 @@ def through_changes(folder):
             runs[f"local {case}"] = train(
                 folder / f"local-{case}", case, cotune={"pin": (32, 2, 2)}
             )
-    often = {"pin": (32, 2), "checkpoint_every": 0.1}
-    with on_cluster(folder, "hf-restarted"), suppress(Crash):
-        train(folder / "restarted", after_step=hosting.crash_once_saved, cotune=often, **LONG)
-    with on_cluster(folder, "hf-restarted"):
-        runs["restarted"] = train(folder / "restarted", cotune=often, **LONG)
 
-    def pin(step):
-        if step == 3:
-            hosting.cotune("pin", "hf-changed", "--accumulation", 8)
-        time.sleep(0.02)
+    def run(name, hook, options):
+        return train(folder / name, after_step=hook, cotune=options, **LONG)
 
-    with on_cluster(folder, "hf-changed"):
-        limits = {"min_bits": 32, "max_accumulation": 8}
-        runs["changed"] = train(folder / "changed", after_step=pin, cotune=limits, **LONG)
+    runs["restarted"] = hosting.restarted(folder, "hf-restarted", run)
+    runs["changed"] = hosting.changed(folder, "hf-changed", run, accumulation=8)
     return runs
 
 
@@ -248,21 +236,15 @@ def check_an_export_resumes_with_the_cluster_switched_off(ranks, tmp_path):
     assert (ours["weights"] == ranks[0]["lora"]["weights"]).all()
 
 
-@pytest.fixture
-def ticket(tmp_path):
-    path = Launcher(tmp_path, "cotune").environment["COTUNE_TICKET"]
-    return patch.dict(os.environ, COTUNE_TICKET=str(path))
-
-
 def test_with_no_ticket_it_is_the_stock_trainer(tmp_path):
     ours, stock = train(tmp_path / "ours"), train(tmp_path / "stock", stock=True)
     assert ours["outcome"] is None
     assert_alike(ours, stock, 0)
 
 
-def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path, ticket):
+def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path):
     stock = train(tmp_path / "stock", "early", stock=True)
-    with ticket, hosting.aborting(saves_before=5, aborts=9):
+    with hosting.ticket(tmp_path), hosting.aborting(saves_before=5, aborts=9):
         ours = train(tmp_path / "ours", "early")
     assert ours["heard"]["step_end"] == stock["heard"]["step_end"] + 4
     assert_alike(ours, stock)
@@ -278,6 +260,6 @@ def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path, ticket):
         ("would ignore it", {"stock": True}),
     ],
 )
-def test_what_cannot_work_is_refused_by_name(tmp_path, ticket, name, options):
-    with ticket, pytest.raises(InputError, match=name):
+def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
+    with hosting.ticket(tmp_path), pytest.raises(InputError, match=name):
         train(tmp_path, **options)

@@ -30,7 +30,7 @@ _REFUSED_CALLBACKS = {
     BatchSizeFinder: "run it first, with no ticket",
     LearningRateFinder: "run it first, with no ticket",
     GradientAccumulationScheduler: "the tuner chooses the accumulation; see max_accumulation",
-    StochasticWeightAveraging: "it replaces the scheduler; use WeightAveraging",
+    StochasticWeightAveraging: "it replaces the scheduler during the job",
 }
 
 
