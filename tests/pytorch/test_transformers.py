@@ -1,6 +1,8 @@
 """`cotune.transformers.Trainer` beside the stock one."""
 
+import os
 from collections import Counter
+from unittest.mock import patch
 
 import numpy as np
 import peft
@@ -263,3 +265,10 @@ def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path):
 def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
     with hosting.ticket(tmp_path), pytest.raises(InputError, match=name):
         train(tmp_path, **options)
+
+
+def test_a_trainer_that_does_not_know_of_the_other_workers_is_refused(tmp_path):
+    trainer, _ = build(tmp_path)
+    launched = patch.dict(os.environ, RANK="0", WORLD_SIZE="2")
+    with hosting.ticket(tmp_path), launched, pytest.raises(InputError, match="use_cpu"):
+        trainer.train()

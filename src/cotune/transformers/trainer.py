@@ -71,7 +71,7 @@ class Trainer(transformers.Trainer):
         refuse("hyperparameter_search", self.state.is_hyper_param_search, one_run)
         refuse("auto_find_batch_size", args.auto_find_batch_size, one_run)
         refuse("split_batches", self.accelerator.split_batches, "give the batch of one worker")
-        require_same_workers(args.world_size, "start it with torchrun or accelerate launch")
+        require_same_workers(args.world_size, "pass use_cpu=True, and start it with torchrun")
 
 
 class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
