@@ -8,7 +8,7 @@ A design is a list of `Design`'s fields. Each run prints one line of JSON.
 import json
 import multiprocessing
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice, product
 
 import numpy as np
@@ -132,6 +132,8 @@ def average(tensors):
 def run(case):
     name, count, words, seed = case
     workload = find(name)
+    if workload.budget is None:
+        workload = replace(workload, budget=600, schedule=lambda done: min(1, 2 - 2 * done))
     each = max(1, workload.batch_size // count)
     exact = words.startswith("exact")
     fields = (word.split("=") for word in words.split(",") if word != "exact")
