@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file.")]
-PolicyName = Annotated[str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION.")]
+PolicyName = Annotated[str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION[:H].")]
 Seed = Annotated[int | None, typer.Option(min=0, help="Replaces the scenario's seed.")]
 
 
