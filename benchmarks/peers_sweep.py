@@ -2,7 +2,7 @@
 
 Batches do not depend on the link, so the peers really train with none between them, and their
 times come from a model of it. The search moves one or two options at a time from the best so far.
-It goes on from the stored winner, so running it again can only deepen it.
+It goes on from the stored trials, and ends with a final among the leaders on two more seeds.
 """
 
 import json
@@ -12,19 +12,21 @@ import sys
 import time
 from math import inf, isfinite
 from pathlib import Path
+from statistics import geometric_mean
 from typing import Annotated
 
 import torch
 import typer
-from peers_goals import goals
+from peers_goals import SEEDS, goals
 from peers_methods import train, with_nesterov
-from peers_pairs import Pairs
+from peers_pairs import Pairs, run_all
 from peers_suite import FOUND, PATIENCE, PEERS, PODS, RACES, recipe, stored
 from peers_timing import predicted_s, speed
 
 from cotune.lab.workloads.catalogue import find
 
-SEED = 0
+SEED, *FINAL_SEEDS = SEEDS
+FINALISTS = {"ddp": 4, "post-local": 4, "diloco": 8}
 RATES = (0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 2.8, 4.0, 5.6, 8.0)
 INNER = {"rate": RATES, "nesterov": (False, True)}
 HOOKS = (*(f"powersgd:{rank}" for rank in (1, 2, 4, 8, 16, 32, 64)), "fp16", "fp32")
@@ -57,6 +59,7 @@ STARTS = {
 }
 # A trial gets a little more time than the best so far needs.
 SLACK = {"mid-curve": 1.1, "annealed": 1.0}
+FINAL_SLACK = {"mid-curve": 1.5, "annealed": 1.05}
 # A loss is turned into a time by a slope, which is trusted only so far in a trial's favour.
 MOST_CREDIT = 1.2
 LEAST_SLOPE = 0.02
@@ -76,6 +79,8 @@ class Search:
 
     def go_on_from(self, found):
         self.trials = [self._scored(trial) for trial in found["trials"]]
+        for trial in self.trials:
+            trial.pop("each_seed_s", None)
         self._begun = [(trial["options"], trial["budget"]) for trial in self.trials]
         self._starts = []
 
@@ -133,16 +138,44 @@ class Search:
         micro_batch_s = self._machine["micro_batch_s"]
         return predicted_s(self._model, self._peer, options, steps, step_s, micro_batch_s)
 
+    def call(self, options, batches, seed):
+        workload = recipe(self._model, self.race, batches)
+        return train, self._peer, workload, options, seed, self.race == "mid-curve"
+
     def note(self, options, budget, outcome):
-        if outcome and isfinite(outcome["held_out_loss"]):
-            trial = {"options": options, "budget": budget, "ran": outcome["batches_needed"]}
-            trial["loss"] = round(outcome["held_out_loss"], 5)
-            trial["forwards_per_step"] = round(outcome["forwards_per_step"], 2)
-            self.trials.append(self._scored(trial))
+        if trial := self._trial(options, budget, outcome):
             # A nearer measurement of the same options replaces an estimate.
-            self.trials = [t for t in self.trials[:-1] if t["options"] != options] + self.trials[
-                -1:
-            ]
+            self.trials = [*(t for t in self.trials if t["options"] != options), trial]
+
+    def _trial(self, options, budget, outcome):
+        if not outcome or not isfinite(outcome["held_out_loss"]):
+            return None
+        trial = {"options": options, "budget": budget, "ran": outcome["batches_needed"]}
+        trial["loss"] = round(outcome["held_out_loss"], 5)
+        trial["forwards_per_step"] = round(outcome["forwards_per_step"], 2)
+        return self._scored(trial)
+
+    def after_final(self, at_once):
+        """The best of many on one seed is partly lucky, and may be unstable on others."""
+        result = self.result()
+        count = FINALISTS[self._peer]
+        leaders, rest = result["trials"][:count], result["trials"][count:]
+        budgets = [round(FINAL_SLACK[self.race] * trial["batches"]) for trial in leaders]
+        calls = {
+            (place, seed): self.call(trial["options"], budgets[place], seed)
+            for place, trial in enumerate(leaders)
+            for seed in FINAL_SEEDS
+        }
+        outcomes, finalists = run_all(calls, at_once), []
+        for place, first in enumerate(leaders):
+            given = first["options"], budgets[place]
+            runs = [first, *(self._trial(*given, outcomes[place, seed]) for seed in FINAL_SEEDS)]
+            if all(runs):
+                each_s = [run["estimated_s"] for run in runs]
+                batches = round(geometric_mean(run["batches"] for run in runs))
+                means = {"batches": batches, "estimated_s": round(geometric_mean(each_s), 2)}
+                finalists.append(first | means | {"each_seed_s": each_s})
+        return result | {"trials": sorted(finalists, key=lambda t: t["estimated_s"]) + rest}
 
     def _scored(self, trial):
         slope = max(LEAST_SLOPE, stored(self._model, "goals")["annealed"]["slope"])
@@ -170,14 +203,16 @@ def sweep(model, peer, races, at_once, seconds, out):
         while time.monotonic() < end and len(pairs) < at_once:
             search, turn = searches[turn % len(searches)], turn + 1
             options, batches = search.propose()
-            call = peer, recipe(model, search.race, batches), options, SEED
-            pairs.start((search, options, batches), train, *call, search.race == "mid-curve")
+            pairs.start((search, options, batches), *search.call(options, batches, SEED))
         (search, options, batches), outcome = pairs.next_result()
         search.note(options, batches, outcome)
         found[search.race] = search.result()
         save(out / f"{model}.{peer}.json", found)
         best_s = min((trial["estimated_s"] for trial in search.trials), default=inf)
         print(model, peer, search.race, len(search.trials), best_s, file=sys.stderr, flush=True)
+    for search in searches:
+        found[search.race] = search.after_final(at_once)
+        save(out / f"{model}.{peer}.json", found)
 
 
 def save(path, found):
@@ -194,6 +229,7 @@ def main(
     race: Annotated[list[str] | None, typer.Option(help="Default: both.")] = None,
     minutes: Annotated[float, typer.Option(help="For each model and peer.")] = 10,
     at_once: Annotated[int | None, typer.Option(help="Default: one for two cores.")] = None,
+    only_goals: bool = False,
     out: Path = FOUND,
 ) -> None:
     if unknown := {*(peer or ())} - {*PEERS} | {*(race or ())} - {*RACES}:
@@ -205,7 +241,7 @@ def main(
             found = goals(model, at_once)
             for folder in {FOUND, out}:
                 save(folder / f"{model}.goals.json", found)
-        for each in (peer or PEERS) if minutes else ():
+        for each in () if only_goals else peer or PEERS:
             sweep(model, each, race or RACES, at_once, 60 * minutes, out)
 
 
