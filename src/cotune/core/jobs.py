@@ -62,6 +62,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def workers(self) -> int:
         return sum(self.pod_sizes.values())
 
+    @property
+    def keeps_batch(self) -> bool:
+        """Its owner has fixed its setting, so not even a lost worker may change its batch."""
+        return self.mode != "full" or len(self.offered) == 1
+
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
 

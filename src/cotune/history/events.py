@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from cotune.core.configuration import Setting, Stamp, Warrant
 from cotune.core.entries import Entry
-from cotune.core.jobs import FleetSpec
+from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.measurements import Measurement
 
 FORMAT = 1
@@ -92,9 +92,11 @@ class GenerationEntered(Event, frozen=True):
     job: str
     rank: int
     generation: int
-    # The step of the checkpoint that it restored, or 0.
+    # The step of the state that it took up, or 0.
     after_step: int
     digest: int
+    # The generation of that state, if it came from workers' memory and not from a checkpoint.
+    carried_from: int = 0
 
 
 class InPod(Struct, frozen=True, array_like=True):
@@ -151,6 +153,16 @@ class RecipeDeclared(Event, frozen=True):
     harmless: tuple[Setting, ...]
 
 
+class Regrouped(Event, frozen=True):
+    """Why a generation other than the job's first began, and which ranks it does without."""
+
+    job: str
+    generation: int
+    cause: StartCause
+    why: str
+    absent: tuple[int, ...] = ()
+
+
 class StepMeasured(Event, frozen=True):
     measurement: Measurement
 
@@ -197,6 +209,7 @@ AnyEvent = (
     | RoundAborted
     | GrantHeard
     | RecipeDeclared
+    | Regrouped
     | StepMeasured
     | CheckpointAcknowledged
     | TargetReached

@@ -1,6 +1,8 @@
 """What a rank saves of its data and its random numbers, and how another rank takes that up."""
 
 import zlib
+from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -35,8 +37,9 @@ class Bookmark(msgspec.Struct):
     attributes: Changes
     attributes_at_opening: Changes
 
-    def pack(self) -> bytes:
-        return zlib.compress(msgspec.msgpack.encode(self), level=1)
+    def freeze(self) -> Callable[[], bytes]:
+        """Packs it as it is now, but does the costly part only if that is called."""
+        return partial(zlib.compress, msgspec.msgpack.encode(self), level=1)
 
     @classmethod
     def unpack(cls, packed: bytes) -> "Bookmark":

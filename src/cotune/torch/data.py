@@ -2,14 +2,14 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
 
 from cotune.core.errors import InputError
-from cotune.torch import contents
+from cotune.torch import contents, dealing
 from cotune.torch.attributes import Attributes, Changes
 from cotune.torch.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
 from cotune.torch.generators import Generators, States, mix, parts_of
@@ -65,6 +65,13 @@ class Batches(Generic[Batch]):
         self._sharded = self._interleaved or not self._indexed if sharded is None else sharded
         self._dealt = not self._sharded and workers > 1
         self._guessed = sharded is None
+        strided = self._indexed and dealing.is_strided(loader, rank, workers)
+        # Any worker can load any batch.
+        self.elastic = self._dealt or strided or workers == 1
+        self._rows = dealing.rows_of((), workers)
+        # If set, `state_dict` gives the state before the step under way, until `step_done`.
+        self.keeps_marks = False
+        self._mark: Callable[[], bytes | None] | None = None
         # Equal on all workers if they hold the same data, which dealing it out assumes.
         self.fingerprint = 0
         self._data_digest: int | None = None
@@ -101,14 +108,37 @@ class Batches(Generic[Batch]):
             return batch, len(item)
         return batch, contents.rows(batch) or 1
 
-    def span(self, accumulation: int) -> int:
+    def span(self, accumulation: float) -> int:
         """How far a step moves the position."""
-        return accumulation * self._workers * (self._layout.batch_size or 1)
+        return round(accumulation * self._workers) * (self._layout.batch_size or 1)
+
+    def assign(self, quotas: Sequence[int]) -> None:
+        """Micro-batches a step, by rank; empty if all take as many. Call it before `seek`."""
+        rows = dealing.rows_of(quotas, self._workers)
+        if rows != self._rows and self._epoch is not None:
+            self.rewind()
+        self._rows = rows
+
+    def rewind(self) -> None:
+        """The next `seek` opens the loader again, as it was before the step under way."""
+        self._loaded = self.state_dict()
+
+    def step_done(self) -> None:
+        self._mark = None
+
+    @property
+    def order_drawn(self) -> object:
+        """Changes whenever the epoch's order has drawn something that a replay would need."""
+        return self._epoch, self._draws and len(self._draws.jumps)
 
     def seek(self, epoch: int, position: int) -> int:
         """Call it before each step. Returns the position, which format 1 kept in batches."""
         if self._loaded is not None:
-            position = self._take_up(self._loaded["bookmark"], epoch, position)
+            saved = self._loaded["bookmark"]
+            self._mark = (lambda: saved) if self.keeps_marks and saved else None
+            position = self._take_up(saved, epoch, position)
+        if self.keeps_marks and self._mark is None:
+            self._mark = self.bookmark().freeze()
         if epoch != self._epoch:
             self._open(epoch, position)
         return position
@@ -134,7 +164,10 @@ class Batches(Generic[Batch]):
     def state_dict(self) -> Mapping[str, Any]:
         if self._loaded is not None:
             return self._loaded
-        mark = Bookmark(
+        return {"bookmark": (self._mark or self.bookmark().freeze())()}
+
+    def bookmark(self) -> Bookmark:
+        return Bookmark(
             self._layout,
             self._origins,
             self._generators.capture(),
@@ -144,7 +177,6 @@ class Batches(Generic[Batch]):
             self._attributes.changes(),
             self._at_opening,
         )
-        return {"bookmark": mark.pack()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded = state or {"bookmark": None}
@@ -221,12 +253,16 @@ class Batches(Generic[Batch]):
         if self._dealt:
             self._draws.private = set(before)
         order = self._order(self._draws, epoch, resumed=position > 0)
-        if self._sharded:
-            position = -((self._rank - position) // self._workers)
-        self._mine = self._skip(order, position)
+        done = -((self._rank - position) // self._workers) if self._sharded else position
+        self._mine = self._skip(order, done)
         order.replaying = False
         if self._dealt:
             self._mine = self._deal(self._mine)
+        elif self._rows != dealing.rows_of((), self._workers) or self._is_out_of_step(position):
+            batching = self._loader.batch_sampler
+            self._mine = dealing.strides(batching, position, self._rows, self._rank)
+        if not any(self._rank in row for row in self._rows):
+            self._mine = iter(())
         if self._indexed and self._loading:
             self._batches = self._loading.indexed(self._feed())
         else:
@@ -267,15 +303,22 @@ class Batches(Generic[Batch]):
         return iter(BatchSampler(rest, size, self._loader.batch_sampler.drop_last))
 
     def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
-        hands = iter(BatchSampler(order, self._workers, drop_last=False))
-        first: list[Any] = next(hands, [])
+        hands = dealing.hands(order, self._rows)
+        row, first = next(hands, ((), []))
         if self._indexed:
             if self._guessed and self._data_digest is None:
                 self._data_digest = digest_dataset(self._loader, first, self._generators)
             # A sampler's own generator, if the script seeds it by rank, is meant to differ.
             own = [origin for name, origin in self._origins.items() if name.startswith(OF_SAMPLERS)]
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
-        return (hand[self._rank] for hand in chain([first], hands) if self._rank < len(hand))
+        dealt = (zip(*each, strict=False) for each in chain([(row, first)], hands))
+        return (item for rank, item in chain.from_iterable(dealt) if rank == self._rank)
+
+    def _is_out_of_step(self, position: int) -> bool:
+        """After uneven steps, each rank's own sampler would drop other samples at the end."""
+        drops = getattr(getattr(self._loader, "batch_sampler", None), "drop_last", False)
+        whole_rows = position % (self._workers * (self._layout.batch_size or 1)) == 0
+        return self.elastic and self._workers > 1 and not whole_rows and drops
 
     def _read(self) -> bool:
         found = list(islice(self._mine, 1))

@@ -19,6 +19,8 @@ from cotune.worker.placement import Placement
 DERIVED_PORTS = (20_000, 28_999)
 LEAD_PORTS = 8
 DEFAULT_MASTER_PORT = 29_500
+# torchrun, Slurm and Kubernetes allow 30 s after SIGTERM, and the script's own handler needs some.
+DEFAULT_GRACE_S = 25.0
 
 
 @dataclass(frozen=True)
@@ -62,10 +64,15 @@ class Launch:
         given = {"RANK", "MASTER_ADDR", "MASTER_PORT"} <= self.environment.keys()
         return "env://" if given else f"tcp://{self.master}"
 
+    @property
+    def grace_s(self) -> float:
+        given = "COTUNE_GRACE" in self.environment
+        return _number(self.environment, "COTUNE_GRACE") if given else DEFAULT_GRACE_S
+
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
 
-    def placement(self, checkpoint_every: float) -> Placement | None:
+    def placement(self, checkpoint_every: float, quorum: float = 0.5) -> Placement | None:
         """None if the job has no ticket, or is switched off."""
         path = ticket_path(self.environment)
         if path is None:
@@ -82,6 +89,7 @@ class Launch:
             host=self.environment.get("COTUNE_HOST") or self._own_address(),
             history=self.path("COTUNE_HISTORY"),
             checkpoint_every=checkpoint_every,
+            quorum=quorum,
         )
 
     def _pod(self, ticket: Ticket) -> int:

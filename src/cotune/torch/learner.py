@@ -25,7 +25,8 @@ from cotune.torch.state import TrainingState
 from cotune.torch.statistics import Statistics
 from cotune.torch.tally import Tally, digits_agree, spread
 from cotune.torch.updates import Goal, StepResult, Updater, smooth_loss
-from cotune.worker.trainer import Commit, Contribution
+from cotune.worker.core.quotas import share_out
+from cotune.worker.trainer import Commit, Contribution, Shift
 
 NO_BATCH = "the loader gave no batch"
 OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
@@ -66,23 +67,38 @@ class Learner(Generic[Batch]):
     # Under local steps: this pod has stopped, and takes no more data.
     resting: bool = False
     _statistics: Statistics = field(init=False)
+    shift: Shift = field(init=False)
+    _step_is_open: bool = False
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
+        self.shift = Shift(tuple(range(self.workers)))
         self._forget_statistics()
 
     @property
     def reached_target(self) -> bool:
         return self.target_claimed or self.goal.reached_target(self.state.progress)
 
+    @property
+    def leads(self) -> bool:
+        return self.rank == self.shift.crew[0]
+
     def restore(self, shards: Sequence[bytes]) -> None:
         self.state.load(shards)
         progress = self.state.progress
         progress.finished = self.goal.met(progress)
-        if self.rank == 0 and progress.step:
+        if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
-            _log.warning("the job %s, from the checkpoint of step %d", news, progress.step)
+            _log.warning("the job %s, from its state after step %d", news, progress.step)
         self.stop_requested = self.claims_target = self.target_claimed = False
+        self._step_is_open = False
+        self.forget()
+
+    def resume(self) -> None:
+        """Drops the step under way, and stands as a worker that has restored this state."""
+        if self._step_is_open:
+            self.buffers.undo()
+        self.batches.rewind()
         self.forget()
 
     def forget(self) -> None:
@@ -90,10 +106,20 @@ class Learner(Generic[Batch]):
         self.updater.reset()
         self._forget_statistics()
 
-    def begin(self) -> None:
+    def begin(self, accumulation: int) -> int:
+        """Returns this worker's micro-batches."""
+        shift = self.shift
+        if shift.share(accumulation) > 1:  # The job's last step is cut short.
+            able = {rank: 1.0 for rank, quota in enumerate(shift.quotas) if quota}
+            quotas = share_out(accumulation * self.workers, able)
+            shift = Shift(shift.crew, tuple(quotas.get(rank, 0) for rank in range(self.workers)))
+        self.updater.share = shift.share(accumulation)
+        self.batches.assign(shift.quotas)
         self.seek()
         self.gradients.begin()
         self.buffers.begin()
+        self._step_is_open = True
+        return shift.quota(self.rank, accumulation)
 
     def contribute(
         self,
@@ -137,14 +163,15 @@ class Learner(Generic[Batch]):
         tally = Tally.unpack(commit.tally, setting.bits)
         if not tally.micro_batches and progress.position == 0 and not progress.finished:
             raise InputError(NO_BATCH)
-        result = self.update(commit, tally, setting, self.workers)
+        result = self.update(commit, tally, setting, len(self.shift.crew))
+        accumulation = setting.accumulation * self.updater.share
         if result.applied:
-            self.updater.count(progress, tally, setting.accumulation)
+            self.updater.count(progress, tally, accumulation)
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(Offer.unpack(commit.offer).next_opening)
-            progress.pass_data(self.batches.span(setting.accumulation), epoch_ends=not tally.more)
+            progress.pass_data(self.batches.span(accumulation), epoch_ends=not tally.more)
         self.target_claimed = bool(tally.reached)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         return result, self.signals(result, tally)
@@ -156,6 +183,8 @@ class Learner(Generic[Batch]):
             unsent = [name for name, value in offer.buffers.items() if value.data is None]
             names = unsent or self.buffers.too_large()
             raise refuse_differing(names) if names else InputError(OTHER_DATA)
+        self._step_is_open = False
+        self.batches.step_done()
         progress.step += 1
         result = StepResult(
             "skipped",
@@ -192,7 +221,7 @@ class Learner(Generic[Batch]):
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
-            codec_errors=self._statistics.codec_errors(result.step) if self.rank == 0 else (),
+            codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
             learning_rate=None if math.isnan(result.lr) else result.lr * result.lr_factor,
         )
 
@@ -201,20 +230,21 @@ class Learner(Generic[Batch]):
         self._statistics = Statistics(self.gradients, optimizer, self.rungs)
 
     def offer_start(self) -> bytes | None:
-        return None if self.rank else Offer(self.buffers.offer_all(), self.batches.offer()).pack()
+        return Offer(self.buffers.offer_all(), self.batches.offer()).pack() if self.leads else None
 
     def adopt_start(self, packed: bytes) -> None:
         offer = Offer.unpack(packed)
+        self._step_is_open = False
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
-        self.seek()  # A refusal here ends the job; in a step it looks like a lost worker.
+        self.seek()
 
     def seek(self) -> None:
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 
     def offer_weights(self) -> None:
-        if self.rank == 0:
+        if self.leads:
             self.gradients.offer_weights()
         else:
             np.copyto(self.gradients.local, 0)

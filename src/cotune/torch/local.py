@@ -196,7 +196,8 @@ class LocalSteps:
     def _advance(self, tally: Tally, setting: Setting) -> bool:
         """Takes the other pods to have done as much as this one, until `_true_up` knows better."""
         learner, progress, left = self._learner, self._learner.state.progress, self._batches_left
-        scale, accumulation = self._seat.workers / len(self._seat.ranks), setting.accumulation
+        scale = self._seat.workers / len(self._seat.ranks)
+        accumulation = setting.accumulation * learner.updater.share
         whole = replace(tally, count=scale * tally.count, samples=scale * tally.samples)
         if left < math.inf:
             taken = min(left, accumulation) * learner.workers

@@ -16,10 +16,11 @@ from cotune.collective import cores
 from cotune.core.errors import InputError
 from cotune.torch import snapshots
 from cotune.torch.recipe import Recipe
+from cotune.worker.trainer import ANY_STEP
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 _SCHEDULE = {"scheduler", "scaler"}
-# Every rank sends its own part to the lead, in one message and outside any grant.
+# Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
 
 _log = logging.getLogger(__name__)
@@ -166,7 +167,8 @@ class TrainingState:
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
         schedule = self._recipe.schedule
         other_batch = progress.schedule_batch not in (0, schedule.own_batch)
-        by_rank = {rank: part for (step, rank), part in own_parts.items() if step == progress.step}
+        steps = progress.step, ANY_STEP
+        by_rank = {rank: part for (step, rank), part in own_parts.items() if step in steps}
         own = self._take_own_part(by_rank, saved, progress.parted)
         _load("model", parts.pop("model"), saved)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
@@ -221,7 +223,11 @@ class TrainingState:
             _log.warning("rank %d takes another's %s: its own was not saved", self._rank, names)
         if not by_rank:
             return {}
-        mine, _ = snapshots.unpack([by_rank.get(self._rank) or by_rank[min(by_rank)]])
+        # A keepsake holds a rank's data alone, so the rest comes from another.
+        ranks = sorted(by_rank, key=lambda rank: (rank != self._rank, rank))
+        parts = (snapshots.unpack([by_rank[rank]])[0] for rank in ranks)
+        first = next(parts)
+        mine = first if "digests" in first else next(part for part in parts if "digests" in part)
         for name in self._extra:
             if name in mine["copies"]:
                 saved[name] = snapshots.unpack([mine["copies"][name]])[0]["copy"]
@@ -232,7 +238,7 @@ class TrainingState:
                     f"state {name!r} differs by rank, and a rank's own part holds at most "
                     f"{OWN_EXTRA_BYTES:,} bytes; leave it out of state to resume without it"
                 )
-        return mine["own"]
+        return mine["own"] | first["own"]
 
 
 def _load(name: str, part: Stateful, saved: Mapping[str, Any]) -> None:

@@ -31,7 +31,7 @@ class Step(Generic[Batch]):
         self._taken = self._samples = 0
         self._awaits_backward = False
         self._count = self._loss = 0.0
-        learner.begin()
+        self._quota = learner.begin(setting.accumulation)
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
@@ -76,7 +76,7 @@ class Step(Generic[Batch]):
     def has_more(self) -> bool:
         if self.committed or self._learner.state.progress.finished or self._learner.resting:
             return False
-        return self._taken < self.setting.accumulation and self._learner.batches.more
+        return self._taken < self._quota and self._learner.batches.more
 
     def _aborted(self) -> StepResult:
         progress = self._learner.state.progress

@@ -86,6 +86,7 @@ class Stepper(Generic[Batch]):
         state: Mapping[str, Stateful | Generator] | None = None,
         shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
+        quorum: float = 0.5,
         resume: str | Path | None = None,
     ) -> None:
         refuse_unsupported(model, optimizer, scheduler)
@@ -95,11 +96,14 @@ class Stepper(Generic[Batch]):
         require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
         require_positive(float, checkpoint_every=checkpoint_every)
         require_positive(int, max_steps=max_steps)
+        require_positive(float, quorum=quorum)
+        if quorum > 1:
+            raise InputError(f"quorum is a share of the workers, at most 1, not {quorum!r}")
 
         self._launch = launch = Launch.read(os.environ)
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
-        self._placement = launch.placement(checkpoint_every)
+        self._placement = launch.placement(checkpoint_every, quorum)
         batch_size = getattr(loader, "batch_size", None) or getattr(
             getattr(loader, "batch_sampler", None), "batch_size", None
         )
@@ -259,7 +263,7 @@ class Stepper(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
-        return Tuned(learner, self._placement, self._spec)
+        return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 
     def _on_commit(self, result: StepResult) -> None:
         if result.applied and result.setting.local_steps == 1:
@@ -267,7 +271,7 @@ class Stepper(Generic[Batch]):
 
     def _note_if_at_target(self) -> None:
         goal = self._learner.goal
-        if self.rank == 0 and goal.stops_at_target and goal.reached_target(self.progress):
+        if self._learner.leads and goal.stops_at_target and goal.reached_target(self.progress):
             self._note_target_reached()
 
     def _note_target_reached(self) -> None:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import signal
 import sys
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+import time
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from queue import SimpleQueue
@@ -18,16 +20,20 @@ from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
 from cotune.torch.learner import Learner
 from cotune.torch.local import LocalSteps
+from cotune.torch.preemption import Preemption
 from cotune.torch.updates import StepResult
 from cotune.worker import run_worker
+from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
+from cotune.worker.trainer import ANY_STEP, Applied, Commit, Contribution, PodSeat, Sending, Shift
 
 T = TypeVar("T")
 
 # Of weights; the optimizer's state adds about twice that.
 SHARD_BYTES = 32_000_000
 CLOSING_S = 5.0
+# A script may raise because another worker has died, just before torchrun ends this one.
+SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
 # exchange beside a tokenizer takes ten times as long.
 SWITCH_INTERVAL_S = 0.0005
@@ -36,6 +42,7 @@ SWITCH_INTERVAL_S = 0.0005
 @dataclass(frozen=True)
 class _Compute:
     setting: Setting
+    shift: Shift
     ready: Callable[[int], None]
     answer: Future[Contribution]
 
@@ -50,12 +57,17 @@ class _Apply:
 @dataclass(frozen=True)
 class _Call:
     work: Callable[[], Any]
+    shift: Shift
     answer: Future[Any]
 
 
 @dataclass(frozen=True)
 class _Ended:
     error: BaseException | None
+
+
+class _Released:
+    """The job is saved, or waiting for that is of no more use."""
 
 
 _Request = _Compute | _Apply | _Call | _Ended
@@ -65,7 +77,7 @@ class _Trainer:
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
 
     def __init__(self, learner: Learner[Any]) -> None:
-        self.requests: SimpleQueue[_Request] = SimpleQueue()
+        self.requests: SimpleQueue[_Request | _Released] = SimpleQueue()
         self._learner = learner
         self.shapes = learner.gradients.shapes
         self.local = LocalSteps(learner)
@@ -73,6 +85,9 @@ class _Trainer:
         self._own_step = 0
         self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
         self.shards = self._shared_shards + 1
+        self.elastic, self._shift = learner.batches.elastic, learner.shift
+        self._keepsake: bytes | None = None
+        self._order_kept: object = None
         # For a restart before the first checkpoint.
         self._start: Sequence[bytes] = learner.state.pack()
 
@@ -84,10 +99,13 @@ class _Trainer:
     def result(self) -> Floats:
         return self.local.arrays.result
 
+    def assign(self, shift: Shift) -> None:
+        self._shift = shift
+
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
-        request = _Compute(configuration.setting, ready, Future())
+        request = _Compute(configuration.setting, self._shift, ready, Future())
         self.requests.put(request)
         return await asyncio.wrap_future(request.answer)
 
@@ -113,18 +131,41 @@ class _Trainer:
         self._own_step, part = await self._call(lambda: (state.saved_step, state.own_part()))
         return part
 
+    def keepsake(self) -> bytes | None:
+        keepsake, self._keepsake = self._keepsake, None
+        return keepsake
+
+    def note_order(self, anew: bool = False) -> None:
+        """On the user's thread, before the step loop asks for a keepsake."""
+        batches = self._learner.batches
+        if not self.elastic and (anew or batches.order_drawn != self._order_kept):
+            data = {"bookmark": batches.bookmark().freeze()()}
+            self._order_kept = batches.order_drawn
+            self._keepsake = snapshots.pack({"own": {"data": data}})
+
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
-        return snapshots.bundle(self._own_step, parts)
+        return snapshots.bundle(step if step == ANY_STEP else self._own_step, parts)
+
+    async def resume(self) -> int:
+        await self._call(self._resume)
+        return await self._call(self._learner.state.digest)
+
+    def _resume(self) -> None:
+        if self.local.apart:
+            self._load(self._learner.state.pack())
+        self._learner.resume()
+
+    def _load(self, shards: Sequence[bytes]) -> None:
+        self._learner.restore(shards)
+        self.local.reset()
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:
             packed = self._start
         else:
             packed = await asyncio.gather(*map(fetch, range(shards)))
-            self._start = []
-        await self._call(lambda: self._learner.restore(packed))
-        await self._call(self.local.reset)
+        await self._call(lambda: self._load(packed))
         return await self._call(self._learner.state.digest)
 
     async def offer_weights(self) -> None:
@@ -138,21 +179,36 @@ class _Trainer:
 
     async def adopt_start(self, offer: bytes) -> int:
         await self._call(lambda: self._learner.adopt_start(offer))
+        await self._call(lambda: self.note_order(anew=True))
         return await self._call(self._learner.state.digest)
 
     async def _call(self, work: Callable[[], T]) -> T:
         answer: Future[T] = Future()
-        self.requests.put(_Call(work, answer))
+        self.requests.put(_Call(work, self._shift, answer))
         return await asyncio.wrap_future(answer)
 
 
 class Tuned:
-    def __init__(self, learner: Learner[Any], placement: Placement, spec: JobSpec) -> None:
+    def __init__(
+        self, learner: Learner[Any], placement: Placement, spec: JobSpec, grace_s: float
+    ) -> None:
         self._learner = learner
-        trainer = _Trainer(learner)
+        self._trainer = trainer = _Trainer(learner)
+        learner.batches.keeps_marks = True
         self._requests, self._local = trainer.requests, trainer.local
         self._unserved: _Request | None = None
         self._computing: _Compute | None = None
+        self._digest: int | None = None
+        # The script's thread is in here; and the job is over for it, or it has been let go.
+        self._inside = self._over = False
+        self._loop = asyncio.new_event_loop()
+        self._notice = Notice(lambda: self._requests.put(_Released()))
+        self._preemption = Preemption(
+            grace_s,
+            on_signal=lambda: self._tell(self._notice.give),
+            on_overdue=self._interrupt,
+            on_deadline=lambda: self._requests.put(_Released()),
+        )
         self._stop: Future[None] = Future()
         self._thread = Thread(
             target=self._run, args=(placement, spec, trainer), name="cotune", daemon=True
@@ -161,22 +217,21 @@ class Tuned:
         self._thread.start()
 
     def next_step(self) -> Setting | None:
-        while True:
-            request, self._unserved = self._unserved or self._requests.get(), None
-            if isinstance(request, _Ended):
-                if request.error is not None:
-                    raise request.error
-                return None
-            if not request.answer.set_running_or_notify_cancel():
-                continue
-            if isinstance(request, _Compute):
-                self._computing = request
-                return request.setting
-            assert isinstance(request, _Call)
-            try:
-                request.answer.set_result(request.work())
-            except Exception as error:  # It comes back as the end, once the others have heard.
-                request.answer.set_exception(error)
+        self._preemption.arm()
+        with self._serving():
+            while True:
+                request = self._next_request()
+                if isinstance(request, _Ended):
+                    self._over = True
+                    if request.error is not None:
+                        raise request.error
+                    return None
+                if isinstance(request, _Call):
+                    self._serve(request)
+                elif request.answer.set_running_or_notify_cancel():
+                    assert isinstance(request, _Compute)
+                    self._computing, self._learner.shift = request, request.shift
+                    return request.setting
 
     def backward(self, loss: Tensor, last: bool) -> None:
         assert self._computing is not None
@@ -189,38 +244,119 @@ class Tuned:
 
     def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
         assert self._computing is not None
-        self._computing.answer.set_result(contribution)
-        request = self._requests.get()
-        if not isinstance(request, _Apply):
-            self._unserved = request
-            return None
-        if not request.answer.set_running_or_notify_cancel():
-            return None
-        state = self._learner.state
-        if setting.local_steps > 1:
-            result = self._local.apply(request.commit, setting)
-            request.answer.set_result(None if self._local.stepping else state.own_digest())
+        with self._serving():
+            self._trainer.note_order()
+            self._computing.answer.set_result(contribution)
+            request = self._next_request()
+            if not isinstance(request, _Apply):
+                self._unserved = request
+                return None
+            if not request.answer.set_running_or_notify_cancel():
+                return None
+            self._over = True  # If the update fails halfway, there is nothing to save.
+            result, answer = self._apply(request.commit, setting)
+            self._over = False
+            request.answer.set_result(answer)
             return result
-        result, signals = self._learner.apply(request.commit, setting)
+
+    def _apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Applied | int | None]:
+        state, self._digest = self._learner.state, None
+        if setting.local_steps > 1:
+            result = self._local.apply(commit, setting)
+            return result, None if self._local.stepping else state.own_digest()
+        result, signals = self._learner.apply(commit, setting)
+        self._digest = state.digest()
         share = self._learner.updater.clipping.take_residual_share()
         finished, reached = state.progress.finished, self._learner.reached_target
-        applied = Applied(signals, state.digest(), finished, reached=reached, residual_share=share)
-        request.answer.set_result(applied)
-        return result
+        applied = Applied(signals, self._digest, finished, reached=reached, residual_share=share)
+        return result, applied
 
     def close(self) -> None:
-        self._stop.cancel()
-        self._thread.join(CLOSING_S)
+        error, preemption = sys.exception(), self._preemption
+        try:
+            if not self._over:
+                time.sleep(SIGNAL_LAG_S * (self._learner.workers > 1 and not preemption.pending))
+                if preemption.pending:
+                    self._save()
+            if isinstance(error, Exception) and not preemption.pending:
+                self._tell(lambda: self._notice.fail(error))
+                self._thread.join(CLOSING_S)
+        finally:
+            self._stop.cancel()
+            self._thread.join(CLOSING_S)
+            preemption.disarm()
+        preemption.deliver()
+
+    @contextlib.contextmanager
+    def _serving(self) -> Iterator[None]:
+        self._inside = True
+        try:
+            yield
+        finally:
+            self._inside = False
+
+    def _next_request(self) -> _Request:
+        request, self._unserved = self._unserved or self._requests.get(), None
+        if isinstance(request, _Released):
+            self._let_go()
+            return self._next_request()
+        return request
+
+    def _serve(self, call: _Call) -> None:
+        if call.answer.set_running_or_notify_cancel():
+            self._learner.shift, self._digest = call.shift, None
+            try:
+                call.answer.set_result(call.work())
+            except Exception as error:  # It comes back as the end, once the others have heard.
+                call.answer.set_exception(error)
+
+    def _interrupt(self) -> None:
+        """The script is busy with something else, which may be using other weights."""
+        if self._inside or self._over:
+            return
+        if self._preemption.is_too_late:
+            self._let_go()
+        elif self._digest in (None, self._learner.state.digest()):
+            self._save()
+            self._let_go()
+
+    def _save(self) -> None:
+        # The same signal may end the loader's processes, and PyTorch would raise here for that.
+        on_child = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        try:
+            with self._serving():
+                request, self._unserved = self._unserved or self._requests.get(), None
+                while not isinstance(request, _Released):
+                    if isinstance(request, _Call):
+                        self._serve(request)
+                    else:
+                        self._unserved = request
+                    request = _Released() if isinstance(request, _Ended) else self._requests.get()
+        finally:
+            signal.signal(signal.SIGCHLD, on_child)
+
+    def _let_go(self) -> None:
+        """Returns only if the script's own handler does, and then training goes on."""
+        if self._preemption.pending:
+            self._over = True
+            self._preemption.deliver()
+            self._over = False
+            self._tell(self._notice.withdraw)
+
+    def _tell(self, news: Callable[[], None]) -> None:
+        with contextlib.suppress(RuntimeError):  # The step loop has ended.
+            self._loop.call_soon_threadsafe(news)
 
     def _run(self, placement: Placement, spec: JobSpec, trainer: _Trainer) -> None:
         async def until_stopped() -> None:
-            work = asyncio.ensure_future(run_worker(placement, spec, trainer))
+            work = asyncio.ensure_future(run_worker(placement, spec, trainer, notice=self._notice))
             asyncio.wrap_future(self._stop).add_done_callback(lambda _: work.cancel())
             with contextlib.suppress(asyncio.CancelledError):
                 await work
 
         try:
-            asyncio.run(until_stopped())
+            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+                runner.run(until_stopped())
         except BaseException as error:
             self._requests.put(_Ended(error))
         else:

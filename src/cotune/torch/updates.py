@@ -26,7 +26,7 @@ class StepResult:
 
     applied: the weights moved.
     skipped: they did not, as a gradient was not finite or nothing counted; the data is passed.
-    aborted: the job is going back to a checkpoint, and will offer the data again.
+    aborted: workers came or went, or the job is going back; it will offer the data again.
     """
 
     outcome: Literal["applied", "skipped", "aborted"]
@@ -56,6 +56,8 @@ class Updater:
     workers: int
     # The accumulation for which the owner chose the learning rate and the schedule.
     own_accumulation: int
+    # The step's batch over its setting's, which is less if workers are slow or absent.
+    share: float = 1.0
     clipping: Clipping = field(init=False)
     _lookahead: Lookahead = field(init=False)
 
@@ -78,7 +80,8 @@ class Updater:
 
         own = self.own_accumulation
         noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
-        factor = self.schedule.factor(skipped.setting.accumulation / own, noise_scale)
+        accumulation = skipped.setting.accumulation * self.share
+        factor = self.schedule.factor(accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
             self._lookahead.step(skipped.setting.bits)
         return replace(
@@ -90,7 +93,7 @@ class Updater:
             lr_factor=factor,
         )
 
-    def count(self, progress: Progress, tally: Tally, accumulation: int) -> None:
+    def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""
         each = tally.micro_batches / self.workers
         self._advance_schedule(progress, tally, accumulation if tally.more else each)

@@ -1,9 +1,12 @@
 """What all parts of one worker share, for as long as it runs."""
 
+import math
 import random
 from typing import NamedTuple
 
 from cotune.collective import OpenExchange
+from cotune.core.jobs import JobSpec
+from cotune.worker.holdings import Holdings
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.tasks import Tasks
@@ -18,6 +21,11 @@ class Context(NamedTuple):
     # The global generator belongs to the user's training.
     randomness: random.Random
     open_exchange: OpenExchange
-    # The size, in fp32, of the gradient that the exchange is planned for.
-    gradient_bytes: int
-    offers_local_steps: bool = False
+    spec: JobSpec
+    holdings: Holdings
+
+    @property
+    def least(self) -> int:
+        """The fewest workers with which the job trains."""
+        share = self.placement.quorum if self.trainer.elastic else 1.0
+        return max(1, math.ceil(round(share * self.placement.workers, 6)))

@@ -8,11 +8,13 @@ from collections.abc import Callable
 import msgspec
 
 from cotune.transport import Channel, ChannelClosed
+from cotune.worker.core.pulse import Doubt, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     Hello,
-    OwnPart,
+    Leaving,
     Ping,
+    Pong,
     Present,
     Stop,
     ToLead,
@@ -33,24 +35,35 @@ class Gathering:
     def __init__(
         self,
         roster: Roster,
-        workers: int,
-        on_answer: Callable[[], None],
-        on_uploaded: Callable[[Uploaded | OwnPart], None],
+        own_rank: int,
+        on_change: Callable[[], None],
+        on_uploaded: Callable[[Uploaded], None],
     ) -> None:
-        self._roster = roster
-        self._on_answer, self._on_uploaded = on_answer, on_uploaded
+        self._roster, self._own_rank = roster, own_rank
+        self._on_change, self._on_uploaded = on_change, on_uploaded
         self._clock = asyncio.get_running_loop().time
         self._channels: dict[int, Channel] = {}
         self._processes: dict[int, int] = {}
         # Set when the rank's holder answers a ping, or goes.
         self._pings: dict[int, asyncio.Event] = {}
-        self._away_since = dict.fromkeys(range(workers), self._clock())
+        self._pulses: dict[int, Pulse] = {}
+        self._closed = False
         self._to_see_off: set[int] = set()
         self._ending, self._all_gone = asyncio.Event(), asyncio.Event()
 
-    def away_longer_than(self, seconds: float) -> list[int]:
-        before = self._clock() - seconds
-        return [rank for rank, since in self._away_since.items() if since < before]
+    def probe(self, doubt: Doubt) -> None:
+        """Call at each tick of a pulse. Hangs up on ranks that have fallen silent."""
+        for rank in self._channels.keys() - {self._own_rank}:
+            sign = self._pulses[rank].tick(doubt)
+            if sign == "ping":
+                self.post([(rank, Ping())])
+            elif sign == "silent":
+                self._drop(rank, "it is silent", silent=True).abort()
+
+    def close(self) -> None:
+        self._closed = True
+        while self._channels:
+            self._channels.popitem()[1].close()
 
     def post(self, mail: Mail) -> None:
         for rank, message in mail:
@@ -60,13 +73,12 @@ class Gathering:
     async def see_off(self) -> None:
         """Wait until every rank has heard that the job is over."""
         self._ending.set()
-        self._leave(0)
+        self._leave(self._own_rank)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAREWELL_S):
                 await self._all_gone.wait()
 
-    async def attend(self, channel: Channel) -> None:
-        hello = msgspec.msgpack.decode(await channel.receive(), type=Hello)
+    async def attend(self, channel: Channel, hello: Hello) -> None:
         if await self._is_held_by_another(hello):
             if hello.last_generation and self._roster.running:
                 taken = Stop(f"another process has taken over rank {hello.rank}")
@@ -76,6 +88,8 @@ class Gathering:
                 await asyncio.wait_for(self._ending.wait(), HOLDER_SILENT_S)
             if not self._ending.is_set():
                 return  # It dials again, in case the holder is about to go.
+        if self._closed:
+            return
         if refusal := self._roster.refusal(hello):
             _log.warning("turned a worker away: %s", refusal.why)
             channel.send(msgspec.msgpack.encode(refusal))
@@ -84,9 +98,11 @@ class Gathering:
         if earlier := self._channels.get(rank):
             earlier.abort()
         self._channels[rank], self._processes[rank] = channel, hello.process
-        self._away_since.pop(rank, None)
+        self._pulses[rank] = Pulse()
         self._to_see_off.add(rank)
         self.post(self._roster.hello(hello))
+        self._on_change()
+        why = "it sent a malformed message"
         try:
             while True:
                 message = _decode(await channel.receive())
@@ -94,14 +110,17 @@ class Gathering:
                     return
                 self._handle(rank, message)
         except ChannelClosed as closed:
-            if self._channels.get(rank) is channel and not self._roster.ending:
-                _log.warning("lost rank %d (%s); waiting for it or its replacement", rank, closed)
+            why = str(closed)
         finally:
             if self._channels.get(rank) is channel:
-                del self._channels[rank]
-                self._away_since[rank] = self._clock()
-                self._roster.disconnected(rank)
-                self._settle_ping(rank)
+                self._drop(rank, why)
+
+    def _drop(self, rank: int, why: str, silent: bool = False) -> Channel:
+        if not self._roster.ending:
+            _log.warning("lost touch with rank %d: %s", rank, why)
+        self._roster.disconnected(self._clock(), rank, silent)
+        self._settle_ping(rank)
+        return self._channels.pop(rank)
 
     async def _is_held_by_another(self, hello: Hello) -> bool:
         """A job launched twice by mistake must not evict its own healthy workers."""
@@ -119,13 +138,19 @@ class Gathering:
             settled.set()
 
     def _handle(self, rank: int, message: ToLead) -> None:
+        self._pulses[rank].heard()
         match message:
             case Present():
                 self._roster.answer(rank, message)
-                self._on_answer()
-            case Uploaded() | OwnPart():
+                self._on_change()
+            case Leaving(is_so):
+                (self._roster.leaving.add if is_so else self._roster.leaving.discard)(rank)
+                self._on_change()
+            case Uploaded():
                 self._on_uploaded(message)
             case Ping():
+                self.post([(rank, Pong())])
+            case Pong():
                 self._settle_ping(rank)
             case Stop() | Finished():
                 self.post(self._roster.end_job(message))

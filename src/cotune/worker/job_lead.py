@@ -1,32 +1,35 @@
-"""What rank 0 does besides training: it starts generations, decides rounds and ends the job."""
+"""What the lead does besides training: it starts generations, decides rounds and ends the job."""
 
 import asyncio
 import contextlib
 import logging
 import math
-from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 
-from cotune.collective.core.plan import Plan
+from msgspec.structs import replace
+
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
-from cotune.core.jobs import JobSpec
-from cotune.core.measurements import Measurement, Parts, Transfer
-from cotune.core.messages import Report, Update
-from cotune.core.tickets import Address
-from cotune.history.events import CheckpointAcknowledged, RecipeDeclared
+from cotune.core.jobs import StartCause
+from cotune.core.measurements import Measurement
+from cotune.core.messages import ORIGIN, Report, Update
+from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core import lead as ledger_side
+from cotune.worker.core.handover import Inventory
+from cotune.worker.core.measuring import measure
+from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.parts import parts_of
+from cotune.worker.core.pulse import TICK_S, Doubt
+from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Finished,
     Objection,
-    OwnPart,
-    Present,
+    Orders,
     Ready,
     Setback,
     Start,
@@ -37,10 +40,8 @@ from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.gathering import Gathering
 from cotune.worker.local import Stepped
-from cotune.worker.meeting import host_job
-from cotune.worker.relay import source_rank
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Applied
+from cotune.worker.trainer import Applied, HasOwnPart
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
@@ -51,71 +52,87 @@ _log = logging.getLogger(__name__)
 
 
 class JobLead:
-    def __init__(self, context: Context, spec: JobSpec, fingerprint: int) -> None:
-        placement, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
-        self._placement, self._spec = placement, spec
-        self._clock = asyncio.get_running_loop().time
-        ticket = placement.ticket
+    """`last` began this worker's last generation. `doubt` is its own, about the others."""
+
+    def __init__(
+        self, context: Context, fingerprint: int, last: Start | None, doubt: Callable[[], Doubt]
+    ) -> None:
+        place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
+        self._placement, self._spec, self._holdings = place, context.spec, context.holdings
+        self._clock, self._doubt = asyncio.get_running_loop().time, doubt
+        ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
         self._lead = kind(ticket.control_interval)
         self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
-        self._roster = Roster(placement.workers, fingerprint, self._randomness.getrandbits(62))
-        self._gathering = Gathering(
-            self._roster, placement.workers, self._request_generation, self._on_uploaded
+        self._pods = last.pods if last else (UNKNOWN_POD,) * workers
+        self._launch = 1 + self._randomness.getrandbits(30)
+        self._roster = Roster(
+            self._clock(),
+            workers,
+            context.least,
+            fingerprint,
+            self._randomness.getrandbits(62),
+            gone=set(range(workers)) - {place.rank, *last.crew[1:]} if last else (),
+            committed=live.position if live else ORIGIN,
         )
-        self._health = Health(spec.default.accumulation)
-        # The answers with which a generation was last requested.
-        self._requested_with: list[Present] | None = None
-        self._closed_at = math.inf
-        self._reached = False
+        self._gathering = Gathering(self._roster, place.rank, self._review, self._on_uploaded)
+        self.attend = self._gathering.attend
+        self._health = Health(self._spec.default.accumulation)
+        # The crew for which a generation was last requested, or that is in it.
+        self._muster: Muster | None = None
+        self._closed_at, self._whole_at = math.inf, self._clock()
         self._recorded = asyncio.Event()
-        self._enter(generation=0, restored_step=0)
+        self._enter(generation=0, restored_step=0, crew=())
+        self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
+        # It outlasts the worker's own tasks, so that the ledger can hear why they stopped.
+        self._calls = Tasks()
+        self._calls.outcome.add_done_callback(lambda done: self._tasks.settle(done.exception()))
+        if ticket.controllers:
+            self._calls.start(self._uplink.run())
 
-    def _enter(self, generation: int, restored_step: int) -> None:
-        self._restored_step = restored_step
+    def _enter(self, generation: int, restored_step: int, crew: tuple[int, ...]) -> None:
+        self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._uploads = Uploads(generation, self._trainer.shards)
+        self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch)
         self._vote: Ready | None = None
         self._setback = Setback(())
         self._cut: Cut | None = None
         self._relay_cut: Callable[[Cut], None] | None = None
-        self.on_own_part: Callable[[OwnPart], None] | None = None
-        # Rank 0 has applied the last step; and so has every rank.
-        self._trained = self._all_trained = False
+        # Why the generation is to end at a commit, and whether that commit has gone out.
+        self._regroup: tuple[StartCause, str] | None = None
+        self._stopping = self._saving = False
+        # The lead has applied the last step; and so has every rank.
+        self._trained = self._all_trained = self._reached = False
         self._last_step = 0
 
-    @contextlib.asynccontextmanager
-    async def serving(self) -> AsyncIterator[Address]:
-        ticket = self._placement.ticket
-        server = await host_job(self._placement.lead_addresses, ticket, self._gathering.attend)
-        with contextlib.closing(server):
-            self._tasks.start(self._keep_time())
-            self._tasks.start(self._say_what_is_awaited())
-            async with self._calling_controllers():
-                try:
-                    yield server.address
-                finally:
-                    if self._roster.ending:
-                        await self._gathering.see_off()
-                    if isinstance(self._roster.ending, Stop):
-                        await self._record_failure(self._roster.ending.why)
+    @property
+    def running(self) -> int:
+        """The generation that is under way, or 0."""
+        return self._generation if self._roster.running else 0
 
-    @contextlib.asynccontextmanager
-    async def _calling_controllers(self) -> AsyncIterator[None]:
-        """It outlasts the worker's own tasks, so that the ledger can hear why they stopped."""
-        calls = Tasks()
-        calls.outcome.add_done_callback(lambda done: self._tasks.settle(done.exception()))
-        if self._placement.ticket.controllers:
-            calls.start(self._uplink.run())
+    @property
+    def connected(self) -> set[int]:
+        return self._roster.connected
+
+    @property
+    def is_ending(self) -> bool:
+        return self._roster.closed or self._roster.ending is not None
+
+    async def close(self) -> None:
+        for timer in self._timers:
+            timer.cancel()
         try:
-            yield
+            if self._roster.ending:
+                await self._gathering.see_off()
+            if isinstance(self._roster.ending, Stop) and self._lead.holds_generation:
+                failed = Ending("failed", self._roster.ending.why)
+                self._perform(self._lead.finish(self._clock(), failed))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
         finally:
-            await calls.stop()
-
-    async def _record_failure(self, why: str) -> None:
-        if self._lead.holds_generation:
-            self._perform(self._lead.finish(self._clock(), Ending("failed", why)))
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
+            self._roster.ending = self._roster.ending or Stop("its lead has given way")
+            self._gathering.close()
+            await self._calls.stop()
 
     def end_job(self, ending: Finished | Stop) -> None:
         self._gathering.post(self._roster.end_job(ending))
@@ -125,26 +142,43 @@ class JobLead:
         if self._cut:
             relay(self._cut)
 
-    def decide(self, vote: Ready) -> Sequel | Objection:
+    def decide(self, vote: Ready) -> Sequel | Objection | None:
         """Every worker is ready. Nothing here waits, least of all for the controller."""
-        step = vote.stamp.step
+        step, now = vote.stamp.step, self._clock()
         opening = step == self._restored_step
+        if vote.stamp.generation != self.running:
+            return None
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening:
                 self.end_job(Stop(why))
             return Objection(vote.stamp, why)
-        if self._trained:
+        if opening and (self._saving or self._trained):
+            unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
+            sequel = Sequel(self._lead.announce(step + 1), unsaved, Orders(last=self._saving))
+        elif self._trained:
             self._all_trained = True
             self._review_uploads()
             return Sequel(self._lead.announce(step), snapshot=False)
-        self._vote = vote
-        saves = self._placement.keeps_checkpoints and not opening
-        every = self._placement.checkpoint_every if saves else None
-        sequel = self._lead.decide(self._clock(), step, every)
+        else:
+            self._vote, self._roster.committed = vote, (self._generation, step)
+            self._stopping = bool(self._regroup) and not opening
+            saves = self._placement.keeps_checkpoints and not (opening or self._stopping)
+            sequel = self._lead.decide(
+                now, step, self._placement.checkpoint_every if saves else None
+            )
+            sequel = sequel._replace(orders=self._orders(now, sequel))
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
+
+    def _orders(self, now: float, sequel: Sequel) -> Orders:
+        orders = replace(sequel.orders, last=self._stopping)
+        if not self._trainer.elastic:
+            return orders
+        quotas = self._quotas.of(sequel.configuration.setting.accumulation)
+        timed = self._spec.mode != "observe" and self._quotas.wants_timing(now)
+        return replace(orders, quotas=quotas, timed=timed)
 
     def applied(
         self,
@@ -152,27 +186,30 @@ class JobLead:
         step_s: float,
         update_s: float,
         applied: Applied,
-        stepped: Stepped | None = None,
+        stepped: Stepped | None,
     ) -> None:
-        """Rank 0 has applied the step that was decided last."""
+        """The lead has applied the step that was decided last."""
         assert self._vote
         self._trained, self._reached = applied.finished, applied.reached
-        if not self._roster.running:
-            return
-        parts = parts_of(self._vote, self._placement.workers, step_s, update_s)
-        measurement = _measure(self._spec.name, self._vote, setting, step_s, parts, applied)
+        parts = parts_of(self._vote, len(self._crew), step_s, update_s)
+        measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied)
         if stepped:
             measurement = stepped.measured(measurement, applied)
         self._recorder.measured(measurement)
         self._perform(self._lead.committed(self._clock(), measurement))
+        self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.batches / 10)
+        if not self._roster.running:
+            return
         self._share_setback(measurement)
         wait = self._lead.would_repeat_setting and not applied.finished
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
+        elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
+            self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
+        elif self._regroup and self._stopping:
+            self._end_generation(*self._regroup)
         elif applied.finished and self._placement.keeps_checkpoints:
             self._last_step = measurement.step
-            if self._lead.weights_in_doubt:
-                self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
             self._uploads.expect(measurement.step)
 
     def _share_setback(self, measurement: Measurement) -> None:
@@ -186,65 +223,93 @@ class JobLead:
         if self._health.hopeless or not self._placement.ticket.controllers:
             self.end_job(Stop(why))
         else:
-            self._gathering.post(self._roster.end_generation("diverged", why))
-            self._perform(self._lead.end_generation(self._clock()))
+            self._end_generation("diverged", why)
+
+    def _end_generation(self, cause: StartCause, why: str) -> None:
+        self._gathering.post(self._roster.end_generation(cause, why))
+        self._perform(self._lead.end_generation(self._clock()))
+
+    def _review(self) -> None:
+        """Call whenever a rank may have come, gone or answered."""
+        roster = self._roster
+        self._gathering.post(roster.review(self._clock()))
+        if not roster.running:
+            return self._request_generation()
+        if roster.leaving and not (self._saving or roster.closed):
+            self._end_generation("pre-empted", f"ranks {sorted(roster.leaving)} are being ended")
+        elif (joiners := sorted(roster.joiners)) and not (self._saving or roster.closed):
+            self._regroup = self._regroup or ("rejoined", f"ranks {joiners} have joined")
+            if self._trained:
+                self._end_generation(*self._regroup)
+
+    def _is_mustered(self) -> bool:
+        muster, answers = self._muster, self._roster.gathered(self._clock())
+        return bool(
+            muster and muster.answers == answers and muster.saving == self._is_asked_to_save
+        )
+
+    @property
+    def _is_asked_to_save(self) -> bool:
+        return bool(self._roster.leaving)
 
     def _request_generation(self) -> None:
-        answers = self._roster.gathered()
-        if answers is None or answers == self._requested_with:
+        now, place, trainer = self._clock(), self._placement, self._trainer
+        answers = self._roster.gathered(now)
+        if not answers or place.rank not in answers or self._is_mustered():
             return
-        self._requested_with = answers
-        spec = self._spec_for(answers)
-        token = self._randomness.getrandbits(63)
-        after = max(answer.last_generation for answer in answers)
-        setbacks = max(
-            (each.setbacks for each in answers if each.last_generation == after), key=len
+        own_shard = isinstance(trainer, HasOwnPart)
+        personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
+        held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
+        muster = self._muster = Muster(
+            place.rank, answers, held, self._pods, self._spec, self._launch, self._is_asked_to_save
         )
-        self._lead.inherit(setbacks)
-        cause = "diverged" if len(setbacks) >= NON_FINITE_LIMIT else self._roster.cause
-        self._perform(self._lead.request_generation(self._clock(), spec, cause, token, after))
-
-    def _spec_for(self, answers: list[Present]) -> JobSpec:
-        return self._spec.placed(dict(Counter(answer.pod for answer in answers)))
+        self._lead.inherit(muster.setbacks)
+        cause = self._roster.cause
+        if len(muster.setbacks) >= NON_FINITE_LIMIT:
+            cause = "diverged"
+        elif muster.saving and cause != "diverged":
+            cause = "pre-empted"
+        self._roster.cause = cause
+        token = muster.launch << ledger_side.TOKEN_BITS
+        token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
+        unopposed = self._roster.is_unopposed(answers)
+        self._perform(
+            self._lead.request_generation(
+                now, muster.spec, cause, token, muster.after, muster.held, unopposed
+            )
+        )
 
     def _begin(self, begin: ledger_side.Begin) -> None:
-        answers = self._roster.gathered()
-        if answers is None:  # A rank went away meanwhile, so this generation stays unused.
-            self._requested_with = None
-            self._perform(self._lead.end_generation(self._clock()))
-            return
+        muster, roster = self._muster, self._roster
+        if not (muster and self._is_mustered()):  # So this generation stays unused.
+            self._muster = None
+            return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
-        self._enter(generation, step)
-        self._health.begin(step)
-        spec = self._spec_for(answers)
-        self._recorder.record(RecipeDeclared, generation, spec.default, spec.harmless)
-        level = logging.INFO if self._roster.cause == "first" else logging.WARNING
-        _log.log(
-            level, "generation %d resumes after step %d: %s", generation, step, self._roster.why
-        )
-        self._gathering.post(self._roster.start(list(self._starts(begin, answers))))
+        if muster.saving and step <= self._lead.checkpoint_step:
+            return self._release(step)
+        self._enter(generation, step, muster.crew)
+        self._pods, self._saving, carried = muster.pods, muster.saving, muster.carried(begin)
+        if muster.saving:
+            self._lead.hurry()
+        elif carried and carried.finished:
+            self._trained, self._reached = True, carried.reached
+            self._last_step = step * self._placement.keeps_checkpoints
+        self._health.begin(self._lead.checkpoint_step)
+        self._recorder.record(RecipeDeclared, generation, muster.spec.default, muster.spec.harmless)
+        if generation > 1:
+            self._recorder.record(Regrouped, generation, roster.cause, roster.why, muster.absent)
+        level = logging.INFO if roster.cause == "first" else logging.WARNING
+        words = "generation %d resumes after step %d, with %d workers: %s"
+        _log.log(level, words, generation, step, len(muster.crew), roster.why)
+        self._gathering.post(roster.start(muster.starts(roster.call, begin)))
 
-    def _starts(self, begin: ledger_side.Begin, answers: list[Present]) -> Iterator[Start]:
-        plan = Plan([answer.pod for answer in answers], self._spec.gradient_bytes)
-        for rank in range(len(answers)):
-            peers = plan.peers(rank)
-            source = source_rank(plan, rank)
-            yield Start(
-                self._roster.call,
-                begin.configuration,
-                begin.checkpoint,
-                plan.pod_of,
-                {peer: answers[peer].ports.exchange for peer in peers if peer < rank},
-                None if source is None else answers[source].ports.relay,
-                {peer: at for peer in peers if peer < rank and (at := answers[peer].ports.in_pod)},
-            )
+    def _release(self, saved_step: int | None) -> None:
+        self._gathering.post(self._roster.release(saved_step))
+        self._perform(self._lead.end_generation(self._clock()))
 
-    def _on_uploaded(self, report: Uploaded | OwnPart) -> None:
-        if isinstance(report, Uploaded):
-            self._uploads.add(report)
-            self._review_uploads()
-        elif self.on_own_part:
-            self.on_own_part(report)
+    def _on_uploaded(self, report: Uploaded) -> None:
+        self._uploads.add(report)
+        self._review_uploads()
 
     def _review_uploads(self) -> None:
         if not self._roster.running:
@@ -257,6 +322,8 @@ class JobLead:
             case Uploaded(step=step, error=error):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
+                if self._saving:
+                    return self._release(None)
         if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
             ending = Ending(outcome_of(self._spec.target_loss, self._reached))
@@ -273,30 +340,49 @@ class JobLead:
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))
 
+    async def _watch(self) -> None:
+        roster = self._roster
+        while True:
+            await asyncio.sleep(TICK_S)
+            if self.is_ending or not roster.may_lose_some:
+                doubt = Doubt.NONE
+            elif roster.running:
+                doubt = self._doubt()
+            else:
+                has_run = any(newest_of(roster.answers))
+                doubt = Doubt.TROUBLE if roster.leaving else Doubt(Doubt.IDLE * has_run)
+            self._gathering.probe(doubt)
+            self._review()
+
     async def _keep_time(self) -> None:
-        patience = self._placement.patience
+        patience, remind_at = self._placement.patience, self._clock() + REMINDER_S
         while True:
             await asyncio.sleep(self._placement.ticket.control_interval)
-            whole = not self._gathering.away_longer_than(0)
-            self._perform(self._lead.tick(self._clock(), whole))
-            if self._clock() - self._closed_at > patience:
+            now, roster = self._clock(), self._roster
+            missing = roster.missing(now)
+            self._whole_at = self._whole_at if missing else now
+            self._perform(self._lead.tick(now, not missing))
+            if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
-                if self._lead.checkpoint_step >= self._last_step:
-                    self.end_job(Finished())
-                else:
-                    self.end_job(Stop(f"its end may not be saved: {why}"))
-            elif not self._roster.closed and (away := self._gathering.away_longer_than(patience)):
-                self.end_job(Stop(f"ranks {away} have been out of reach for {patience:g} s"))
+                is_saved = self._lead.checkpoint_step >= self._last_step
+                self.end_job(Finished() if is_saved else Stop(f"its end may not be saved: {why}"))
+            elif not roster.closed and now - self._whole_at > patience:
+                self.end_job(Stop(f"ranks {missing} have been out of reach for {patience:g} s"))
+            elif not roster.running and (
+                why_not := self._lead.superseded(*newest_of(roster.answers))
+            ):
+                self.end_job(Stop(why_not.text))
+            if now >= remind_at:
+                remind_at = now + REMINDER_S
+                self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
 
-    async def _say_what_is_awaited(self) -> None:
-        while True:
-            await asyncio.sleep(REMINDER_S)
-            if self._roster.closed:
-                _log.warning("waiting for a controller to record the job's end")
-            elif away := self._gathering.away_longer_than(REMINDER_S / 2):
-                _log.warning("waiting for ranks %s", away)
-            elif self._roster.gathered():
-                _log.warning("waiting for a controller to let the job start; see `cotune status`")
+    def _say_what_is_awaited(self, ranks: list[int]) -> None:
+        if self._roster.closed:
+            _log.warning("waiting for a controller to record the job's end")
+        elif ranks:
+            _log.warning("waiting for ranks %s", ranks)
+        elif self._roster.gathered(self._clock()):
+            _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:
@@ -305,6 +391,10 @@ class JobLead:
                     self._uplink.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
+                case ledger_side.Regroup("undone", why):
+                    self._regroup = "undone", why
+                case ledger_side.Regroup(cause, why) if self._roster.running:
+                    self._end_generation(cause, why)
                 case ledger_side.Cut(version, grant):
                     self._cut = Cut(version, grant)
                     if self._relay_cut and self._roster.running:
@@ -313,44 +403,11 @@ class JobLead:
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
+                    if self._saving and self._roster.running:
+                        self._release(manifest.step)
                 case ledger_side.Dismissed(reason):
                     self._recorded.set()
                     well = reason.code == "finished" and self._roster.closed
                     self.end_job(Finished() if well else Stop(reason.text))
                 case ledger_side.Alarm(reason):
                     _log.error("refusing the controller's word: %s", reason.text)
-
-
-def _measure(
-    job: str, vote: Ready, setting: Setting, step_s: float, parts: Parts, applied: Applied
-) -> Measurement:
-    stamp = vote.stamp
-    return Measurement(
-        job,
-        stamp.generation,
-        stamp.step,
-        stamp.version,
-        setting,
-        step_s,
-        vote.compute_s,
-        vote.codec_s,
-        _by_pod(vote.transfers),
-        applied.signals,
-        skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
-        attempts=stamp.attempt + 1,
-        parts=parts,
-    )
-
-
-def _by_pod(transfers: Iterable[Transfer]) -> tuple[Transfer, ...]:
-    """A pod's gateways send side by side."""
-    pods: dict[int, Transfer] = {}
-    for transfer in transfers:
-        other = pods.get(transfer.pod, Transfer(transfer.pod, 0, 0.0))
-        pods[transfer.pod] = Transfer(
-            transfer.pod,
-            transfer.sent_bytes + other.sent_bytes,
-            max(transfer.busy_s, other.busy_s),
-            max(transfer.capped_s, other.capped_s),
-        )
-    return tuple(pods[pod] for pod in sorted(pods))

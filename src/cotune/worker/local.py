@@ -62,7 +62,9 @@ class LocalRounds:
         self.trainer, self._context, self._rounds = trainer, context, rounds
         self._clock = asyncio.get_running_loop().time
         unrecorded = Recorder(replace(context.placement, history=None))
-        self._pod = Rounds(context._replace(recorder=unrecorded), trainer.in_pod)
+        self._pod = Rounds(
+            context._replace(recorder=unrecorded), rounds.worry, buffers=trainer.in_pod
+        )
         self.address = self._pod.exchange.address
         self._connected = False
         self._own_digest = 0
@@ -70,10 +72,14 @@ class LocalRounds:
     def join(self, start: Start, plan: Plan) -> None:
         rank = self._context.placement.rank
         self._start, self._ranks = replace(start, addresses=start.in_pod), plan.pod(rank).ranks
-        self._plan = Plan(plan.pod_of, self._context.gradient_bytes, self._ranks)
+        self._plan = Plan(plan.pod_of, self._context.spec.gradient_bytes, self._ranks)
         self._seat = PodSeat(
             self._ranks, len(plan.ranks), rank == self._plan.lead, rank == plan.lead
         )
+
+    @property
+    def troubled(self) -> bool:
+        return self._pod.troubled
 
     def close(self) -> None:
         self._pod.close()

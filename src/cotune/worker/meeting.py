@@ -1,8 +1,15 @@
-"""How a job's workers find rank 0, which takes the first of a few ports that is free."""
+"""How a job's workers find their lead.
 
+Each has a door. That of rank 0 is at a known address, on the first of a few ports that is free, so
+a new process asks there. The heirs' doors are known to all that have been in a generation. A worker
+follows a lead that is training, else the lowest that leads, else the lowest that could.
+"""
+
+import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError
@@ -10,14 +17,110 @@ from cotune.core.tickets import Address, Ticket
 from cotune.transport import Channel, Refused, Server, connect, serve
 from cotune.transport.channel import Handler
 from cotune.transport.hosts import EVERYWHERE
-from cotune.transport.sockets import PortInUse
-from cotune.worker.core.round_messages import Start
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, PortInUse
+from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.placement import Placement
 
-# A program that is not cotune may never answer.
+# A program that is not cotune may never answer, nor may a lost machine.
 _PROBE_S = 1.0
 
+_decode = msgspec.msgpack.Decoder(Hello | Whereabouts).decode
 
-async def host_job(addresses: Sequence[Address], ticket: Ticket, handle: Handler) -> Server:
+
+class Door:
+    def __init__(
+        self,
+        placement: Placement,
+        own: Callable[[], Whereabouts],
+        attend: Callable[[Channel, Hello], Awaitable[None]],
+    ) -> None:
+        self._placement, self._own, self._attend = placement, own, attend
+        # By rank, the doors of those that lead or could.
+        self.known: dict[int, Address] = {}
+        self.failure: OSError | None = None
+
+    async def open(self) -> Server:
+        place, ticket = self._placement, self._placement.ticket
+        if place.rank == 0:
+            server = await _host_job(place.lead_addresses, ticket, self._answer)
+        else:
+            keys, address = {ticket.job: ticket.key}, Address(place.host, 0)
+            server = await serve(
+                address, keys.get, self._answer, ports=ticket.ports, dscp=ticket.dscp
+            )
+        self.address = server.address
+        return server
+
+    async def choose(self, last: int = 0, skip: Collection[int] = ()) -> Whereabouts | None:
+        """Who leads, or is to; None if nobody that could has answered. `last` led before."""
+        ranks = [*dict.fromkeys([last, 0, *sorted(self.known)])]
+        ranks = [rank for rank in ranks if rank != self._placement.rank and rank not in skip]
+        found: list[Whereabouts | None] = []
+        # Most workers need only the first two, which keeps them from all asking all the heirs.
+        for some in (ranks[:2], ranks[2:]) if self._own().role == "waits" else (ranks,):
+            found = found or [*filter(None, await asyncio.gather(*map(self._ask, some)))]
+            found = [each for each in found if each and each.role in ("leads", "seeks")]
+        return _best([*found, self._own()])
+
+    async def call(self, door: Address) -> Channel:
+        ticket = self._placement.ticket
+        return await connect(self._seen(door), ticket.job, ticket.key, dscp=ticket.dscp)
+
+    def as_seen_from_here(self, start: Start) -> Start:
+        return replace(
+            start,
+            addresses={peer: self._seen(address) for peer, address in start.addresses.items()},
+            in_pod={peer: self._seen(address) for peer, address in start.in_pod.items()},
+            sources=tuple(
+                source and replace(source, relay=self._seen(source.relay))
+                for source in start.sources
+            ),
+        )
+
+    def _seen(self, address: Address) -> Address:
+        """Workers that listen everywhere are on rank 0's machine, and are reached as it is."""
+        there = Address(self._placement.lead.host, address.port)
+        return there if address.host == EVERYWHERE else address
+
+    async def _answer(self, channel: Channel) -> None:
+        first = _decode(await channel.receive())
+        if isinstance(first, Hello):
+            return await self._attend(channel, first)
+        self._note(first)
+        channel.send(msgspec.msgpack.encode(self._own()))
+
+    async def _ask(self, rank: int) -> Whereabouts | None:
+        doors = [self.known[rank]] if rank else self._placement.lead_addresses
+        # A whole job that is starting may keep rank 0 busy, and has nobody else to turn to.
+        patience = _PROBE_S if self.known else HANDSHAKE_TIMEOUT_S
+        for door in doors:
+            try:
+                async with asyncio.timeout(patience):
+                    with contextlib.closing(await self.call(door)) as channel:
+                        channel.send(msgspec.msgpack.encode(self._own()))
+                        answer = msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
+            except OSError as error:
+                # A refusal is final only if there is no other place to look.
+                if isinstance(error, Refused) and len(doors) == 1 and not self.known:
+                    raise
+                if door == doors[0] or isinstance(error, Refused):
+                    self.failure = error
+            else:
+                self._note(answer)
+                return replace(answer, door=door)
+        return None
+
+    def _note(self, other: Whereabouts) -> None:
+        if other.lead and other.lead[0]:
+            self.known[other.lead[0]] = other.lead[1]
+
+
+def _best(found: Iterable[Whereabouts | None]) -> Whereabouts | None:
+    able = [each for each in found if each and each.role in ("leads", "seeks")]
+    return min(able, key=lambda w: (-w.running, w.role != "leads", w.rank), default=None)
+
+
+async def _host_job(addresses: Sequence[Address], ticket: Ticket, handle: Handler) -> Server:
     keys = {ticket.job: ticket.key}
     for address in addresses:
         with contextlib.suppress(PortInUse):
@@ -27,31 +130,3 @@ async def host_job(addresses: Sequence[Address], ticket: Ticket, handle: Handler
             raise CotuneError(f"job {ticket.job} already runs on this machine, port {address.port}")
     ports = ", ".join(str(address.port) for address in addresses)
     raise CotuneError(f"rank 0 finds port {ports} in use; set COTUNE_PORT to a free one")
-
-
-async def find_job(addresses: Sequence[Address], ticket: Ticket) -> Channel:
-    """One try. A refusal is final only if there is no other place to look."""
-    failures = []
-    for address in addresses:
-        try:
-            return await connect(address, ticket.job, ticket.key, dscp=ticket.dscp)
-        except OSError as error:
-            if len(addresses) == 1:
-                raise
-            failures.append(error)
-    refusals = [str(error) for error in failures if isinstance(error, Refused)]
-    raise ConnectionError("; ".join(refusals)) if refusals else failures[0]
-
-
-def as_seen_from_here(start: Start, lead: Address) -> Start:
-    """Workers that listen everywhere are on the lead's machine, and are reached as it is."""
-
-    def seen(address: Address) -> Address:
-        return Address(lead.host, address.port) if address.host == EVERYWHERE else address
-
-    return replace(
-        start,
-        addresses={peer: seen(address) for peer, address in start.addresses.items()},
-        in_pod={peer: seen(address) for peer, address in start.in_pod.items()},
-        checkpoint_source=start.checkpoint_source and seen(start.checkpoint_source),
-    )

@@ -12,17 +12,19 @@ class Placement(Struct, frozen=True, kw_only=True):
     rank: int
     workers: int
     pod: int
-    # Where rank 0 gathers the job.
+    # The door of rank 0, where a new process asks for the lead.
     lead: Address
     # Where it does so if another program has that port.
     spare_ports: tuple[int, ...] = ()
-    # The address of this machine that its peers can reach; `EVERYWHERE` if that is the lead's.
+    # The address of this machine that its peers can reach; `EVERYWHERE` if that is rank 0's.
     host: str
     # The run's history folder; None records nothing.
     history: Path | None = None
     checkpoint_every: float = 600.0
     # How long to wait for a worker or a store that does not answer, before the job fails.
     patience: float = 1800.0
+    # The share of the workers with which the job goes on while the others are lost.
+    quorum: float = 0.5
 
     @property
     def lead_addresses(self) -> list[Address]:

@@ -1,36 +1,34 @@
-"""Hands a checkpoint down a binary tree in each pod, so that the store sends it once a pod.
+"""Hands a state down a binary tree in each pod, so that it enters each pod at most once.
 
 Every worker needs all of it, and a store's speed does not grow with the number of workers. A caller
-gives a shard's key as its identity, and gets the bare bytes, which it checks against the manifest.
+gives a shard's number as its identity, and gets its size and hash, and then its bytes.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
+import socket
+import struct
+from collections.abc import Awaitable, Callable, Sequence
 
-from cotune.collective.core.plan import Plan
-from cotune.core.entries import Shard
+from xxhash import xxh3_64_intdigest
+
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.storage.checkpoints import is_intact
+from cotune.storage.checkpoints import Pacer
 from cotune.transport.handshake import Session
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Source
 
 # Few, so that the first shards are far down the tree while the store still sends the last.
 _SHARDS_AT_ONCE = 3
-# A source that is silent for this long may be waiting for the store, or may be gone for good.
+# A source that is silent for this long in the middle of a shard is called again.
 _SILENCE_S = 120.0
 _RETRY_S = 0.5
+_HEADER = struct.Struct("!QQ")
+_FAR = " across the spine"
 
-Read = Callable[[Shard], Awaitable[bytes]]
-
-
-def source_rank(plan: Plan, rank: int) -> int | None:
-    """The worker that `rank` gets shards from; None if it goes to the store."""
-    ranks = plan.pod(rank).ranks
-    place = ranks.index(rank)
-    return ranks[(place - 1) // 2] if place else None
+Read = Callable[[int], Awaitable[bytes]]
 
 
 class Relay:
@@ -42,24 +40,29 @@ class Relay:
         self._listener: Listener | None = None
         self._started = asyncio.Event()
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
-        self._fetches: dict[Shard, asyncio.Task[bytes]] = {}
+        self._fetches: dict[int, asyncio.Task[bytes]] = {}
         self._gifts: list[asyncio.Task[None]] = []
 
     def listen(self) -> Address:
         ticket, address = self._placement.ticket, Address(self._placement.host, 0)
-        self._listener = Listener(address, lambda _: ticket.key, self._on_caller, ticket.ports)
+        self._listener = Listener(
+            address, lambda _: ticket.key, self._on_caller, ticket.ports, ticket.dscp
+        )
         return self._listener.address
 
-    def start(self, shards: Iterable[Shard], source: Address | None, from_store: Read) -> None:
-        self._shards = {shard.key: shard for shard in shards}
-        self._source, self._from_store = source, from_store
+    def start(
+        self, sources: Sequence[Source | None], read: Read, anyone_reads: bool, pacer: Pacer | None
+    ) -> None:
+        """`read` gives a shard that has no source; with `anyone_reads`, any whose source fails."""
+        self._sources, self._read, self._anyone_reads = sources, read, anyone_reads
+        self._pacer = pacer
         self._started.set()
 
-    async def get(self, shard: Shard) -> bytes:
-        if shard not in self._fetches:
-            self._fetches[shard] = self._tasks.start(self._fetch(shard))
+    async def get(self, index: int) -> bytes:
+        if index not in self._fetches:
+            self._fetches[index] = self._tasks.start(self._fetch(index))
         # Others may be waiting for the same fetch.
-        return await asyncio.shield(self._fetches[shard])
+        return await asyncio.shield(self._fetches[index])
 
     def close(self) -> None:
         if self._listener:
@@ -68,33 +71,40 @@ class Relay:
             task.cancel()
         self._fetches, self._gifts = {}, []
 
-    async def _fetch(self, shard: Shard) -> bytes:
+    async def _fetch(self, index: int) -> bytes:
+        source = self._sources[index]
+        deadline = self._loop.time() + self._placement.patience
+        while source:
+            with contextlib.suppress(OSError):
+                return await self._take(source, index)
+            if self._anyone_reads:
+                break
+            if self._loop.time() > deadline:
+                raise CotuneError(f"the worker at {source.relay} did not hand on shard {index}")
+            await asyncio.sleep(_RETRY_S)
         async with self._turn:
-            deadline = self._loop.time() + self._placement.patience
-            while self._source:
-                with contextlib.suppress(OSError):
-                    data = await self._take(self._source, shard)
-                    if await is_intact(shard, data):
-                        return data
-                # Across the spine, the grant has room for only one download in each pod.
-                if not self._placement.is_far_from_store:
-                    break
-                if self._loop.time() > deadline:
-                    raise CotuneError(f"the worker at {self._source} did not hand on {shard.key}")
-                await asyncio.sleep(_RETRY_S)
-            return await self._from_store(shard)
+            return await self._read(index)
 
-    async def _take(self, source: Address, shard: Shard) -> bytes:
-        session = await dial(source, shard.key, self._placement.ticket.key, HANDSHAKE_TIMEOUT_S)
-        data = bytearray(shard.size)
-        rest = memoryview(data)
+    async def _take(self, source: Source, index: int) -> bytes:
+        ticket, identity = self._placement.ticket, f"{index}{_FAR * source.far}"
+        session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
-            while rest:
-                async with asyncio.timeout(_SILENCE_S):
-                    count = await self._loop.sock_recv_into(session.socket, rest)
-                if not count:
-                    raise ConnectionResetError("the source hung up")
-                rest = rest[count:]
+            header = await self._receive(session.socket, _HEADER.size, None)
+            size, digest = _HEADER.unpack(header)
+            data = await self._receive(session.socket, size, _SILENCE_S)
+        if await asyncio.to_thread(xxh3_64_intdigest, data) != digest:
+            raise ConnectionError("the shard was damaged on its way")
+        return data
+
+    async def _receive(self, sock: socket.socket, size: int, silence_s: float | None) -> bytes:
+        data = bytearray(size)
+        rest = memoryview(data)
+        while rest:
+            async with asyncio.timeout(silence_s or self._placement.patience):
+                count = await self._loop.sock_recv_into(sock, rest)
+            if not count:
+                raise ConnectionResetError("the source hung up")
+            rest = rest[count:]
         return bytes(data)
 
     def _on_caller(self, session: Session) -> None:
@@ -104,7 +114,17 @@ class Relay:
 
     async def _give(self, session: Session) -> None:
         await self._started.wait()
-        if shard := self._shards.get(session.identity):
-            data = await self.get(shard)
-            with contextlib.suppress(OSError):
-                await self._loop.sock_sendall(session.socket, data)
+        number = session.identity.removesuffix(_FAR)
+        if not (number.isdecimal() and int(number) < len(self._sources)):
+            return
+        data = await self.get(int(number))
+        header = _HEADER.pack(len(data), await asyncio.to_thread(xxh3_64_intdigest, data))
+        pacer, rest = self._pacer if number != session.identity else None, memoryview(data)
+        with contextlib.suppress(OSError):
+            await self._loop.sock_sendall(session.socket, header)
+            while rest:
+                piece = rest[: pacer.quantum] if pacer else rest
+                if pacer:
+                    await pacer.spend(len(piece))
+                await self._loop.sock_sendall(session.socket, piece)
+                rest = rest[len(piece) :]

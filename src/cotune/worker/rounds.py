@@ -13,15 +13,17 @@ from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Stamp
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.worker.context import Context
-from cotune.worker.core.round import TALLY_TYPE, Obey, Round, Send, Sequel, Work
+from cotune.worker.core.own_parts import OwnParts
+from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Round, Send, Work
 from cotune.worker.core.round_messages import (
     Aborted,
     Committed,
     Cut,
-    Objection,
+    OwnPart,
     Ready,
     Start,
     TreeMessage,
+    Worry,
 )
 from cotune.worker.trainer import Commit, Contribution
 
@@ -49,7 +51,16 @@ class Rounds:
     from the gradient that the trainer still holds, so the step loop sees only commits.
     """
 
-    def __init__(self, context: Context, buffers: Buffers | None = None) -> None:
+    def __init__(
+        self,
+        context: Context,
+        on_worry: Callable[[], None],
+        on_part: Callable[[OwnPart], None] = lambda _: None,
+        buffers: Buffers | None = None,
+    ) -> None:
+        self._on_worry, self._on_part = on_worry, on_part
+        # Some link has failed since the last commit.
+        self.troubled = False
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
@@ -66,14 +77,13 @@ class Rounds:
         self._foreign_stamps: tuple[Stamp, ...] = ()
         self._verdict: asyncio.Future[Committed | None] | None = None
 
-    def join(
-        self, start: Start, plan: Plan, decide: Callable[[Ready], Sequel | Objection] | None
-    ) -> None:
+    def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         rank = self._placement.rank
-        self._share = plan.share(rank)
-        self._round = Round(
-            start.configuration, plan.vote_parent(rank), plan.vote_children(rank), decide
-        )
+        self._share, self._leads = plan.share(rank), rank == plan.lead
+        parent, children = plan.vote_parent(rank), plan.vote_children(rank)
+        self._round = Round(start.configuration, parent, children, decide)
+        self._parts = OwnParts(rank, parent, children)
+        self._neighbours = children if parent is None else (parent, *children)
         self.exchange.join(start.configuration.generation, plan, start.addresses)
         self._obey(self._round.obeyed)
 
@@ -114,6 +124,10 @@ class Rounds:
         assert commit
         return Settled(commit, self._foreign_stamps)
 
+    def hand_up(self, part: OwnPart, sender: int) -> None:
+        self._on_part(part)
+        self._perform([*self._parts.add(part, sender)])
+
     def cut(self, cut: Cut) -> None:
         self._perform(self._round.cut(cut))
 
@@ -124,18 +138,31 @@ class Rounds:
 
     def on_message(self, peer: int, message: bytes) -> None:
         try:
-            self._perform(self._round.receive(peer, _decode(message)))
+            match decoded := _decode(message):
+                case OwnPart():
+                    self.hand_up(decoded, peer)
+                case Worry():
+                    self.worry()
+                case _:
+                    self._perform(self._round.receive(peer, decoded))
         except Exception as error:  # The event loop would only log it, and the job would hang.
             self._tasks.settle(error)
 
     def on_link(self, peer: int) -> None:
-        self._perform(self._round.relink(peer))
+        self._perform([*self._parts.relink(peer), *self._round.relink(peer)])
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
         why = f"rank {self._placement.rank} was {phase} and had trouble with rank {peer}: {why}"
         if not self._closed:
+            self.worry()
             self._perform(self._round.object_to(stamp, why))
+
+    def worry(self) -> None:
+        if not self.troubled:
+            self.troubled = True
+            self._send(self._neighbours, Worry())
+            self._on_worry()
 
     def _start_voter(self) -> None:
         assert self._ballot
@@ -162,6 +189,7 @@ class Rounds:
             self._signed(contribution.offer),
             all_compute_s=contribution.compute_s,
             compute_and_spine_s=contribution.compute_s + report.spine_s,
+            paces=((self._placement.rank, contribution.pace),) if contribution.pace else (),
         )
         self._perform(self._round.ready(vote))
 
@@ -199,6 +227,7 @@ class Rounds:
         else:  # A skipped step must leave the codecs' residuals as they were.
             self.exchange.abort()
         self._bits = self._ballot = None
+        self.troubled = False
         self._announce(commit)
 
     def _redo(self, abort: Aborted) -> None:
@@ -206,7 +235,8 @@ class Rounds:
         if self._bits is None:
             self._announce(None)
             return
-        if self._placement.rank == 0:
+        self.worry()
+        if self._leads:
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()

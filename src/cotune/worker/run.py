@@ -11,8 +11,9 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello, Stop
-from cotune.worker.job_lead import JobLead
+from cotune.worker.holdings import Holdings
 from cotune.worker.member import Member
+from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.tasks import Tasks
@@ -20,40 +21,38 @@ from cotune.worker.trainer import Trainer
 
 
 async def run_worker(
-    placement: Placement, spec: JobSpec, trainer: Trainer, exchange: OpenExchange = TreeExchange
+    placement: Placement,
+    spec: JobSpec,
+    trainer: Trainer,
+    exchange: OpenExchange = TreeExchange,
+    notice: Notice | None = None,
 ) -> None:
-    """Train until a step says `finished`, through any restarts of the job's other workers.
+    """Train until a step says `finished`, through any losses and returns of other workers.
 
     All ranks return together, after the last checkpoint is acknowledged. An error on one rank is
-    raised there, and as a `CotuneError` on the others. Cancelling is like being killed: the others
-    wait for a new process to take this rank.
+    raised there, and as a `CotuneError` on the others. Cancelling is like being killed.
     """
     _check(placement, spec)
     randomness, tasks = random.SystemRandom(), Tasks()
-    agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards)
+    agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
-    async with contextlib.AsyncExitStack() as stack:
-        recorder = stack.enter_context(contextlib.closing(Recorder(placement)))
-        local = any(setting.local_steps > 1 for setting in spec.offered)
+    with contextlib.closing(Recorder(placement)) as recorder:
         context = Context(
-            placement, trainer, recorder, tasks, randomness, exchange, spec.gradient_bytes, local
+            placement, trainer, recorder, tasks, randomness, exchange, spec, Holdings()
         )
-        lead = None if placement.rank else JobLead(context, spec, fingerprint)
-        address = await stack.enter_async_context(lead.serving()) if lead else placement.lead
-        member = Member(context, hello, lead)
-        tasks.start(member.run(address))
-        failure = None
-        try:
-            await tasks.outcome
-        except Exception as error:
-            failure = Stop(f"rank {placement.rank} failed: {type(error).__name__}: {error}")
-            if lead:
-                lead.end_job(failure)
-            raise
-        finally:
-            await tasks.stop()
-            member.close(failure)
+        member = Member(context, hello, notice or Notice())
+        async with member.serving():
+            failure = None
+            try:
+                await tasks.outcome
+            except Exception as error:
+                failure = Stop(f"rank {placement.rank} failed: {type(error).__name__}: {error}")
+                member.fail(failure)
+                raise
+            finally:
+                await tasks.stop()
+                member.close(failure)
 
 
 def _check(placement: Placement, spec: JobSpec) -> None:

@@ -9,11 +9,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
-from cotune.core.entries import Manifest, Shard
+from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
 from cotune.worker.context import Context
-from cotune.worker.core.round_messages import OwnPart, Uploaded
+from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.trainer import HasOwnPart
 
 
@@ -54,20 +54,22 @@ class Shards:
         self,
         context: Context,
         plan: Plan,
-        restored: Manifest | None,
+        start: Start,
         pacer: Pacer | None,
-        report: Callable[[Uploaded | OwnPart], None],
+        report: Callable[[Uploaded], None],
     ) -> None:
+        self._crew, restored = plan.ranks, start.checkpoint
+        self._absent = {r: part for r, part in start.keepsakes.items() if r not in plan.ranks}
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self._report = context.tasks, pacer, report
         self._uploading: list[asyncio.Task[None]] = []
-        # On rank 0: the ranks' own parts, by the generation and step of their snapshot.
+        # On the lead: the ranks' own parts, by the generation and step of their snapshot.
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         access, rank = self._placement.ticket.store, self._placement.rank
         self._plan, self._store_pod = plan, access.pod if access else None
         self._weight = download_weight(plan, rank, self._store_pod)
         self._restored = (restored.generation, restored.step) if restored else (0, 0)
-        self._has_tidied = rank != 0
+        self._has_tidied = rank != plan.lead
         self._failed: tuple[int, int] | None = None
 
     @cached_property
@@ -101,12 +103,9 @@ class Shards:
         shards = {index: await self._trainer.snapshot(index) for index in self._mine(apart)}
         if shards:
             self._uploading.append(self._tasks.start(self._upload(generation, step, shards)))
-        if isinstance(self._trainer, HasOwnPart):
-            content = await self._trainer.own_part()
-            self._report(OwnPart(generation, step, self._placement.rank, content))
 
     def gather(self, part: OwnPart) -> None:
-        """On rank 0, which can always upload: it is in the store's pod, or holds a grant."""
+        """On the lead, which can always upload: it is in the store's pod, or holds a grant."""
         assert isinstance(self._trainer, HasOwnPart)
         newest = max([(part.generation, part.step), *self._gathered])
         if (part.generation, part.step) < newest:
@@ -114,8 +113,8 @@ class Shards:
         parts = self._gathered.get(newest, {})
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, part.content
-        if is_news and len(parts) == self._placement.workers:
-            last = {self._trainer.shards - 1: self._trainer.bundle(part.step, parts)}
+        if is_news and len(parts) == len(self._crew):
+            last = {self._trainer.shards - 1: self._trainer.bundle(part.step, parts | self._absent)}
             self._uploading.append(self._tasks.start(self._upload(*newest, last)))
 
     def cancel(self) -> None:

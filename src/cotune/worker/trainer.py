@@ -10,6 +10,9 @@ from cotune.core.configuration import Configuration
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 
+# In place of the step of a bundle that holds a keepsake.
+ANY_STEP = -1
+
 
 class Contribution(Struct, frozen=True):
     """One worker's part of a step, besides its gradient."""
@@ -21,6 +24,24 @@ class Contribution(Struct, frozen=True):
     compute_s: float
     # All workers are given that of the lowest rank that has one.
     offer: bytes | None = None
+    # Seconds for one micro-batch. The step loop fills it in, in a timed step.
+    pace: float = 0.0
+
+
+class Shift(Struct, frozen=True):
+    """Who does the steps that follow."""
+
+    # The ranks that take part. The first leads: it alone reports signals, and offers the start.
+    crew: tuple[int, ...]
+    # Micro-batches an update, by rank. Empty: each rank does the setting's accumulation.
+    quotas: tuple[int, ...] = ()
+
+    def quota(self, rank: int, accumulation: int) -> int:
+        return self.quotas[rank] if self.quotas else accumulation
+
+    def share(self, accumulation: int) -> float:
+        """The batch over the one that the setting names."""
+        return sum(self.quotas) / len(self.quotas) / accumulation if self.quotas else 1.0
 
 
 class Commit(Struct, frozen=True):
@@ -79,11 +100,17 @@ class Trainer(Buffers, Protocol):
     `gradient` is this worker's sum over its micro-batches. The exchange only reads it, so an
     aborted round is redone from it without computing again.
 
-    Any call may be cancelled when the generation ends; `restore` is then the next.
+    Any call but `apply` and `merge` may be cancelled when the generation ends; `resume` or
+    `restore` is then the next.
     """
 
     # How many objects a checkpoint has.
     shards: int
+    # Any rank can do any micro-batch. If not, there are no quotas, and the job needs every rank.
+    elastic: bool
+
+    def assign(self, shift: Shift) -> None:
+        """Holds until the next call."""
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -100,8 +127,14 @@ class Trainer(Buffers, Protocol):
     async def snapshot(self, shard: int) -> bytes:
         """One shard of the state after the last applied step. Any rank can make any shard."""
 
+    async def resume(self) -> int:
+        """Drop the step under way, and stand as if the last were restored; return the digest."""
+
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
-        """Go back to a checkpoint, or to the very start if `fetch` is None; return the digest."""
+        """Take up a snapshot, or the very start if `fetch` is None; return the digest.
+
+        Nothing may change until all that is needed has been fetched.
+        """
 
 
 @runtime_checkable
@@ -127,7 +160,7 @@ class TakesLocalSteps(Protocol):
 
 @runtime_checkable
 class SharesWeights(Protocol):
-    """A trainer whose workers may begin with different weights, and then take those of rank 0."""
+    """A trainer whose workers may begin with different weights, and then take the lead's."""
 
     async def offer_start(self) -> bytes | None:
         """What all workers must hold besides the weights that are trained, as in `Contribution`."""
@@ -136,7 +169,7 @@ class SharesWeights(Protocol):
         """Take that up; return the digest."""
 
     async def offer_weights(self) -> None:
-        """Fill `gradient` with the weights on rank 0, and with zeros elsewhere."""
+        """Fill `gradient` with the weights on the lead, and with zeros elsewhere."""
 
     async def adopt_weights(self) -> None:
         """Take the weights from `result`."""
@@ -148,6 +181,12 @@ class HasOwnPart(Protocol):
 
     async def own_part(self) -> bytes:
         """This rank's, after the last applied step. It must fit in one message."""
+
+    def keepsake(self) -> bytes | None:
+        """Unless elastic: a part with which a replacement could go on with this rank's data.
+
+        It is asked for before each vote, and is None if the last one given would still do.
+        """
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """The last shard, from parts by rank. `restore` must do without any that are left out."""

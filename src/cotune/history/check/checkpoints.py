@@ -43,12 +43,12 @@ def _restore_fault(
     earlier = [
         (step, generation) for generation, step in acknowledged if generation < entered.generation
     ]
-    if not earlier:
-        return None
-    step, generation = max(earlier)
+    step, generation = max(earlier, default=(0, 0))
+    if 0 < entered.carried_from < generation:
+        return f"from generation {entered.carried_from}, though a later one saved step {step}"
     if entered.after_step < step:
         return f"after step {entered.after_step}, though step {step} was acknowledged"
-    then = job.rounds.get((generation, entered.after_step))
+    then = job.rounds.get((entered.carried_from or generation, entered.after_step))
     if then is not None and then.digest != entered.digest:
         return f"with other weights than the job had after step {entered.after_step}"
     return None

@@ -25,6 +25,7 @@ from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker import relay
 from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Source
 
 # A generation and a step.
 Position = tuple[int, int]
@@ -34,6 +35,8 @@ class Restless(FixedPolicy):
     """Changes something whenever it may."""
 
     risk = 0.15
+    # The share of trials that it has undone.
+    regret = 0.25
 
     def __init__(self, fleet: FleetSpec, random: Random) -> None:
         super().__init__(fleet, Setting(32, 1))
@@ -55,8 +58,11 @@ class Restless(FixedPolicy):
         return Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
 
     def _choose(self, job: str, risky: bool) -> Decision:
+        undo = self._random.random() < self.regret
         setting = self._random.choice(self._specs[job].offered)
-        return Decision(job, setting, self.grant(), Reason("restless", "for a change"), risky)
+        return Decision(
+            job, setting, self.grant(), Reason("restless", "for a change"), risky, undo=undo
+        )
 
 
 class Cluster:
@@ -263,10 +269,6 @@ class Store:
             await asyncio.sleep(0.5)
 
 
-async def is_intact(shard: Shard, data: bytes) -> bool:
-    return shard.key.endswith(data.hex())
-
-
 class Relay(relay.Relay):
     """Takes shards straight from its source's memory, if it can reach it."""
 
@@ -283,9 +285,9 @@ class Relay(relay.Relay):
         self._closed = True
         super().close()
 
-    async def _take(self, source: Address, shard: Shard) -> bytes:
+    async def _take(self, source: Source, shard: int) -> bytes:
         await asyncio.sleep(self._network.delay())
-        giver = self._directory[source.port]
+        giver = self._directory[source.relay.port]
         reachable = self._network.is_open(giver._process.node, self._process.node)
         if not (reachable and giver._process.running and giver._started.is_set()):
             raise TimeoutError
@@ -296,7 +298,7 @@ class Relay(relay.Relay):
         async with asyncio.timeout(5):
             return await answer
 
-    async def _answer(self, shard: Shard, answer: asyncio.Future[bytes]) -> None:
+    async def _answer(self, shard: int, answer: asyncio.Future[bytes]) -> None:
         if not self._closed:
             data = await self.get(shard)
             if not answer.done():

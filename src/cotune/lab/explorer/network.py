@@ -79,8 +79,9 @@ class Network:
         address: Address,
         key_for: object,
         handle: Callable[[Channel], Awaitable[None]],
-        dscp: int = 0,
+        **_: object,
     ) -> Server:
+        address = address if address.port else Address(address.host, len(self._servers))
         self._servers[address] = Server(address, handle)
         return self._servers[address]
 

@@ -80,7 +80,7 @@ class JobSide:
         applied = RoundApplied(
             0.0, JOB, 0, Stamp(ran.generation, step, 0, ran.version), ran.setting, 0
         )
-        (self.configuration, _), work = self.lead.step(0.0, measurement)
+        (self.configuration, *_), work = self.lead.step(0.0, measurement)
         self.step += 1
         return [applied, *work]
 

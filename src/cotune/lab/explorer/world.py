@@ -15,7 +15,7 @@ from unittest import mock
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted
-from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink, is_intact
+from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink
 from cotune.lab.explorer.exchange import Exchange
 from cotune.lab.explorer.loop import Process, VirtualLoop
 from cotune.lab.explorer.network import Network
@@ -199,8 +199,7 @@ class World:
         stack = contextlib.ExitStack()
         for name, stand_in in {
             "meeting.connect": self.network.connect,
-            "steps.Relay": partial(Relay, self.network, []),
-            "relay.is_intact": is_intact,
+            "opening.Relay": partial(Relay, self.network, []),
             "meeting.serve": self.network.serve,
             "job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "shards.Store": partial(Store, self.cluster),

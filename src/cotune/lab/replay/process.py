@@ -16,15 +16,16 @@ from cotune.worker.placement import Placement
 async def run_workers(
     job: ReplayJob, seed: int, placements: Sequence[Placement], restarted: bool
 ) -> None:
-    await asyncio.gather(*(_run_one(job, seed, each, restarted) for each in placements))
+    await asyncio.sleep(job.restart * restarted)
+    await asyncio.gather(*(_run_one(job, seed, each) for each in placements))
 
 
-async def _run_one(job: ReplayJob, seed: int, placement: Placement, restarted: bool) -> None:
+async def _run_one(job: ReplayJob, seed: int, placement: Placement) -> None:
     def record(event: Event) -> None:
         if placement.history is not None:
             writer = HistoryWriter(placement.history, "recordings")
             writer.write(event)
             writer.close()
 
-    trainer = ReplayTrainer(job, placement.rank, seed, record, restarted)
+    trainer = ReplayTrainer(job, placement.rank, seed, record)
     await run_worker(placement, job.spec(), trainer, partial(StandInExchange, job.stand_in))

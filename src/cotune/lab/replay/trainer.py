@@ -20,7 +20,7 @@ from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import Replay
-from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
+from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending, Shift
 
 FORMAT = 1
 _MOST_SHARDS = 8
@@ -36,20 +36,17 @@ class _Shard(msgspec.Struct, frozen=True):
     digest: int
     # Brings the checkpoint to the scenario's size. Random, or the store would keep it only once.
     ballast: bytes
+    credit: float = 0.0
 
 
 class ReplayTrainer:
     shapes = SHAPES
+    elastic = True
 
     def __init__(
-        self,
-        job: ReplayJob,
-        rank: int,
-        seed: int,
-        record: Callable[[Event], None],
-        restarted: bool = False,
+        self, job: ReplayJob, rank: int, seed: int, record: Callable[[Event], None]
     ) -> None:
-        """Only rank 0 calls `record`. `restarted` says that this process replaces a lost one."""
+        """Only the lead calls `record`."""
         self.gradient: Floats = np.zeros(LENGTH, np.float32)
         self.result: Floats = np.zeros(LENGTH, np.float32)
         self.in_pod: Buffers = Arrays(SHAPES, self.gradient.copy(), self.result.copy())
@@ -57,7 +54,7 @@ class ReplayTrainer:
         self._job = job
         self._rank = rank
         self._record = record
-        self._restarted = restarted
+        self._shift = Shift(tuple(range(job.workers)))
         self._replay = Replay(job, seed)
         self._vectors = CheckVectors(job.name, rank, job.workers)
         self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
@@ -65,6 +62,9 @@ class ReplayTrainer:
         self._round: tuple[int, Setting, Floats]
         self._seat: PodSeat
         self._last_failure: tuple[Setting, Failure | None] | None = None
+
+    def assign(self, shift: Shift) -> None:
+        self._shift = shift
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -75,7 +75,9 @@ class ReplayTrainer:
             self.in_pod.gradient[:] = own
         else:
             self._begin_round(step, configuration)
-        ends = started + self._compute_time(configuration.setting.accumulation)
+        ends = started + self._compute_time(
+            self._shift.quota(self._rank, configuration.setting.accumulation)
+        )
         if overlap_s := self._job.overlap * self._job.compute:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
@@ -84,12 +86,12 @@ class ReplayTrainer:
 
     async def apply(self, commit: Commit) -> Applied:
         step, setting, right_sum = self._round
-        if commit.tally[0] != self._job.workers or not np.array_equal(self.result, right_sum):
+        if commit.tally[0] != len(self._shift.crew) or not np.array_equal(self.result, right_sum):
             raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in step {step}")
         self._digest = xxhash.xxh3_64_intdigest(self.result.data, seed=self._digest)
-        self._replay.advance(setting)
+        self._replay.advance(setting, self._shift.share(setting.accumulation))
         reached = self._replay.reached
-        if self._rank != 0:
+        if self._rank != self._shift.crew[0]:
             return Applied(Signals(None), self._digest, reached, reached)
         self._record_truth(step, setting)
         return Applied(self._replay.signals(), self._digest, reached, reached)
@@ -112,24 +114,29 @@ class ReplayTrainer:
     async def snapshot(self, shard: int) -> bytes:
         size = self._job.checkpoint_bytes // self.shards
         ballast = np.random.default_rng([self._digest, shard]).bytes(size)
-        return msgspec.msgpack.encode(_Shard(FORMAT, self._replay.cursor, self._digest, ballast))
+        return msgspec.msgpack.encode(
+            _Shard(FORMAT, self._replay.cursor, self._digest, ballast, self._replay.credit)
+        )
+
+    async def resume(self) -> int:
+        return self._digest
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
-        ends = time.monotonic() + (self._job.restart if self._restarted else 0)
-        self._restarted = True
         self._last_failure = None
         if fetch is None:
-            self._replay.cursor, self._digest = Cursor(), 0
+            self._replay.cursor, self._replay.credit, self._digest = Cursor(), 0.0, 0
         else:
             saved = msgspec.msgpack.decode(await fetch(self._rank % shards), type=_Shard)
             if saved.format > FORMAT:
                 raise CotuneError(f"the checkpoint has format {saved.format}; this reads {FORMAT}")
             self._replay.cursor, self._digest = saved.cursor, saved.digest
-        await _sleep_until(ends)
+            self._replay.credit = saved.credit
         return self._digest
 
     def _begin_round(self, step: int, configuration: Configuration) -> None:
-        self.gradient[:], right_sum = self._vectors.own_and_sum(step, configuration)
+        self.gradient[:], right_sum = self._vectors.own_and_sum(
+            step, configuration, self._shift.crew
+        )
         self._round = step, configuration.setting, right_sum
 
     def _compute_time(self, accumulation: int) -> float:

@@ -12,7 +12,7 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
-from cotune.worker.trainer import Applied, Commit, Contribution
+from cotune.worker.trainer import Applied, Commit, Contribution, Shift
 
 JOB = "toy"
 
@@ -36,6 +36,7 @@ class Toy:
     """`wrong` lists the steps whose result was not the plain sum, within `tolerance`."""
 
     shards = 2
+    elastic = True
 
     def __init__(
         self,
@@ -57,6 +58,13 @@ class Toy:
         self.accumulated: list[int] = []
         self.commits: list[Commit] = []
         self.restored: list[State] = []
+        self.shift = Shift(tuple(range(workers)))
+
+    def assign(self, shift: Shift) -> None:
+        self.shift = shift
+
+    def _weight(self, rank: int) -> float:
+        return (rank % 4 + 1) * self.shift.quota(rank, self._accumulation) / self._accumulation
 
     async def compute(self, step: int) -> None:
         """Tests override this and the next two."""
@@ -79,7 +87,7 @@ class Toy:
         self.configuration = configuration
         self.accumulated.append(step)
         finite = self.is_finite(step)
-        self.gradient[:] = self._pattern() * (self.rank % 4 + 1) if finite else math.nan
+        self.gradient[:] = self._pattern() * self._weight(self.rank) if finite else math.nan
         ready(1)
         await self.compute(step)
         return Contribution(np.array([1, step], np.float32), finite, 0.01)
@@ -88,10 +96,11 @@ class Toy:
         state = self.state
         self.commits.append(commit)
         state.step += 1
-        if commit.tally.tolist() != [self.workers, self.workers * state.step]:
+        crew = self.shift.crew
+        if commit.tally.tolist() != [len(crew), len(crew) * state.step]:
             self.wrong.append(state.step)
         if not commit.non_finite_ranks:
-            expected = self._pattern() * sum(rank % 4 + 1 for rank in range(self.workers))
+            expected = self._pattern() * sum(map(self._weight, crew))
             error = np.linalg.norm(self.result - expected)
             if not error <= self.tolerance * np.linalg.norm(expected):
                 self.wrong.append(state.step)
@@ -106,9 +115,13 @@ class Toy:
     async def snapshot(self, shard: int) -> bytes:
         return bytes([shard]) + msgspec.msgpack.encode(self.state)
 
+    async def resume(self) -> int:
+        return self.state.weights
+
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
-        self.state = State(weights=self._first_weights)
-        if fetch:
+        if fetch is None:
+            self.state = State(weights=self._first_weights)
+        else:
             parts = [await fetch(index) for index in range(shards)]
             assert parts == [bytes([index]) + parts[0][1:] for index in range(shards)]
             self.state = msgspec.msgpack.decode(parts[0][1:], type=State)
@@ -116,7 +129,7 @@ class Toy:
         return self.state.weights
 
     async def offer_weights(self) -> None:
-        self.gradient[:] = 0 if self.rank else self.state.weights
+        self.gradient[:] = self.state.weights * (self.rank == self.shift.crew[0])
 
     async def adopt_weights(self) -> None:
         self.state.weights = int(self.result[0])

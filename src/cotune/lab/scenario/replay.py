@@ -45,6 +45,8 @@ class Replay:
 
     def __init__(self, job: ReplayJob, seed: int) -> None:
         self.cursor = Cursor()
+        # The part of a round that the cursor is ahead of the samples, as a negative number.
+        self.credit = 0.0
         self.job = job
         self._last_setting: Setting | None = None
         self._mean_loss = math.nan
@@ -72,8 +74,12 @@ class Replay:
             return None
         return failure(self.cursor, self.job.recording.by_setting[setting])
 
-    def advance(self, setting: Setting) -> None:
-        """One round."""
+    def advance(self, setting: Setting, share: float = 1.0) -> None:
+        """One round, on `share` of its batch. Smaller batches are worth only their samples."""
+        self.credit -= 1 - share
+        if self.credit <= -1 and self.cursor.setting:
+            self.credit, self._mean_loss = self.credit + 1, self.cursor.loss
+            return
         self._last_setting, losses = setting, 0.0
         for _ in range(setting.local_steps):
             self.cursor = advance(self.cursor, self.job.recording, setting)

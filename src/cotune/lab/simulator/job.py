@@ -218,7 +218,7 @@ class JobActor:
             self._perform(lead.committed(now, measurement))
             self._finish()
             return
-        (following, snapshot_due), work = lead.step(now, measurement, self.job.checkpoint_every)
+        (following, snapshot_due, _), work = lead.step(now, measurement, self.job.checkpoint_every)
         self._perform(work)
         if why := self._health.diverged(measurement, wait=lead.would_repeat_setting):
             self._recover(why)

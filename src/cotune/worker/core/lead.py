@@ -1,6 +1,6 @@
 """The job lead's side of the configuration protocol.
 
-One `Lead` lasts as long as the process of rank 0, through any number of generations:
+One `Lead` lasts as long as its worker leads, through any number of generations:
 
     request_generation -> Begin
     for each step s:  decide(s), then committed(measurement of s); or `step`, which is both
@@ -17,7 +17,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import Configuration, Grant, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -32,18 +32,31 @@ from cotune.core.messages import (
 )
 from cotune.worker.core.backlog import Backlog
 from cotune.worker.core.round import Sequel
+from cotune.worker.core.round_messages import Orders
 from cotune.worker.core.snapshots import Snapshots, first_wait
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
+# While a job is off its owner's setting, a divergence loses no more than this.
+COPY_EVERY_S = 30.0
+# A token's bits above these name the launch that its lead belongs to.
+TOKEN_BITS = 32
 UNLIMITED = Grant(ceiling=1e15, floor=1e15)
 
 
 class Begin(Struct, frozen=True):
-    """Restore `checkpoint`, then run the configuration's effective step, which is announced."""
+    """Take up `carried`, or else `checkpoint`. The configuration's step is announced."""
 
     configuration: Configuration
     checkpoint: Manifest | None
+    carried: Position | None = None
+
+
+class Regroup(Struct, frozen=True):
+    """End the generation: for "undone" after its next commit, and else now."""
+
+    cause: StartCause
+    why: str
 
 
 class Cut(Struct, frozen=True):
@@ -70,7 +83,7 @@ class Alarm(Struct, frozen=True):
 
 
 # A `Report` is to be sent to the leading replica, or dropped if there is none.
-Work: TypeAlias = Report | Begin | Cut | Acknowledged | Dismissed | Alarm
+Work: TypeAlias = Report | Begin | Regroup | Cut | Acknowledged | Dismissed | Alarm
 
 
 class Lead:
@@ -89,6 +102,9 @@ class Lead:
         self._generation = self._left = 0
         # Of all the requests that it has made.
         self._tokens: set[int | None] = set()
+        # Of the request that began the generation of `_entry`.
+        self._token: int | None = None
+        self._launch, self._unopposed = 0, True
         # The newest step whose configuration is final, and that configuration.
         self._announced = 0
         self._in_force: Configuration | None = None
@@ -98,6 +114,7 @@ class Lead:
         self._committed_version = 0
         self._committed_setting: Setting | None = None
         self._cut_version = 0
+        self._copied_at, self._lacks_copy, self._hurried = 0.0, False, False
         self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
 
     @property
@@ -136,18 +153,47 @@ class Lead:
         return self._entry.number if self._entry else 0
 
     def request_generation(
-        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
+        self,
+        now: float,
+        spec: JobSpec,
+        cause: StartCause,
+        token: int,
+        after: int = 0,
+        held: tuple[Position | None, Position | None] = (None, None),
+        unopposed: bool = True,
     ) -> list[Work]:
-        """Call only with every rank gathered and out of the old generation.
+        """Call only with a crew that is gathered and out of the old generation.
 
-        `token` is random, and `after` is the newest generation that any rank has been in.
+        `token` is random, and `after` is the newest generation that any of them has been in.
+        `held` is their last step and their copy. Unless `unopposed`, the other ranks may be a crew
+        too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
-        known = self._entry.configuration.generation if self._entry else 0
-        self._request = GenerationRequest(max(known, after), token, spec, cause)
-        return self._report(now)
+        self._launch, self._unopposed = token >> TOKEN_BITS, unopposed
+        self._request = GenerationRequest(after, token, spec, cause, *held)
+        return self._follow_ledger() or self._report(now)
+
+    def superseded(self, after: int, launch: int) -> Reason | None:
+        """Why workers that were last in generation `after` of `launch` must not go on."""
+        entry, token = self._entry, self._token
+        generation = entry.configuration.generation if entry else 0
+        if not (entry and token and launch and 0 < after < generation) or token in self._tokens:
+            return None
+        if token >> TOKEN_BITS != launch:
+            return Reason("fenced", f"another lead has begun generation {generation} of this job")
+        is_over = entry.ending and entry.ending.outcome != "failed"
+        return Reason("fenced", "the job has already finished") if is_over else None
+
+    def _follow_ledger(self) -> list[Work]:
+        request, entry = self._request, self._entry
+        if request and entry and entry.configuration.generation > request.after:
+            if reason := self.superseded(self._left, self._launch):
+                return self._stop(reason)
+            if self._unopposed or self._token in self._tokens:
+                self._request = replace(request, after=entry.configuration.generation)
+        return []
 
     def inherit(self, setbacks: Sequence[Measurement]) -> None:
         """Steps that went wrong under a lead that may have died before a controller heard."""
@@ -172,7 +218,26 @@ class Lead:
         The snapshot is settled first: it is of weights that the next step's risk does not touch.
         """
         snapshot = every is not None and self.snapshot_due(now, step, every)
-        return Sequel(self.announce(step + 1), snapshot)
+        before, following = self._in_force, self.announce(step + 1)
+        assert before
+        copy = self._copy_due(now, step, before, following)
+        if copy:
+            self._copied_at, self._lacks_copy = now, False
+        return Sequel(following, snapshot, Orders(copy))
+
+    def _copy_due(self, now: float, step: int, before: Configuration, after: Configuration) -> bool:
+        """A trial's copy is of the step before it, and stays for as long as it lasts."""
+        assert self._spec
+        if self._snapshots.unhealthy_step >= step - 1:
+            return False
+        if before.risky or after.risky:
+            return after.risky and (self._lacks_copy or not before.risky)
+        is_due = before.setting == self._spec.default or now - self._copied_at >= COPY_EVERY_S
+        return after.setting != self._spec.default and is_due
+
+    def hurry(self) -> None:
+        """This generation only saves the state that it began from, so no step can vouch for it."""
+        self._hurried = True
 
     def announce(self, step: int) -> Configuration:
         """The configuration of `step`, to go out with the commit before it. It is now final."""
@@ -215,7 +280,8 @@ class Lead:
         if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
             return []
         self._snapshots.uploaded(manifest)
-        return self._report(now) if self._snapshots.publish(self._phase == "finished") else []
+        is_last = self._hurried or self._phase == "finished"
+        return self._report(now) if self._snapshots.publish(is_last) else []
 
     def finish(self, now: float, ending: Ending) -> list[Work]:
         """The job is over. `Dismissed` follows once the ledger has recorded that."""
@@ -282,7 +348,7 @@ class Lead:
         return None
 
     def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
-        self._entry = entry
+        self._entry, self._token = entry, token
         work: list[Work] = []
         if entry.checkpoint and entry.checkpoint == self._snapshots.published:
             work.append(Acknowledged(entry.checkpoint))
@@ -295,12 +361,14 @@ class Lead:
             if token == self._request.token:
                 work.append(self._begin(now, entry))
             else:
-                self._request = replace(self._request, after=max(self._request.after, generation))
+                work += self._follow_ledger()
             return work + self._report(now)
         if self._phase == "between":
             return work
         if generation > self._generation:
             text = f"another lead has begun generation {generation} of this job"
+            if self._launch and not self.superseded(self._generation, self._launch):
+                return [*work, *self.end_generation(now), Regroup("lost-worker", text)]
             return work + self._stop(Reason("fenced", text))
         if entry.kind == "finish":
             return work + self._stop(Reason("finished", "the job has finished"))
@@ -317,6 +385,8 @@ class Lead:
         if offer.grant.ceiling < self._taken.grant.ceiling and offer.version > self._cut_version:
             self._cut_version = offer.version
             work.append(Cut(offer.version, offer.grant))
+        if offer.undoes == self._generation:
+            return [*work, Regroup("undone", f"a trial is undone: {offer.reason.text}")]
         self._missed = offer.effective_step <= self._announced
         if self._missed:
             return work + self._report(now)
@@ -327,14 +397,17 @@ class Lead:
         configuration = entry.configuration
         # After a divergence, an early snapshot would only lie closer to the next one.
         wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
+        self._lacks_copy = not (self._request and self._request.live == entry.carried is not None)
+        self._copied_at, self._hurried = now, False
         self._request = None
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
-        self._snapshots = Snapshots(now, self._announced - 1, HEALTHY_STEPS, wait)
+        step = self._announced - 1
+        self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, step - _checkpoint_step(entry))
         self.announce(self._announced)
-        return Begin(configuration, entry.checkpoint)
+        return Begin(configuration, entry.checkpoint, entry.carried)
 
     def _leave_generation(self) -> None:
         self._phase, self._left = "between", max(self._left, self._generation)
@@ -383,12 +456,23 @@ class SoloLead(Lead):
     """Leads a job that has no controller: its own setting, no limit on rate, and no checkpoints."""
 
     def request_generation(
-        self, now: float, spec: JobSpec, cause: StartCause, token: int, after: int = 0
+        self,
+        now: float,
+        spec: JobSpec,
+        cause: StartCause,
+        token: int,
+        after: int = 0,
+        held: tuple[Position | None, Position | None] = (None, None),
+        unopposed: bool = True,
     ) -> list[Work]:
+        if not unopposed:  # There is no ledger to choose between two crews.
+            return []
+        self._spec, live = spec, held[0]
         reason = Reason("no-controller", "the job's own setting, as it has no controller")
         generation = max(self._generation, after) + 1
-        configuration = Configuration(spec.name, generation, 1, 1, spec.default, UNLIMITED, reason)
-        return [self._begin(now, Entry(generation, "generation", configuration))]
+        step = live[1] + 1 if live else 1
+        own = Configuration(spec.name, generation, 1, step, spec.default, UNLIMITED, reason)
+        return [self._begin(now, Entry(generation, "generation", own, carried=live))]
 
     def snapshot_due(self, now: float, step: int, every: float) -> bool:
         return False

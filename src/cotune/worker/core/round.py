@@ -17,7 +17,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Grant, Stamp
-from cotune.worker.core.round_messages import Aborted, Committed, Cut, Objection, Ready, TreeMessage
+from cotune.worker.core.round_messages import (
+    Aborted,
+    Committed,
+    Cut,
+    Objection,
+    Orders,
+    Ready,
+    TreeMessage,
+)
 
 TALLY_TYPE = np.dtype("<f4")
 
@@ -39,6 +47,11 @@ class Sequel(NamedTuple):
 
     configuration: Configuration
     snapshot: bool
+    orders: Orders = Orders()
+
+
+# None gives no verdict, as the generation has ended.
+Decide = Callable[[Ready], Sequel | Objection | None]
 
 
 # In order. A verdict by itself is for this worker to carry out.
@@ -53,7 +66,7 @@ class Round:
         configuration: Configuration,
         parent: int | None,
         children: Sequence[int],
-        decide: Callable[[Ready], Sequel | Objection] | None = None,
+        decide: Decide | None = None,
     ) -> None:
         self._parent = () if parent is None else (parent,)
         self._children = tuple(children)
@@ -123,9 +136,11 @@ class Round:
         if not self._decide:
             return self._tell(total)
         decision = self._decide(total)
+        if decision is None:
+            return []
         if isinstance(decision, Objection):
             return self.object_to(decision.stamp, decision.why)
-        following, snapshot = decision
+        following, snapshot, orders = decision
         commit = Committed(
             total.stamp,
             total.tally,
@@ -134,6 +149,7 @@ class Round:
             switch_to=None if following.version == self.stamp.version else following,
             snapshot=snapshot,
             offer=total.offer[1] if total.offer else b"",
+            orders=orders,
         )
         return self._on_commit(commit)
 
@@ -199,4 +215,5 @@ def combine(votes: Sequence[Ready]) -> Ready:
         min((vote.offer for vote in votes if vote.offer), default=None),
         sum(vote.all_compute_s for vote in votes),
         max(vote.compute_and_spine_s for vote in votes),
+        tuple(chain.from_iterable(vote.paces for vote in votes)),
     )

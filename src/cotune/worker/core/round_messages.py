@@ -1,8 +1,10 @@
 """What a job's workers say to each other, besides gradient data."""
 
+from typing import Literal
+
 from msgspec import Struct
 
-from cotune.core.configuration import Configuration, Grant, Stamp
+from cotune.core.configuration import Configuration, Grant, Position, Stamp
 from cotune.core.entries import Manifest, Shard
 from cotune.core.measurements import Measurement, Transfer
 from cotune.core.tickets import Address
@@ -36,6 +38,8 @@ class Ready(Message, frozen=True):
     all_compute_s: float = 0.0
     # The most that one worker spent on its micro-batches and then on waiting for other pods.
     compute_and_spine_s: float = 0.0
+    # In a timed step: each rank's seconds for one micro-batch.
+    paces: tuple[tuple[int, float], ...] = ()
 
 
 class Objection(Message, frozen=True):
@@ -43,6 +47,18 @@ class Objection(Message, frozen=True):
 
     stamp: Stamp
     why: str
+
+
+class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What the lead has the workers do after a step."""
+
+    # Copy the state, for going back to it.
+    copy: bool = False
+    # Begin no further step, as the generation is about to end.
+    last: bool = False
+    # For the next step: micro-batches by rank, unless all do the same; and whether it is timed.
+    quotas: tuple[int, ...] = ()
+    timed: bool = False
 
 
 class Committed(Message, frozen=True):
@@ -55,6 +71,7 @@ class Committed(Message, frozen=True):
     switch_to: Configuration | None = None
     snapshot: bool = False
     offer: bytes = b""
+    orders: Orders = Orders()
 
 
 class Aborted(Message, frozen=True):
@@ -71,7 +88,39 @@ class Cut(Message, frozen=True):
     grant: Grant
 
 
-TreeMessage = Ready | Objection | Committed | Aborted | Cut
+class Worry(Message, frozen=True):
+    """Up and down: a link has failed, so a worker may be lost, and may be the lead."""
+
+
+class OwnPart(Message, frozen=True):
+    """Up: what this rank alone holds of the snapshot after `step`. The lead uploads them as one.
+
+    A keepsake is of no snapshot: it is what a replacement needs to go on with this rank's data.
+    """
+
+    generation: int
+    step: int
+    rank: int
+    content: bytes
+    keepsake: bool = False
+
+
+TreeMessage = Ready | Objection | Committed | Aborted | Cut | Worry | OwnPart
+
+
+# At a worker's door.
+
+
+class Whereabouts(Message, frozen=True):
+    """Each says this to the other, when one is looking for the lead."""
+
+    rank: int
+    door: Address
+    # seeks: it has no lead, and could be one. waits: it could not.
+    role: Literal["leads", "follows", "seeks", "waits"]
+    lead: tuple[int, Address] | None = None
+    # The generation that it leads.
+    running: int = 0
 
 
 # From any rank straight to the lead, across generations.
@@ -86,18 +135,33 @@ class Hello(Message, frozen=True):
     workers: int
     # A hash of what all ranks must agree on: the job, and the shapes of its gradient.
     fingerprint: int
-    # The last generation that this process was in.
+    # The last generation that this process was in, and the last roll call that it heard.
     last_generation: int = 0
+    call: int = 0
 
 
 class Ports(Struct, frozen=True, array_like=True):
     """Where a rank listens in one generation."""
 
     exchange: Address
-    # For ranks that fetch the checkpoint from it; None if the job keeps none.
-    relay: Address | None
+    # For ranks that fetch the state from it.
+    relay: Address
+    door: Address
     # For local steps; None if the job is offered none.
     in_pod: Address | None = None
+
+
+class Held(Struct, frozen=True, array_like=True):
+    """A state of the job in one worker's memory."""
+
+    position: Position
+    # It differs between pods, so all of its shards must come from one.
+    apart: bool = False
+    # None: the worker can make any shard.
+    shards: tuple[int, ...] | None = None
+    # As in `Applied`.
+    finished: bool = False
+    reached: bool = False
 
 
 class Present(Message, frozen=True):
@@ -109,6 +173,17 @@ class Present(Message, frozen=True):
     last_generation: int
     # What went wrong there, for a lead that has started since. The last is the newest.
     setbacks: tuple[Measurement, ...] = ()
+    launch: int = 0
+    live: Held | None = None
+    copy: Held | None = None
+    # Its own, and those of its neighbours in the vote tree.
+    keepsakes: tuple[OwnPart, ...] = ()
+
+
+class Leaving(Message, frozen=True):
+    """This process is about to be ended, or no longer is."""
+
+    is_so: bool = True
 
 
 class Uploaded(Message, frozen=True):
@@ -119,15 +194,6 @@ class Uploaded(Message, frozen=True):
     index: int
     shard: Shard | None
     error: str = ""
-
-
-class OwnPart(Message, frozen=True):
-    """What this rank alone holds of the snapshot after `step`. The lead uploads them as one."""
-
-    generation: int
-    step: int
-    rank: int
-    content: bytes
 
 
 class Finished(Message, frozen=True):
@@ -141,20 +207,25 @@ class Stop(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Another process claims this rank. The lead asks the holder, which says it back if it runs."""
+    """Either way: answer if you run."""
 
 
-ToLead = Hello | Present | Uploaded | OwnPart | Finished | Stop | Ping
+class Pong(Message, frozen=True):
+    pass
+
+
+ToLead = Present | Leaving | Uploaded | Finished | Stop | Ping | Pong
 
 
 # From the lead straight to a rank.
 
 
 class RollCall(Message, frozen=True):
-    """Leave whatever generation you are in, and answer."""
+    """Leave whatever generation you are in, and answer. First apply `committed`, if you can."""
 
     call: int
     why: str
+    committed: Position = (0, 0)
 
 
 class Setback(Message, frozen=True):
@@ -163,19 +234,41 @@ class Setback(Message, frozen=True):
     steps: tuple[Measurement, ...]
 
 
+class Source(Struct, frozen=True, array_like=True):
+    relay: Address
+    # Across the spine.
+    far: bool = False
+
+
 class Start(Message, frozen=True):
-    """Every rank has answered `call`: restore `checkpoint`, and train."""
+    """All of `crew` have answered `call`: take up `carried`, or else `checkpoint`, and train."""
 
     call: int
+    # Drawn at random when the job is launched. It tells the job's own leads from a second copy's.
+    launch: int
     configuration: Configuration
     checkpoint: Manifest | None
+    carried: Held | None
+    # By rank; -1 if it is absent and its pod is not known.
     pods: tuple[int, ...]
+    # The lead is first.
+    crew: tuple[int, ...]
     # Only of the peers that the receiver dials.
     addresses: dict[int, Address]
-    # The relay that has the checkpoint for the receiver; None for the store.
-    checkpoint_source: Address | None
+    # By shard, the relay that has it for the receiver; None for its own memory, or the store.
+    sources: tuple[Source | None, ...]
+    # The doors of those that may take the lead's place.
+    heirs: dict[int, Address]
+    # The receiver's own if it needs that; for the lead, also those of absent ranks.
+    keepsakes: dict[int, bytes]
     # As `addresses`, for local steps.
-    in_pod: dict[int, Address] = {}
+    in_pod: dict[int, Address]
 
 
-FromLead = RollCall | Setback | Start | Finished | Stop | Ping
+class Released(Message, frozen=True):
+    """Those that are leaving may go. The job is saved as of this step, or could not be."""
+
+    saved_step: int | None
+
+
+FromLead = RollCall | Setback | Start | Released | Finished | Stop | Ping | Pong

@@ -1,43 +1,70 @@
 """The lead's list of the job's processes, and so the start and end of generations.
 
-A generation ends with a roll call, and the next starts only once every rank has answered it, so two
-never run at once. Silence ends none: a job needs all its ranks, so waiting for a paused or cut-off
-worker is never slower than restarting with it. A worker is lost when a new process claims its rank.
+A generation ends with a roll call. The next has a crew of all ranks that answer it, and starts once
+the rest are lost. If too few would be left, silence ends no generation: waiting for a paused or
+cut-off worker is then never slower than starting again with it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping
 
+from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
+from cotune.core.messages import ORIGIN
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
     Hello,
     Present,
+    Released,
     RollCall,
     Setback,
     Start,
     Stop,
 )
 
+# A live worker whose connection was reset calls again well within this.
+LOST_AFTER_S = 1.0
+# For workers to find a lead that has only just begun to lead.
+FINDING_S = 3.0
+TOO_LATE = Stop("the job has already finished")
+
 # (rank, message). Mail for a rank that is not connected may be dropped: see `Roster.hello`.
 Mail = list[tuple[int, FromLead]]
 
 
 class Roster:
-    """`first_call` is drawn at random, so that no two lead processes number a call alike."""
+    """`first_call` is drawn at random, so that no two lead processes number a call alike.
 
-    def __init__(self, workers: int, fingerprint: int, first_call: int) -> None:
-        self._workers = workers
+    `least` workers make a crew. Those in `gone` are known to be lost already.
+    """
+
+    def __init__(
+        self,
+        now: float,
+        workers: int,
+        least: int,
+        fingerprint: int,
+        first_call: int,
+        gone: Collection[int] = (),
+        committed: Position = ORIGIN,
+    ) -> None:
+        self._workers, self._least = workers, least
         self._fingerprint = fingerprint
-        self._call = RollCall(first_call, "the job's lead has started")
+        # The newest step that is known to have committed.
+        self.committed = committed
+        self._call = RollCall(first_call, "the job's lead has started", committed)
         self.cause: StartCause = "first"
         self._processes: dict[int, int] = {}
         # By rank, processes that lost it to one that has not yet shown itself to be alive.
         self._displaced: dict[int, set[int]] = {}
         self._retired: set[int] = set()
+        # By rank that is not connected, when it counts as lost.
+        self._lost_at = {rank: now + FINDING_S * (rank not in gone) for rank in range(workers)}
         self._present: dict[int, Present] = {}
-        # By rank, while a generation runs.
-        self._starts: Sequence[Start] = ()
+        # By rank of the crew, while a generation runs.
+        self._starts: Mapping[int, Start] = {}
+        # Ranks that are about to be ended, and wait for the job's state to be saved.
+        self.leaving: set[int] = set()
         # Training is over and its state is stored, so a lost worker no longer matters.
         self.closed = False
         self.ending: Finished | Stop | None = None
@@ -54,11 +81,41 @@ class Roster:
     def running(self) -> bool:
         return bool(self._starts) and not self.ending
 
-    def gathered(self) -> list[Present] | None:
-        """Every rank's answer, once all have answered and while no generation runs."""
-        if self._starts or self.ending or len(self._present) < self._workers:
+    @property
+    def answers(self) -> Mapping[int, Present]:
+        return self._present
+
+    @property
+    def connected(self) -> set[int]:
+        return self._processes.keys() - self._lost_at.keys()
+
+    @property
+    def joiners(self) -> set[int]:
+        """They wait for the next generation."""
+        return self.connected - self._starts.keys() if self._starts else set()
+
+    @property
+    def may_lose_some(self) -> bool:
+        return self._least < self._workers or bool(self.leaving)
+
+    def missing(self, now: float) -> list[int]:
+        """The ranks that are away, and without which the job cannot go on."""
+        needed = self._starts or (() if self.gathered(now) else range(self._workers))
+        return [rank for rank in needed if rank in self._lost_at]
+
+    def gathered(self, now: float) -> dict[int, Present] | None:
+        """The next crew's answers, once there is one and while no generation runs."""
+        absent = self._workers - len(self._present)
+        if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
-        return [self._present[rank] for rank in range(self._workers)]
+        has_run = any(answer.last_generation for answer in self._present.values())
+        if absent and not (has_run and self._suffice(len(self._present))):
+            return None
+        return dict(sorted(self._present.items()))
+
+    def is_unopposed(self, crew: Collection[int]) -> bool:
+        """Whether the other ranks are too few to be training by themselves."""
+        return self._workers - len(crew) < self._least
 
     def refusal(self, hello: Hello) -> Stop | None:
         """Why this process may not join. The job goes on without it."""
@@ -68,11 +125,11 @@ class Roster:
                 f"but the job's lead counts {self._workers} workers"
             )
         if hello.fingerprint != self._fingerprint:
-            return Stop(f"rank {hello.rank} has another model or other settings than rank 0")
+            return Stop(f"rank {hello.rank} has another model or other settings than the lead")
         if hello.process in self._retired:
             return Stop(f"another process has taken over rank {hello.rank}")
-        if self.closed and self._processes.get(hello.rank) != hello.process:
-            return Stop("the job has already finished")
+        if (self.closed or isinstance(self.ending, Finished)) and not self._is_in_crew(hello):
+            return TOO_LATE
         return None
 
     def hello(self, hello: Hello) -> Mail:
@@ -80,14 +137,20 @@ class Roster:
         rank = hello.rank
         if self.ending:
             return [(rank, self.ending)]
+        stays = self._is_in_crew(hello)
+        self._lost_at.pop(rank, None)
+        self._present.pop(rank, None)
+        self.leaving.discard(rank)
         before = self._processes.setdefault(rank, hello.process)
         if before != hello.process:
             self._processes[rank] = hello.process
             self._displaced.setdefault(rank, set()).add(before)
-            self._present.pop(rank, None)
-            if self._starts:
-                return self.end_generation("lost-worker", f"rank {rank} was restarted")
-        return [(rank, self._starts[rank] if self._starts else self._call)]
+        if not self._starts:
+            return [(rank, self._call)]
+        if rank in self._starts and not stays:
+            did = "has come back" if before == hello.process else "was restarted"
+            return self.end_generation("lost-worker", f"rank {rank} {did}")
+        return [(rank, self._starts[rank])] if stays else []
 
     def answer(self, rank: int, present: Present) -> None:
         if present.call != self.call or self._starts:
@@ -98,30 +161,56 @@ class Roster:
         if present.last_generation and self.cause == "first":
             self.cause = "lost-worker"
 
-    def disconnected(self, rank: int) -> None:
+    def disconnected(self, now: float, rank: int, silent: bool = False) -> None:
         """It may be dead, so it must answer again before a generation starts."""
         self._present.pop(rank, None)
+        self.leaving.discard(rank)
+        self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
 
-    def start(self, starts: Sequence[Start]) -> Mail:
-        assert self.gathered(), "a generation needs every rank"
+    def review(self, now: float) -> Mail:
+        """Ends a generation that has lost a worker, if the others can go on."""
+        lost = sorted(self._lost(now) & self._starts.keys())
+        if lost and self.running and not self.closed and self._suffice(len(self.connected)):
+            return self.end_generation("lost-worker", f"ranks {lost} were lost")
+        return []
+
+    def start(self, starts: Mapping[int, Start]) -> Mail:
+        assert starts.keys() == self._present.keys(), "a generation needs all that have answered"
         self._starts = starts
-        return list(enumerate(starts))
+        return list(starts.items())
 
     def end_generation(self, cause: StartCause, why: str) -> Mail:
         self.cause = cause
-        self._call = RollCall(self.call + 1, why)
+        self._call = RollCall(self.call + 1, why, self.committed)
         self._present = {}
-        self._starts = ()
+        self._starts = {}
         return self._to_all(self._call)
+
+    def release(self, saved_step: int | None) -> Mail:
+        """Nothing more can be done for those that are leaving."""
+        self.leaving = set()
+        mail = self._to_all(Released(saved_step))
+        return mail + self.end_generation("rejoined", "the job was saved for a pre-emption")
 
     def end_job(self, ending: Finished | Stop) -> Mail:
         if self.ending:
             return []
         self.ending = ending
-        return self._to_all(ending)
+        late = self.joiners if isinstance(ending, Finished) else set()
+        return [(rank, TOO_LATE if rank in late else ending) for rank in self._processes]
 
     def share(self, setback: Setback) -> Mail:
-        return self._to_all(setback)
+        return [(rank, setback) for rank in self._starts]
+
+    def _is_in_crew(self, hello: Hello) -> bool:
+        is_known = hello.rank in self._starts and self._processes[hello.rank] == hello.process
+        return is_known and (hello.call == self.call or self.closed)
+
+    def _lost(self, now: float) -> set[int]:
+        return {rank for rank, at in self._lost_at.items() if at <= now}
+
+    def _suffice(self, count: int) -> bool:
+        return count >= self._least or bool(self.leaving)
 
     def _to_all(self, message: FromLead) -> Mail:
         return [(rank, message) for rank in self._processes]

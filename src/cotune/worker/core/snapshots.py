@@ -9,6 +9,8 @@ def first_wait(begun: Entry) -> float:
     It halves with each restart since the last checkpoint, so a job progresses however often faults
     come. The ledger has that count, so it outlives every process and needs no clock.
     """
+    if begun.carried:  # No work was lost.
+        return 1.0
     saved_in = max(1, begun.checkpoint.generation if begun.checkpoint else 0)
     return 0.5 ** max(0, begun.configuration.generation - saved_in)
 
@@ -17,13 +19,19 @@ class Snapshots:
     """A snapshot is first uploading, then uploaded, then published until it is acknowledged."""
 
     def __init__(
-        self, now: float, restored_step: int, healthy_steps: int, first_wait: float = 1.0
+        self,
+        now: float,
+        restored_step: int,
+        healthy_steps: int,
+        first_wait: float = 1.0,
+        unsaved_steps: int = 0,
     ) -> None:
+        self._restored_step, self._unsaved_steps = restored_step, unsaved_steps
         self._healthy_steps = healthy_steps
         self._taken_at, self._wait = now, first_wait
         self._uploading = False
         self._uploaded: Manifest | None = None
-        self._uploaded_step = restored_step
+        self._uploaded_step = restored_step - unsaved_steps
         self.published: Manifest | None = None
         # The newest steps that have committed, were risky, and showed a sign of divergence.
         self.committed_step = restored_step
@@ -34,13 +42,16 @@ class Snapshots:
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
-        if now - self._taken_at < self._wait * every:
+        # Steps that were carried over are taken to have been as long as these.
+        age = 1 + self._unsaved_steps / max(step - self._restored_step, self._healthy_steps, 1)
+        if (now - self._taken_at) * age < self._wait * every:
             return False
         if self._uploading or self._uploaded or self.published:
             return False
         if self.risky_step >= step or self.unhealthy_step >= step - 1:
             return False
         self._uploading, self._taken_at, self._wait = True, now, 1.0
+        self._unsaved_steps = 0
         return True
 
     def uploaded(self, manifest: Manifest | None) -> None:

@@ -1,0 +1,95 @@
+"""Holds SIGTERM and Ctrl-C back until the job is saved, and then lets them take their course."""
+
+import inspect
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+SIGNALS = signal.SIGTERM, signal.SIGINT
+# A script that has not come back to the job by then is interrupted where it is.
+_PATIENCE_S = 3.0
+_REMIND_S = 0.5
+# Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
+_IMPATIENT_S = 1.0
+
+
+class Preemption:
+    """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread."""
+
+    def __init__(
+        self,
+        grace_s: float,
+        on_signal: Callable[[], None],
+        on_overdue: Callable[[], None],
+        on_deadline: Callable[[], None],
+    ) -> None:
+        self._grace_s, self._on_signal = grace_s, on_signal
+        self._on_overdue, self._on_deadline = on_overdue, on_deadline
+        self._pid = os.getpid()
+        self._theirs: dict[int, Any] = {}
+        self.pending: int | None = None
+        self._since = 0.0
+        self._reminded = self._delivering = False
+
+    def arm(self) -> None:
+        """Call it often, as a script may set its own handler at any time."""
+        if threading.current_thread() is not threading.main_thread():
+            return
+        for number in SIGNALS:
+            handler = signal.getsignal(number)
+            if handler not in (self._handle, signal.SIG_IGN, None):
+                self._theirs[number] = signal.signal(number, self._handle)
+
+    def disarm(self) -> None:
+        if threading.current_thread() is threading.main_thread():
+            for number, handler in self._theirs.items():
+                if signal.getsignal(number) == self._handle:
+                    signal.signal(number, handler)
+
+    def deliver(self) -> None:
+        number, self.pending = self.pending, None
+        if number is not None:
+            self._pass_on(number, None)
+
+    @property
+    def is_too_late(self) -> bool:
+        return time.monotonic() - self._since >= self._grace_s
+
+    def _pass_on(self, number: int, frame: FrameType | None) -> None:
+        handler = self._theirs[number]
+        if not callable(handler):
+            signal.signal(number, handler)
+            return signal.raise_signal(number)
+        self._delivering = True
+        try:
+            handler(number, frame or inspect.currentframe())
+        finally:
+            self._delivering = False
+
+    def _handle(self, number: int, frame: FrameType | None) -> None:
+        reminded, self._reminded = self._reminded, False
+        if self._delivering:  # The script's handler is calling the one that it found.
+            return
+        if os.getpid() != self._pid:  # A loader's process.
+            self._pass_on(number, frame)
+        elif self.pending is None and not reminded:
+            self.pending, self._since = number, time.monotonic()
+            self._on_signal()
+            threading.Thread(target=self._remind, args=(self._since,), daemon=True).start()
+        elif self.pending is not None and reminded:
+            self._on_overdue()
+        elif number == signal.SIGINT and time.monotonic() - self._since > _IMPATIENT_S:
+            self.deliver()
+
+    def _remind(self, since: float) -> None:
+        time.sleep(min(_PATIENCE_S, self._grace_s))
+        while (number := self.pending) is not None and self._since == since:
+            if self.is_too_late:
+                self._on_deadline()
+            self._reminded = True
+            signal.pthread_kill(threading.main_thread().ident or 0, number)
+            time.sleep(_REMIND_S)

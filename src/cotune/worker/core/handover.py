@@ -1,0 +1,111 @@
+"""What a gathered crew holds of the job's state, and who fetches each shard from whom."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Position
+from cotune.core.tickets import Address
+from cotune.worker.core.own_parts import newest_by_rank
+from cotune.worker.core.round_messages import Held, OwnPart, Present
+
+# If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
+_FIRST_HEIRS, _MOST_HEIRS = 4, 16
+
+
+class Inventory:
+    """`own_shard`: the last shard differs by rank. `personal`: no rank can do without its own."""
+
+    def __init__(
+        self,
+        answers: Mapping[int, Present],
+        workers: int,
+        shards: int,
+        own_shard: bool,
+        personal: bool,
+        keepsakes: Iterable[OwnPart] = (),
+    ) -> None:
+        self._answers, self._shards, self._own_shard = answers, shards, own_shard
+        everyone = set(range(workers))
+        offered = (part for answer in answers.values() for part in answer.keepsakes)
+        self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
+        self._live = _newest({rank: answer.live for rank, answer in answers.items()})
+        self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
+        if personal and everyone - self._live.keys() - self._keepsakes.keys():
+            self._live = {}
+        if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):
+            self._copy = {}
+
+    @property
+    def live(self) -> Held | None:
+        return next(iter(self._live.values()), None)
+
+    @property
+    def copy(self) -> Held | None:
+        return next(iter(self._copy.values()), None)
+
+    def is_live(self, position: Position | None) -> bool:
+        return self.live is not None and self.live.position == position
+
+    def lacking_own_part(self, position: Position | None) -> dict[int, bytes]:
+        """The keepsakes of the ranks that do not hold that state themselves."""
+        kept = self._keepsakes.items() if self.is_live(position) else ()
+        return {rank: part.content for rank, part in kept if rank not in self._live}
+
+    def holders(self, position: Position) -> list[set[int]]:
+        """By shard."""
+        return self._holders(self._live if self.is_live(position) else self._copy)
+
+    def _holders(self, held: Mapping[int, Held]) -> list[set[int]]:
+        by_shard = [
+            {rank for rank, its in held.items() if its.shards is None or index in its.shards}
+            for index in range(self._shards)
+        ]
+        if not any(each.apart for each in held.values()):
+            return by_shard
+        shared = self._shards - self._own_shard
+        if whole := [rank for rank, its in held.items() if its.shards is None]:
+            # Even in one pod, some may have taken a local step more than others.
+            donor = min(whole, key=lambda rank: (held[rank].apart, rank))
+            return [{donor}] * shared + by_shard[shared:]
+        for pod in sorted({self._answers[rank].pod for rank in held}):
+            there = {rank for rank in held if self._answers[rank].pod == pod}
+            if all(ranks & there for ranks in by_shard[:shared]):
+                return [ranks & there for ranks in by_shard[:shared]] + by_shard[shared:]
+        return [set() for _ in by_shard]
+
+
+def _newest(held: Mapping[int, Held | None]) -> dict[int, Held]:
+    newest = max((each.position for each in held.values() if each), default=None)
+    return {rank: each for rank, each in held.items() if each and each.position == newest}
+
+
+def sources(plan: Plan, index: int, holders: Collection[int]) -> dict[int, int]:
+    """For each rank that lacks a shard, the rank that gives it. Left out, it goes to the store.
+
+    It passes down a binary tree in each pod. A pod that lacks it gets it once, from a gateway.
+    """
+    gateways = (plan.gateways(plan.pod_of[rank]) for rank in sorted(holders))
+    exporters = next(gateways, ())
+    found: dict[int, int] = {}
+    for pod in plan.pods.values():
+        have = [rank for rank in pod.ranks if rank in holders]
+        turn = index % max(len(have), 1)
+        order = [*have[turn:], *have[:turn], *(r for r in pod.ranks if r not in holders)]
+        if exporters and not have:
+            found[order[0]] = exporters[index % len(exporters)]
+        roots = max(len(have), 1)
+        found |= {rank: order[place // 2] for place, rank in enumerate(order[roots:])}
+    return found
+
+
+def copied_shards(plan: Plan, rank: int, shared: int) -> Sequence[int]:
+    """This rank's part of a copy. Each pod has a whole one, so going back crosses no spine."""
+    ranks = plan.pod(rank).ranks
+    return range(ranks.index(rank) % shared, shared, len(ranks))
+
+
+def heirs(doors: Mapping[int, Address], pods: Sequence[int]) -> dict[int, Address]:
+    firsts = {(pods[rank], doors[rank].host): rank for rank in sorted(doors, reverse=True)}
+    by_pod = {pods[rank]: rank for rank in sorted(doors, reverse=True)}
+    ranks = [*sorted(doors)[:_FIRST_HEIRS], *sorted(by_pod.values()), *sorted(firsts.values())]
+    return {rank: doors[rank] for rank in list(dict.fromkeys(ranks))[:_MOST_HEIRS]}

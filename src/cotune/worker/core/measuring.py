@@ -1,0 +1,43 @@
+"""Turns the vote of all workers into the step's measurement."""
+
+from collections.abc import Iterable
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement, Parts, Transfer
+from cotune.worker.core.round_messages import Ready
+from cotune.worker.trainer import Applied
+
+
+def measure(
+    job: str, vote: Ready, setting: Setting, step_s: float, parts: Parts, applied: Applied
+) -> Measurement:
+    stamp = vote.stamp
+    return Measurement(
+        job,
+        stamp.generation,
+        stamp.step,
+        stamp.version,
+        setting,
+        step_s,
+        vote.compute_s,
+        vote.codec_s,
+        _by_pod(vote.transfers),
+        applied.signals,
+        skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
+        attempts=stamp.attempt + 1,
+        parts=parts,
+    )
+
+
+def _by_pod(transfers: Iterable[Transfer]) -> tuple[Transfer, ...]:
+    """A pod's gateways send side by side."""
+    pods: dict[int, Transfer] = {}
+    for transfer in transfers:
+        other = pods.get(transfer.pod, Transfer(transfer.pod, 0, 0.0))
+        pods[transfer.pod] = Transfer(
+            transfer.pod,
+            transfer.sent_bytes + other.sent_bytes,
+            max(transfer.busy_s, other.busy_s),
+            max(transfer.capped_s, other.capped_s),
+        )
+    return tuple(pods[pod] for pod in sorted(pods))

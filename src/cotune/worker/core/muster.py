@@ -1,0 +1,89 @@
+"""A gathered crew: what its lead asks of the ledger, and what it then tells each rank."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Position
+from cotune.core.jobs import JobSpec
+from cotune.worker.core.handover import Inventory, heirs, sources
+from cotune.worker.core.lead import Begin
+from cotune.worker.core.round_messages import Held, Present, Source, Start
+
+UNKNOWN_POD = -1
+
+
+class Muster:
+    """`pods` are by rank, as last known. `saving`: the generation is only to save the state."""
+
+    def __init__(
+        self,
+        lead: int,
+        answers: Mapping[int, Present],
+        inventory: Inventory,
+        pods: tuple[int, ...],
+        spec: JobSpec,
+        launch: int,
+        saving: bool,
+    ) -> None:
+        self.answers, self.saving, self._inventory = answers, saving, inventory
+        self.crew = (lead, *(rank for rank in answers if rank != lead))
+        self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
+        self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
+        # With the absent ranks, so that the tuner sees the same job through a fault.
+        self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
+        self.after, self.launch = newest_of(answers)
+        self.launch = self.launch or launch
+        newest = (each for each in answers.values() if each.last_generation == self.after)
+        self.setbacks = max((each.setbacks for each in newest), key=len)
+
+    @property
+    def held(self) -> tuple[Position | None, Position | None]:
+        """Weights whose loss was not finite may be trained on, to see, but are never saved."""
+        live, copy = self._inventory.live, self._inventory.copy
+        is_sound = not (self.saving and self.setbacks)
+        return live.position if live and is_sound else None, copy.position if copy else None
+
+    def carried(self, begin: Begin) -> Held | None:
+        if begin.carried is None:
+            return None
+        inventory = self._inventory
+        return inventory.live if inventory.is_live(begin.carried) else inventory.copy
+
+    def starts(self, call: int, begin: Begin) -> dict[int, Start]:
+        answers, plan = self.answers, Plan(self.pods, self.spec.gradient_bytes, self.crew)
+        stored = begin.checkpoint.shards if begin.checkpoint else ()
+        holders = self._inventory.holders(begin.carried) if begin.carried else [()] * len(stored)
+        givers = [sources(plan, index, ranks) for index, ranks in enumerate(holders)]
+        doors = heirs({rank: answer.ports.door for rank, answer in answers.items()}, self.pods)
+        lacking = self._inventory.lacking_own_part(begin.carried)
+
+        def start(rank: int) -> Start:
+            ports = {peer: answers[peer].ports for peer in plan.peers(rank) if peer < rank}
+            owners = (rank, *self.absent) if rank == plan.lead else (rank,)
+            return Start(
+                call,
+                self.launch,
+                begin.configuration,
+                begin.checkpoint,
+                self.carried(begin),
+                self.pods,
+                self.crew,
+                {peer: its.exchange for peer, its in ports.items()},
+                tuple(self._source(by_rank.get(rank), rank) for by_rank in givers),
+                doors,
+                {owner: lacking[owner] for owner in owners if owner in lacking},
+                {peer: its.in_pod for peer, its in ports.items() if its.in_pod},
+            )
+
+        return {rank: start(rank) for rank in self.crew}
+
+    def _source(self, giver: int | None, rank: int) -> Source | None:
+        if giver is None:
+            return None
+        return Source(self.answers[giver].ports.relay, self.pods[giver] != self.pods[rank])
+
+
+def newest_of(answers: Mapping[int, Present]) -> tuple[int, int]:
+    """The last generation that any has been in, and its launch."""
+    return max(((each.last_generation, each.launch) for each in answers.values()), default=(0, 0))

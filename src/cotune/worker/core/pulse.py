@@ -1,0 +1,36 @@
+"""Tells whether the other end of a lead's channel still answers.
+
+Pings pass outside the grant, so none is sent while steps go well. Silence is counted in ticks, so
+a process that was itself paused blames nobody.
+"""
+
+from enum import IntEnum
+from typing import Literal
+
+TICK_S = 0.6
+_UNANSWERED_PINGS = 4
+
+
+class Doubt(IntEnum):
+    """Each is what a tick counts for."""
+
+    NONE = 0
+    # No round is under way, so no link of the exchange is being watched.
+    IDLE = 1
+    # One has broken or fallen silent since the last commit.
+    TROUBLE = 4
+
+
+class Pulse:
+    def __init__(self) -> None:
+        self._quiet = 0
+
+    def heard(self) -> None:
+        self._quiet = 0
+
+    def tick(self, doubt: Doubt) -> Literal["ping", "silent"] | None:
+        pings = self._quiet // Doubt.TROUBLE
+        self._quiet = self._quiet + doubt if doubt else 0
+        if self._quiet // Doubt.TROUBLE <= pings:
+            return None
+        return "silent" if pings >= _UNANSWERED_PINGS else "ping"

@@ -1,0 +1,96 @@
+"""How many micro-batches each rank does, so that nobody waits for a slow or an absent one.
+
+The others take over its share, which leaves the batch as it was. Only where micro-batches are too
+few to share out well does the batch shrink instead.
+"""
+
+import heapq
+from collections import defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence
+from math import inf
+from statistics import median, median_low
+
+# Workers are timed in one step this often. One is slow if it was in all of the last few.
+TIMED_EVERY_S = 1.0
+_TIMINGS = 5
+# Its time for a micro-batch over the usual worker's.
+_SLOW = 1.4
+# A slow worker that is given nothing cannot be timed, so it is tried again after this long.
+_BENCHED_S = 120.0
+# Each change makes the workers open their loaders again, so small ones are not made.
+_NOTABLE = 1.15
+# The batch is kept unless a smaller one is this much quicker.
+_WORTH_SHRINKING = 1.06
+
+
+class Quotas:
+    """`keeps_batch`: the owner allows no other batch, whatever it costs."""
+
+    def __init__(self, workers: int, crew: Sequence[int], keeps_batch: bool) -> None:
+        self._workers, self._crew, self._keeps_batch = workers, sorted(crew), keeps_batch
+        self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
+        # By slow rank: how many times slower, and when it was last timed.
+        self.slowness: dict[int, float] = {}
+        self._timed_at: dict[int, float] = {}
+        self._asked_at = -inf
+        self._by_accumulation: dict[int, tuple[int, ...]] = {}
+
+    def of(self, accumulation: int) -> tuple[int, ...]:
+        """By rank; empty if each does the setting's own accumulation."""
+        if accumulation not in self._by_accumulation:
+            self._by_accumulation[accumulation] = self._choose(accumulation)
+        return self._by_accumulation[accumulation]
+
+    def wants_timing(self, now: float) -> bool:
+        due = len(self._crew) > 1 and now - self._asked_at >= TIMED_EVERY_S
+        if due:
+            self._asked_at = now
+        return due
+
+    def observe(self, now: float, paces: Iterable[tuple[int, float]], least_s: float) -> None:
+        """Seconds a micro-batch, by rank. A lag below `least_s` is not worth a change."""
+        by_rank = dict(paces)
+        if not by_rank:
+            return
+        usual = max(median_low(by_rank.values()), 1e-9)
+        slowness = {r: s for r, s in self.slowness.items() if now - self._timed_at[r] < _BENCHED_S}
+        for rank, pace in by_rank.items():
+            ratios, self._timed_at[rank] = self._ratios[rank], now
+            ratios.append(pace / usual if pace - usual > least_s else 1.0)
+            known, seen = slowness.get(rank), median(ratios)
+            has_moved = known and not known / _NOTABLE < seen < known * _NOTABLE
+            is_new = not known and len(ratios) == _TIMINGS and min(ratios) >= _SLOW
+            if known and seen < _SLOW / _NOTABLE:
+                del slowness[rank]
+            elif has_moved or is_new:
+                slowness[rank] = seen
+        if slowness != self.slowness:
+            self.slowness, self._by_accumulation = slowness, {}
+
+    def _choose(self, accumulation: int) -> tuple[int, ...]:
+        costs = {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
+
+        def rate(quotas: Mapping[int, int]) -> float:
+            return sum(quotas.values()) / max(costs[r] * count for r, count in quotas.items())
+
+        chosen = share_out(accumulation * self._workers, costs)
+        fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
+        fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
+        may_shrink = not self._keeps_batch and any(fewer.values())
+        if may_shrink and rate(fewer) > _WORTH_SHRINKING * rate(chosen):
+            chosen = fewer
+        even = dict.fromkeys(range(self._workers), accumulation)
+        if len(costs) == self._workers and rate(chosen) < _WORTH_SHRINKING * rate(even):
+            return ()
+        return tuple(chosen.get(rank, 0) for rank in range(self._workers))
+
+
+def share_out(micro_batches: int, costs: Mapping[int, float]) -> dict[int, int]:
+    """Each goes to the rank that would be done with it first."""
+    quotas = dict.fromkeys(costs, 0)
+    ends = sorted((cost, rank) for rank, cost in costs.items())
+    for _ in range(micro_batches):
+        end, rank = ends[0]
+        quotas[rank] += 1
+        heapq.heapreplace(ends, (end + costs[rank], rank))
+    return quotas

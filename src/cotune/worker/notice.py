@@ -1,0 +1,39 @@
+"""How a worker is told that its process is about to be ended."""
+
+from collections.abc import Callable
+
+
+class Notice:
+    """Used on the worker's event loop. The trainer must go on answering until it is released.
+
+    `on_released` is called once the last committed step is acknowledged, or cannot be. The worker
+    then joins no generation unless the notice is withdrawn.
+    """
+
+    def __init__(self, on_released: Callable[[], None] = lambda: None) -> None:
+        self.given = self.released = False
+        self.error: Exception | None = None
+        self.on_change: Callable[[], None] = lambda: None
+        self._on_released = on_released
+
+    @property
+    def waits(self) -> bool:
+        return self.given and not self.released
+
+    def give(self) -> None:
+        self.given, self.released = True, False
+        self.on_change()
+
+    def withdraw(self) -> None:
+        self.given = self.released = False
+        self.on_change()
+
+    def fail(self, error: Exception) -> None:
+        """It is ending for an error, which ends the job."""
+        self.error = error
+        self.on_change()
+
+    def release(self) -> None:
+        if self.waits:
+            self.released = True
+            self._on_released()

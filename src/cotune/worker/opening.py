@@ -1,0 +1,80 @@
+"""Brings one worker to the state that a generation starts from, and serves it to the others."""
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Position
+from cotune.storage.checkpoints import Pacer
+from cotune.worker.context import Context
+from cotune.worker.core.handover import copied_shards
+from cotune.worker.core.round_messages import Start
+from cotune.worker.relay import Relay
+from cotune.worker.shards import Shards
+from cotune.worker.trainer import ANY_STEP, HasOwnPart
+
+
+class Opening:
+    def __init__(self, context: Context) -> None:
+        self._placement, self._trainer = context.placement, context.trainer
+        self._holdings = context.holdings
+        self.relay = Relay(context)
+        # The trainer has been told to load another state, and is waiting for so many shards of it.
+        self._restoring, self._awaited = False, 0
+
+    async def take_up(self, start: Start, shards: Shards, pacer: Pacer | None) -> int:
+        """Returns the digest."""
+        carried, live, checkpoint = start.carried, self._holdings.live, start.checkpoint
+        holds_it = carried and live and live.position == carried.position
+        digest = await self._trainer.resume() if holds_it else 0
+
+        async def read(index: int) -> bytes:
+            if carried is None:
+                assert checkpoint
+                return await shards.download(checkpoint.shards[index])
+            if holds_it:
+                return await self._make(index, carried.position)
+            return self._holdings.read_copy(index)
+
+        # Across the spine, the grant has room for only one download in each pod.
+        anyone_reads = carried is None and not self._placement.is_far_from_store
+        self.relay.start(start.sources, read, anyone_reads, pacer)
+        if holds_it and not any(start.sources):
+            return digest
+        self._restoring, self._start = True, start
+        count = len(start.sources) + (self._placement.rank in start.keepsakes)
+        return await self._trainer.restore(self._fetch if count else None, count)
+
+    def opened(self, keeps_copy: bool) -> None:
+        """Every worker holds the state."""
+        self.relay.close()
+        if self._restoring or not keeps_copy:
+            self._holdings.drop_copy()
+        self._restoring = False
+
+    def interrupted(self) -> None:
+        if self._restoring and not self._awaited:
+            self._holdings.live = None
+
+    async def copy(self, plan: Plan) -> None:
+        """This rank's part of the state after the last step. The old copy goes first, for room."""
+        holdings, count = self._holdings, self._trainer.shards
+        live, shared = holdings.live, count - isinstance(self._trainer, HasOwnPart)
+        assert live
+        holdings.drop_copy()
+        for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
+            shard = await self._make(index, live.position)
+            holdings.add_to_copy(live.position, live.apart, index, shard)
+
+    async def _make(self, index: int, position: Position) -> bytes:
+        trainer = self._trainer
+        if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
+            return trainer.bundle(position[1], {self._placement.rank: await trainer.own_part()})
+        return await trainer.snapshot(index)
+
+    async def _fetch(self, index: int) -> bytes:
+        start, rank = self._start, self._placement.rank
+        if index == len(start.sources):
+            assert isinstance(self._trainer, HasOwnPart)
+            return self._trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]})
+        self._awaited += 1
+        shard = await self.relay.get(index)
+        self._awaited -= 1
+        return shard
