@@ -12,7 +12,7 @@ from cotune.core.tickets import Address, Ticket
 from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
-from cotune.worker.core.round_messages import Start
+from cotune.worker.core.round_messages import Source, Start
 from cotune.worker.meeting import as_seen_from_here
 from tests.pytorch.launching import Launcher
 
@@ -68,10 +68,10 @@ def test_workers_leave_loopback_only_for_a_job_of_several_machines(place, master
 
 def test_workers_on_the_leads_machine_are_reached_where_the_lead_is():
     addresses = {0: Address(EVERYWHERE, 1), 1: Address("other", 2)}
-    start = Start(1, None, None, (), addresses, Address(EVERYWHERE, 3))
+    start = Start(1, 1, *[None] * 5, addresses, (Source(Address(EVERYWHERE, 3)),), {}, {}, {})
     seen = as_seen_from_here(start, Address("head", 9))
     assert seen.addresses == {0: ("head", 1), 1: ("other", 2)}
-    assert seen.checkpoint_source == ("head", 3)
+    assert seen.sources == (Source(("head", 3)),)
 
 
 def test_names_that_share_a_port_have_spare_ones_within_the_clusters_range(place):

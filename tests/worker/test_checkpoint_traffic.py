@@ -13,7 +13,9 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
 from cotune.worker.context import Context
-from cotune.worker.relay import Relay, source_rank
+from cotune.worker.core.handover import sources
+from cotune.worker.core.round_messages import Source
+from cotune.worker.relay import Relay
 from cotune.worker.shards import download_weight, uploaders
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
@@ -50,20 +52,23 @@ def restore_all(gone=(), corrupt=(), store_pod=None):
         placed = [
             replace(p, ticket=replace(p.ticket, store=store), patience=0) for p in places(PODS)
         ]
-        relays = [Relay(Context(place, None, None, tasks, None, None, 0)) for place in placed]
+        relays = [
+            Relay(Context(place, None, None, tasks, None, None, None, None)) for place in placed
+        ]
         addresses = {rank: relay.listen() for rank, relay in enumerate(relays)}
         for rank, relay in enumerate(relays):
 
-            async def from_store(shard, rank=rank):
+            async def from_store(index, rank=rank):
                 reads[rank] += 1
-                return STORED[shard][::-1] if rank in corrupt else STORED[shard]
+                return CONTENTS[index][::-1] if rank in corrupt else CONTENTS[index]
 
-            relay.start(STORED, addresses.get(source_rank(plan, rank)), from_store)
+            giver = addresses.get(sources(plan, 0, ()).get(rank))
+            relay.start([giver and Source(giver)] * len(STORED), from_store, list(STORED), None)
         for rank in gone:
             relays[rank].close()
         left = [relay for rank, relay in enumerate(relays) if rank not in (*gone, *corrupt)]
         try:
-            fetched = await asyncio.gather(*(r.get(shard) for r in left for shard in STORED))
+            fetched = await asyncio.gather(*(r.get(i) for r in left for i in range(len(STORED))))
         finally:
             for relay in relays:
                 relay.close()

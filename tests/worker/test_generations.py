@@ -14,7 +14,7 @@ GOOD = Setting(32, 1)
 
 
 def hello(rank, process):
-    return Hello(rank, process, workers=2, fingerprint=0)
+    return Hello(rank, process, workers=2, fingerprint=0, call=1)
 
 
 def answer(roster, rank, call=None):
@@ -24,17 +24,17 @@ def answer(roster, rank, call=None):
 @pytest.fixture
 def roster():
     """Ranks 0 and 1 run a generation, as processes 10 and 11."""
-    roster = Roster(workers=2, fingerprint=0, first_call=1)
+    roster = Roster(0, workers=2, least=2, fingerprint=0, first_call=1)
     for rank in (0, 1):
-        assert not roster.gathered()
+        assert not roster.gathered(0)
         roster.hello(hello(rank, 10 + rank))
         answer(roster, rank)
-    roster.start(["start 0", "start 1"])
+    roster.start({0: "start 0", 1: "start 1"})
     return roster
 
 
 def test_a_worker_that_reconnects_ends_nothing(roster):
-    roster.disconnected(1)
+    roster.disconnected(0, 1)
     assert roster.hello(hello(1, 11)) == [(1, "start 1")]
     assert roster.running
 
@@ -44,9 +44,9 @@ def test_the_next_generation_waits_until_every_rank_has_left_the_last(roster):
     assert roster.hello(hello(1, 21)) == [(0, call), (1, call)]
     answer(roster, 1)
     answer(roster, 0, call=1)
-    assert not roster.gathered()
+    assert not roster.gathered(0)
     answer(roster, 0)
-    assert roster.gathered()
+    assert roster.gathered(0)
     assert roster.cause == "lost-worker"
 
 

@@ -192,7 +192,7 @@ class JobLead:
         assert self._vote
         self._trained, self._reached = applied.finished, applied.reached
         parts = parts_of(self._vote, len(self._crew), step_s, update_s)
-        measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied)
+        measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied.signals)
         if stepped:
             measurement = stepped.measured(measurement, applied)
         self._recorder.measured(measurement)

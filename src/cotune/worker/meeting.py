@@ -64,23 +64,9 @@ class Door:
 
     async def call(self, door: Address) -> Channel:
         ticket = self._placement.ticket
-        return await connect(self._seen(door), ticket.job, ticket.key, dscp=ticket.dscp)
-
-    def as_seen_from_here(self, start: Start) -> Start:
-        return replace(
-            start,
-            addresses={peer: self._seen(address) for peer, address in start.addresses.items()},
-            in_pod={peer: self._seen(address) for peer, address in start.in_pod.items()},
-            sources=tuple(
-                source and replace(source, relay=self._seen(source.relay))
-                for source in start.sources
-            ),
+        return await connect(
+            seen_from(self._placement.lead, door), ticket.job, ticket.key, dscp=ticket.dscp
         )
-
-    def _seen(self, address: Address) -> Address:
-        """Workers that listen everywhere are on rank 0's machine, and are reached as it is."""
-        there = Address(self._placement.lead.host, address.port)
-        return there if address.host == EVERYWHERE else address
 
     async def _answer(self, channel: Channel) -> None:
         first = _decode(await channel.receive())
@@ -113,6 +99,23 @@ class Door:
     def _note(self, other: Whereabouts) -> None:
         if other.lead and other.lead[0]:
             self.known[other.lead[0]] = other.lead[1]
+
+
+def seen_from(first: Address, address: Address) -> Address:
+    """Workers that listen everywhere are on rank 0's machine, and are reached as `first` is."""
+    return Address(first.host, address.port) if address.host == EVERYWHERE else address
+
+
+def as_seen_from_here(start: Start, first: Address) -> Start:
+    return replace(
+        start,
+        addresses={peer: seen_from(first, at) for peer, at in start.addresses.items()},
+        in_pod={peer: seen_from(first, at) for peer, at in start.in_pod.items()},
+        sources=tuple(
+            source and replace(source, relay=seen_from(first, source.relay))
+            for source in start.sources
+        ),
+    )
 
 
 def _best(found: Iterable[Whereabouts | None]) -> Whereabouts | None:

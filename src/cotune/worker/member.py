@@ -29,6 +29,7 @@ from cotune.worker.core.round_messages import (
     ToLead,
     Uploaded,
 )
+from cotune.worker.meeting import as_seen_from_here
 from cotune.worker.notice import Notice
 from cotune.worker.steps import Generation
 from cotune.worker.succession import Succession
@@ -169,7 +170,7 @@ class Member:
         if not generation.training:  # It comes again after each reconnection.
             self._start, self._setback = start, Setback(())
             self._succession.started(start)
-            here = self._succession.door.as_seen_from_here(start)
+            here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._report)
 
     def _on_resigned(self) -> None:

@@ -22,20 +22,18 @@ class Opening:
     async def take_up(self, start: Start, shards: Shards, pacer: Pacer | None) -> int:
         """Returns the digest."""
         carried, live, checkpoint = start.carried, self._holdings.live, start.checkpoint
+        stored = checkpoint.shards if checkpoint and not carried else ()
         holds_it = carried and live and live.position == carried.position
         digest = await self._trainer.resume() if holds_it else 0
 
         async def read(index: int) -> bytes:
             if carried is None:
-                assert checkpoint
-                return await shards.download(checkpoint.shards[index])
+                return await shards.download(stored[index])
             if holds_it:
                 return await self._make(index, carried.position)
             return self._holdings.read_copy(index)
 
-        # Across the spine, the grant has room for only one download in each pod.
-        anyone_reads = carried is None and not self._placement.is_far_from_store
-        self.relay.start(start.sources, read, anyone_reads, pacer)
+        self.relay.start(start.sources, read, stored, pacer)
         if holds_it and not any(start.sources):
             return digest
         self._restoring, self._start = True, start

@@ -12,9 +12,10 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from xxhash import xxh3_64_intdigest
 
+from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.storage.checkpoints import Pacer
+from cotune.storage.checkpoints import Pacer, is_intact
 from cotune.transport.handshake import Session
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.worker.context import Context
@@ -22,7 +23,7 @@ from cotune.worker.core.round_messages import Source
 
 # Few, so that the first shards are far down the tree while the store still sends the last.
 _SHARDS_AT_ONCE = 3
-# A source that is silent for this long in the middle of a shard is called again.
+# A source that is silent for this long may be waiting for its own, or may be gone for good.
 _SILENCE_S = 120.0
 _RETRY_S = 0.5
 _HEADER = struct.Struct("!QQ")
@@ -51,10 +52,14 @@ class Relay:
         return self._listener.address
 
     def start(
-        self, sources: Sequence[Source | None], read: Read, anyone_reads: bool, pacer: Pacer | None
+        self,
+        sources: Sequence[Source | None],
+        read: Read,
+        stored: Sequence[Shard],
+        pacer: Pacer | None,
     ) -> None:
-        """`read` gives a shard that has no source; with `anyone_reads`, any whose source fails."""
-        self._sources, self._read, self._anyone_reads = sources, read, anyone_reads
+        """`read` gives a shard that has no source. `stored` is given if that is from the store."""
+        self._sources, self._read, self._stored = sources, read, stored
         self._pacer = pacer
         self._started.set()
 
@@ -77,7 +82,8 @@ class Relay:
         while source:
             with contextlib.suppress(OSError):
                 return await self._take(source, index)
-            if self._anyone_reads:
+            # Across the spine, the grant has room for only one download in each pod.
+            if self._stored and not self._placement.is_far_from_store:
                 break
             if self._loop.time() > deadline:
                 raise CotuneError(f"the worker at {source.relay} did not hand on shard {index}")
@@ -89,18 +95,22 @@ class Relay:
         ticket, identity = self._placement.ticket, f"{index}{_FAR * source.far}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
-            header = await self._receive(session.socket, _HEADER.size, None)
+            header = await self._receive(session.socket, _HEADER.size)
             size, digest = _HEADER.unpack(header)
-            data = await self._receive(session.socket, size, _SILENCE_S)
-        if await asyncio.to_thread(xxh3_64_intdigest, data) != digest:
+            data = await self._receive(session.socket, size)
+        if self._stored:
+            is_whole = await is_intact(self._stored[index], data)
+        else:
+            is_whole = await asyncio.to_thread(xxh3_64_intdigest, data) == digest
+        if not is_whole:
             raise ConnectionError("the shard was damaged on its way")
         return data
 
-    async def _receive(self, sock: socket.socket, size: int, silence_s: float | None) -> bytes:
+    async def _receive(self, sock: socket.socket, size: int) -> bytes:
         data = bytearray(size)
         rest = memoryview(data)
         while rest:
-            async with asyncio.timeout(silence_s or self._placement.patience):
+            async with asyncio.timeout(_SILENCE_S):
                 count = await self._loop.sock_recv_into(sock, rest)
             if not count:
                 raise ConnectionResetError("the source hung up")

@@ -69,7 +69,7 @@ class Shards:
         self._plan, self._store_pod = plan, access.pod if access else None
         self._weight = download_weight(plan, rank, self._store_pod)
         self._restored = (restored.generation, restored.step) if restored else (0, 0)
-        self._has_tidied = rank != plan.lead
+        self._has_tidied = False
         self._failed: tuple[int, int] | None = None
 
     @cached_property
@@ -122,7 +122,7 @@ class Shards:
             self._uploading.pop().cancel()
 
     async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
-        await self._discard_abandoned(generation)
+        await self._discard_abandoned(generation, is_first=0 in shards)
         for index in list(shards):
             try:
                 shard = await self._store.put(generation, step, shards.pop(index))
@@ -135,9 +135,9 @@ class Shards:
                 return
             self._report(Uploaded(generation, step, index, shard))
 
-    async def _discard_abandoned(self, generation: int) -> None:
+    async def _discard_abandoned(self, generation: int, is_first: bool) -> None:
         """So that a job which never gets a checkpoint acknowledged cannot fill the store."""
-        if not self._has_tidied and generation > 1:
+        if is_first and not self._has_tidied and generation > 1:
             self._has_tidied = True
             await self._store.discard(lambda position: self._restored < position < (generation, 0))
         # Other ranks may have added to it since it failed.

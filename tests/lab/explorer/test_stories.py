@@ -36,7 +36,12 @@ def finish(world, **allowed):
 
 def entered(world):
     """The step that each generation resumed after."""
-    return [event.after_step for event in world.of(GenerationEntered) if event.rank == 0]
+    return list({e.generation: e.after_step for e in world.of(GenerationEntered)}.values())
+
+
+def kill_all(world, back_after):
+    for rank in world.ranks:
+        world.kill(rank, back_after)
 
 
 def cut_off(world, node, start, seconds):
@@ -81,8 +86,9 @@ def test_with_the_controller_away_no_step_stalls_and_nothing_changes():
 
 
 @pytest.mark.parametrize("rank", [0, 3])
-def test_a_worker_that_is_cut_off_is_named_and_costs_no_restart_and_no_sample(rank):
+def test_a_needed_worker_that_is_cut_off_is_named_and_costs_no_restart_and_no_sample(rank):
     world = calm()
+    world.quorum = 1
     cut_off(world, rank, 2.1, 30)
     finish(world)
     why = world.of(RoundAborted)[0].why
@@ -91,12 +97,11 @@ def test_a_worker_that_is_cut_off_is_named_and_costs_no_restart_and_no_sample(ra
     assert all(worker.model.accumulated == list(range(1, 31)) for worker in world.workers)
 
 
-@pytest.mark.parametrize("rank", [0, 3])
-def test_a_kill_at_any_moment_of_a_save_restores_the_newest_acknowledged_checkpoint(rank):
+def test_a_kill_at_any_moment_of_a_save_restores_the_newest_acknowledged_checkpoint():
     restored = set()
     for moment in range(24):
         world = calm(steps=24, checkpoint_every=1.5)
-        world.at(3.0 + moment / 16, world.kill, rank, 1.0)
+        world.at(3.0 + moment / 16, kill_all, world, 1.0)
         finish(world)
         saved = [each.checkpoint for each in world.cluster.entries if each.kind == "checkpoint"]
         assert entered(world) == [0, max(each.step for each in saved if each.generation == 1)]
@@ -108,7 +113,7 @@ def test_steps_are_ordered_as_numbers_whatever_the_controllers_clocks_say():
     world = calm(steps=160, step_s=0.1, checkpoint_every=0.1)
     for moment in range(1, 11):
         world.at(moment, world.cluster.fail_over, 0.1)  # Each replica's clock is off by hours.
-    world.at(17, world.kill, 0, 0.5)
+    world.at(17, kill_all, world, 0.5)
     finish(world)
     before = [event.step for event in world.of(CheckpointAcknowledged) if event.generation == 1]
     assert before[0] < 10 < 100 <= before[-1] <= entered(world)[1]
@@ -119,7 +124,7 @@ def test_a_lost_checkpoint_is_an_error_and_never_an_earlier_step():
 
     def lose_the_newest():
         assert len({held[0] for held in world.cluster.objects.values()}) > 2
-        world.kill(0, 1.0)
+        kill_all(world, 1.0)
         newest, objects = world.cluster.entries[-1].checkpoint, world.cluster.objects
         del objects[next(key for key in objects if key.startswith(f"1/{newest.step}/"))]
 
@@ -132,7 +137,7 @@ def test_a_lost_checkpoint_is_an_error_and_never_an_earlier_step():
 def test_a_full_store_is_logged_and_loses_nothing(caplog):
     world = calm(steps=60, checkpoint_every=1.0)
     world.at(3, setattr, world.cluster, "store_is_full", True)
-    world.at(7, world.kill, 2, 0.5)
+    world.at(7, kill_all, world, 0.5)
     world.at(9, setattr, world.cluster, "store_is_full", False)
     finish(world)
     assert "disk is full" in caplog.text
@@ -170,22 +175,21 @@ def test_a_job_whose_end_no_controller_acknowledged_fails():
     assert all("its end may not be saved" in error for error in errors(world))
 
 
-@pytest.mark.parametrize("rank", [0, 3])
 @pytest.mark.parametrize("gap", [5, 9])
-def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(rank, gap):
+def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(gap):
     world = calm(steps=1000, checkpoint_every=10.0)
     for fault in range(1, 7):
-        world.at(fault * gap, world.kill, rank, 0.2)
+        world.at(fault * gap, kill_all, world, 0.2)
     world.run(deadline=6 * gap + 3)
     assert entered(world)[-1] * world.step_s >= 6 * gap / 10
 
 
 def test_uploads_that_are_never_acknowledged_do_not_pile_up():
     world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
-    for fault in range(1, 9):
+    for fault in range(1, 13):
         world.at(fault * 3.2, world.kill, 0, 0.2)
         world.at(fault * 3.2, lambda: held.append({at for at, _ in world.cluster.objects.values()}))
-    world.run(deadline=27)
+    world.run(deadline=40)
     assert not world.of(CheckpointAcknowledged)
     assert len(world.cluster.uploaded) >= 6
     assert max(map(len, held)) == 1

@@ -93,8 +93,9 @@ def _check_hearing(job: JobEvidence, all_heard: list[GrantHeard], verdict: Verdi
             text = f"rank {event.rank} obeyed the grant of unsaved version {event.version}"
             verdict.breach("saved-first", event.at, job.name, text)
             return
-    for (_, rank), log in job.applied.items():
-        heard = by_rank.get(rank, [])
+    for (generation, rank), log in job.applied.items():
+        # It may be a gateway in one generation and not in the next.
+        heard = [event for event in by_rank.get(rank, []) if event.generation in (0, generation)]
         for before, applied in pairwise(log):
             # What it obeyed when this round began. The commit before may have brought a raise.
             index = bisect_right(heard, before.at, key=lambda event: event.at) - 1

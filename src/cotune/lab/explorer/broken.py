@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.post import Seat
 from cotune.collective.spine import Spine
+from cotune.controller.core import origins
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.work import Send, Work
@@ -18,11 +19,14 @@ from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Label
 from cotune.lab.explorer.exchange import Exchange
+from cotune.worker.core import handover
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Committed, TreeMessage
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.job_lead import JobLead
 from cotune.worker.rounds import Rounds
 
 Build = AbstractContextManager[object]
@@ -167,6 +171,53 @@ def cuts_ignored() -> Build:
     return mock.patch.object(Rounds, "_obey", never_slower)
 
 
+def last_step_not_offered() -> Build:
+    return mock.patch.object(handover.Inventory, "live", None)
+
+
+def oldest_state_carried() -> Build:
+    def oldest(held: dict[int, Any]) -> dict[int, Any]:
+        position = min((each.position for each in held.values() if each), default=None)
+        return {rank: each for rank, each in held.items() if each and each.position == position}
+
+    return mock.patch.object(handover, "_newest", oldest)
+
+
+def carried_behind_checkpoint() -> Build:
+    return mock.patch.object(origins, "descends", lambda held, checkpoint: True)
+
+
+def both_sides_go_on() -> Build:
+    return mock.patch.object(Roster, "is_unopposed", lambda roster, crew: True)
+
+
+def let_go_before_saved() -> Build:
+    note = JobLead._on_uploaded
+
+    def hasty(lead: JobLead, report: Any) -> None:
+        return lead._release(report.step) if lead._saving else note(lead, report)
+
+    return mock.patch.object(JobLead, "_on_uploaded", hasty)
+
+
+def undo_ignored() -> Build:
+    origin_of = origins.origin_of
+
+    def onwards(job: Job, request: Any) -> origins.Origin:
+        origin, live = origin_of(job, request), request.live
+        return origins.Origin("undone", live, live[1]) if origin[0] == "undone" and live else origin
+
+    return mock.patch("cotune.controller.core.author.origin_of", onwards)
+
+
+def copied_in_a_trial() -> Build:
+    return mock.patch.object(Lead, "_copy_due", lambda *_: True)
+
+
+def lead_never_gives_way() -> Build:
+    return mock.patch.object(JobLead, "is_ending", True)
+
+
 # Each build, the kind of breach that must be reported for it, and the faults that bring it out.
 BUILDS = [
     (mixed_rounds, "one-version", ("fail_over",)),
@@ -174,10 +225,18 @@ BUILDS = [
     (told_before_saved, "saved-first", ("doubtful_writes",)),
     (two_versions_pending, "saved-first", ("pause",)),
     (missed_step_guessed, "never-guessed", ("isolate",)),
-    (acknowledged_early, "checkpoints", ("kill",)),
-    (older_checkpoint_restored, "checkpoints", ("kill",)),
+    (acknowledged_early, "checkpoints", ("kill_all",)),
+    (older_checkpoint_restored, "checkpoints", ("kill_all",)),
     (published_at_once, "checkpoints", ("diverge",)),
     (cuts_ignored, "send-rate", ("fail_over",)),
     (early_frames_dropped, "liveness", ("fail_over",)),
     (verdict_not_resent, "liveness", ("reset",)),
+    (last_step_not_offered, "lost work", ("kill",)),
+    (oldest_state_carried, "lost work", ("isolate",)),
+    (carried_behind_checkpoint, "checkpoints", ("diverge", "kill", "isolate")),
+    (both_sides_go_on, "two sides", ("halve",)),
+    (let_go_before_saved, "lost work", ("pre_empt_all",)),
+    (undo_ignored, "undo", ("fail_over",)),
+    (copied_in_a_trial, "undo", ("fail_over",)),
+    (lead_never_gives_way, "liveness", ("kill",)),
 ]

@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from random import Random
 
+import msgspec
+
 from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.work import Collect, Send, StepDown, Work
@@ -20,6 +22,7 @@ from cotune.history.events import AnyEvent, EntrySaved
 from cotune.lab.explorer.loop import CURRENT, Process
 from cotune.lab.explorer.network import CONTROLLER, STORE, Network
 from cotune.lab.ledger import write
+from cotune.lab.rigs.toy import State
 from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
@@ -38,9 +41,9 @@ class Restless(FixedPolicy):
     # The share of trials that it has undone.
     regret = 0.25
 
-    def __init__(self, fleet: FleetSpec, random: Random) -> None:
+    def __init__(self, fleet: FleetSpec, random: Random, went_back: Callable[[], None]) -> None:
         super().__init__(fleet, Setting(32, 1))
-        self._random = random
+        self._random, self.went_back = random, went_back
 
     def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self._specs[spec.name] = spec
@@ -48,6 +51,10 @@ class Restless(FixedPolicy):
     def start(
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
+        view = jobs.get(job)
+        in_trial = view is not None and view.current.risky
+        if cause in ("diverged", "undone") or (cause == "pre-empted" and in_trial):
+            self.went_back()
         return self._choose(job, risky=False)
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> list[Decision]:
@@ -72,9 +79,12 @@ class Cluster:
         self.network, self.fleet, self._record = network, fleet, record
         self.loop, self.random = network.loop, network.random
         self.stored: dict[str, bytes] = {}
+        # Generations that began from an earlier state on purpose.
+        self.went_back: set[int] = set()
         self.entries: list[Entry] = []
         self.objects: dict[str, tuple[Position, bytes]] = {}
         self.uploaded: set[Position] = set()
+        self.doomed: set[Position] = set()
         self.store_is_full = False
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
@@ -126,9 +136,12 @@ class Replica:
         state = {
             key: value for key, value in cluster.stored.items() if key.startswith(records.STATE)
         }
-        policy = Restless(cluster.fleet, cluster.random)
+        policy = Restless(cluster.fleet, cluster.random, self._going_back)
         self.controller = Controller(cluster.fleet, policy, state, self._now())
         self.process.after(0, self._tick)
+
+    def _going_back(self) -> None:
+        self._cluster.went_back |= {job.generation + 1 for job in self.controller.jobs.values()}
 
     def _now(self) -> float:
         return self._cluster.loop.time() + self._skew
@@ -249,6 +262,8 @@ class Store:
         shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
         self._cluster.objects[shard.key] = (generation, step), data
         self._cluster.uploaded.add((generation, step))
+        if msgspec.msgpack.decode(data[1:], type=State).doomed_from:
+            self._cluster.doomed.add((generation, step))
         await self._reach()
         return shard
 

@@ -121,8 +121,8 @@ class Exchange:
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         self.plan = plan
         self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
-        if self.parent is not None:
-            Link(self._network, self, self._directory[addresses[self.parent]])
+        for peer in addresses.keys() & {self.parent, *self.children}:
+            Link(self._network, self, self._directory[addresses[peer]])
         self.process.after(SILENCE_S, self._listen_for_silence)
 
     @property

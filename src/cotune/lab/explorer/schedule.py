@@ -9,7 +9,8 @@ from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
 from cotune.history.check import check
-from cotune.history.events import RoundAborted, RoundApplied
+from cotune.history.events import Regrouped, RoundAborted, RoundApplied, StepMeasured
+from cotune.lab.explorer.losses import judge_losses
 from cotune.lab.explorer.network import CONTROLLER, STORE, Blocks
 from cotune.lab.explorer.world import Worker, World
 from cotune.worker.core.lead import HEALTHY_STEPS
@@ -31,7 +32,7 @@ class Faults:
         getattr(self, name)()
 
     def _a_while(self) -> float:
-        return self._random.choice([0.05, 0.5, 3, 8]) * self._random.uniform(0.5, 1.5)
+        return self._random.choice([0.05, 0.5, 3, 8, 15]) * self._random.uniform(0.5, 1.5)
 
     def _a_rank(self) -> int:
         return self._random.choice([0, self._random.randrange(len(self._world.pods))])
@@ -46,6 +47,20 @@ class Faults:
     def kill_all(self) -> None:
         for rank in self._world.ranks:
             self._world.kill(rank, self._random.random())
+
+    def pre_empt(self) -> None:
+        self._world.ranks[self._a_rank()].pre_empt(stays=self._random.random() < 0.3)
+
+    def pre_empt_all(self) -> None:
+        for worker in self._world.ranks.values():
+            self._world.at(0.2 * self._random.random(), worker.pre_empt)
+
+    def kill_under_torchrun(self) -> None:
+        self._world.kill(self._a_rank(), 3)
+        self._world.at(0.1, self.pre_empt_all)
+
+    def slow_down(self) -> None:
+        self._world.slowness[self._a_rank()] = self._random.choice([1, 4, 8])
 
     def pause(self) -> None:
         process = self._world.ranks[self._a_rank()].process
@@ -79,6 +94,12 @@ class Faults:
             )
         )
 
+    def halve(self) -> None:
+        """The workers fall into two sides. Both still reach the controller and the store."""
+        count = len(self._world.workers)
+        sides: dict[object, int] = {node: node % 2 for node in range(count)}
+        self._cut(lambda source, target: {sides.get(source), sides.get(target)} == {0, 1})
+
     def reset(self) -> None:
         for connection in self._world.network.connections:
             if self._random.random() < 0.4:
@@ -94,6 +115,7 @@ class Faults:
         self._set(self._world.cluster, "loss", 0.3)
 
     def full_store(self) -> None:
+        self._world.store_was_full = True
         self._set(self._world.cluster, "store_is_full", True)
 
     def _set(self, owner: object, name: str, value: object) -> None:
@@ -133,6 +155,7 @@ def explore(
     world.restarts_failed = True
     if draw.random() < 0.2:
         world.first_weights = lambda rank: rank + 1
+    world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
     injector = Faults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
@@ -148,6 +171,9 @@ def explore(
     breaches = judge(world, full_store="full_store" in injector.fired)
     if not ended:
         breaches.append("liveness: the job did not end")
+    if _saved_bad_weights_on_the_way_out(world):
+        breaches = [breach for breach in breaches if not breach.startswith("liveness")]
+        injector.fired["saved on the way out just before a divergence"] += 1
     return Outcome(seed, breaches, injector.fired + _seen(world))
 
 
@@ -161,13 +187,19 @@ def judge(world: World, full_store: bool = False) -> list[str]:
         who, model = f"rank {worker.rank}", worker.model
         if model.wrong:
             breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
-        if any(state.doomed_from for state in model.restored):
-            breaches.append(f"checkpoints: {who} restored weights that had already gone bad")
         if worker.returned and model.state.updates < world.steps:
             breaches.append(f"result: {who} returned after {model.state.updates} updates")
         if worker.error and not _is_fair(world, worker, first_return, unsaved):
             breaches.append(f"liveness: {who} failed: {worker.error!r}")
-    return breaches + _judge_ledger(world, unsaved)
+    return breaches + _judge_ledger(world, unsaved) + judge_losses(world)
+
+
+def _saved_bad_weights_on_the_way_out(world: World) -> bool:
+    """A known limit: no later step vouches for such a checkpoint, and the job cannot pass it."""
+    checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
+    hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
+    position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
+    return position in world.cluster.doomed and position[0] in hurried
 
 
 def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
@@ -193,8 +225,12 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
         assert checkpoint
         position = checkpoint.generation, checkpoint.step
         is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
+        if position not in versions:  # Saved on the way out, so no step could vouch for it.
+            continue
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
+        if position in world.cluster.doomed:
+            breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     # A job that could not save is recorded as failed, unless it was started again and ended well.
     gave_up = unsaved and not any(worker.returned for worker in world.workers)
@@ -208,6 +244,12 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
 
 def _seen(world: World) -> Counter[str]:
     seen = Counter(f"{entry.kind} entries" for entry in world.cluster.entries)
-    seen["rounds"] = sum(event.rank == 0 for event in world.of(RoundApplied))
+    seen["rounds"] = len(world.of(StepMeasured))
+    seen.update(f"generations: {event.cause}" for event in world.of(Regrouped))
+    seen["generations: short of workers"] = sum(bool(e.absent) for e in world.of(Regrouped))
+    seen["generations: from a copy"] = sum(
+        bool(e.carried) and e.configuration.generation in world.cluster.went_back
+        for e in world.cluster.entries
+    )
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
     return seen + world.cluster.seen

@@ -12,21 +12,26 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
+from msgspec.structs import replace
+
+from cotune.core.configuration import Configuration, Position
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import Address, StoreAccess, Ticket
-from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted
+from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, StepMeasured
 from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink
 from cotune.lab.explorer.exchange import Exchange
 from cotune.lab.explorer.loop import Process, VirtualLoop
 from cotune.lab.explorer.network import Network
 from cotune.lab.rigs.toy import JOB, Toy, toy_spec
 from cotune.worker import run_worker
+from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Applied, Commit
+from cotune.worker.trainer import Applied, Commit, Contribution
 
 E = TypeVar("E")
 INTERVAL_S = 0.5
 PATIENCE_S = 60.0
+GRACE_S = 25.0
 CAPACITY = 1e8
 STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
 TICKET = Ticket(
@@ -37,16 +42,37 @@ TICKET = Ticket(
 class Model(Toy):
     def __init__(self, world: World, rank: int) -> None:
         super().__init__(rank, len(world.pods), world.steps, weights=world.first_weights(rank))
-        self._world = world
+        self._world, self.elastic = world, world.elastic
+        # The last step that it applied. Each time that it went on in another generation: from
+        # which step, and after which.
+        self.applied: Position | None = None
+        self.moves: list[tuple[Position, Position]] = []
+        # For each version that was to undo a trial, the trial's step that it found still there.
+        self.trials_kept: list[tuple[int, int]] = []
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        generation, clock = configuration.generation, self._world.loop.time
+        if self.applied and self.applied[0] < generation:
+            self.moves.append((self.applied, (generation, step - 1)))
+            self.applied = generation, step - 1
+        if configuration.undoes and self.state.tried and not configuration.risky:
+            self.trials_kept.append((configuration.version, self.state.tried))
+        began = clock()
+        contribution = await super().accumulate(step, configuration, ready)
+        return replace(contribution, compute_s=clock() - began)
 
     async def compute(self, step: int) -> None:
         world = self._world
         world.front = max(world.front, (self.configuration.generation, step))
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
+        seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
     async def apply(self, commit: Commit) -> Applied:
         await asyncio.sleep(self._world.network.delay())
+        self.applied = self.configuration.generation, self.state.step + 1
         return await super().apply(commit)
 
     async def snapshot(self, shard: int) -> bytes:
@@ -69,6 +95,9 @@ class Worker:
         self.process = Process(world.loop, len(world.workers))
         self.model = Model(world, rank)
         self._exchange = partial(Exchange, world.network, world.exchanges)
+        self._world, self._notice = world, Notice(self._on_released)
+        self._stays = False
+        self.unsaved = 0
         self.returned = False
         self.error: Exception | None = None
         placement = Placement(
@@ -81,12 +110,33 @@ class Worker:
             history=Path("in memory"),
             checkpoint_every=world.checkpoint_every,
             patience=PATIENCE_S,
+            quorum=world.quorum,
         )
         world.loop.create_task(self._run(world, placement), context=self.process.context)
 
+    def pre_empt(self, stays: bool = False) -> None:
+        """SIGTERM. If it `stays`, the script's own handler returns."""
+        self._stays = stays
+        self.process.after(0, self._notice.give)
+        if not stays:
+            self._world.at(GRACE_S, self._exit)
+
+    def _on_released(self) -> None:
+        cluster, applied = self._world.cluster, self.model.applied
+        checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
+        is_calm = applied and not self._world.may_not_save(applied[0])
+        if applied and is_calm and applied[1] > (checkpoint.step if checkpoint else 0):
+            self.unsaved = applied[1]
+        self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
+
+    def _exit(self) -> None:
+        if self.process.alive:
+            self.process.kill()
+            self._world.restart(self, 2 * self._world.random.random())
+
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            await run_worker(placement, toy_spec(), self.model, self._exchange)
+            await run_worker(placement, toy_spec(), self.model, self._exchange, self._notice)
             self.returned = True
         except Exception as error:
             if not self.process.alive:
@@ -125,7 +175,9 @@ class World:
         self.workers: list[Worker] = []
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
-        self.restarts_failed = False
+        self.restarts_failed = self.store_was_full = False
+        self.quorum, self.elastic = 0.5, True
+        self.slowness: dict[int, float] = {}
         self.first_weights: Callable[[int], int] = lambda rank: 0
         # The newest (generation, step) that any worker has begun.
         self.front = (0, 0)
@@ -155,6 +207,12 @@ class World:
         if worker.process.alive:
             worker.process.kill()
             self.restart(worker, back_after)
+
+    def may_not_save(self, generation: int) -> bool:
+        """Whether a step of that generation may have been given up for a reason."""
+        stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
+        went_back = any(each > generation for each in self.cluster.went_back)
+        return bool(stepped or went_back or self.store_was_full or self.poison or self.bad_batches)
 
     def exited(self, worker: Worker) -> None:
         if worker.error and self.restarts_failed:

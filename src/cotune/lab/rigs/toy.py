@@ -30,6 +30,8 @@ class State(msgspec.Struct):
     weights: int = 0
     # The step from which the loss is NaN.
     doomed_from: int | None = None
+    # The last step, if it was one of a trial.
+    tried: int = 0
 
 
 class Toy:
@@ -96,6 +98,7 @@ class Toy:
         state = self.state
         self.commits.append(commit)
         state.step += 1
+        state.tried = state.step * self.configuration.risky
         crew = self.shift.crew
         if commit.tally.tolist() != [len(crew), len(crew) * state.step]:
             self.wrong.append(state.step)

@@ -221,14 +221,13 @@ class Lead:
         before, following = self._in_force, self.announce(step + 1)
         assert before
         copy = self._copy_due(now, step, before, following)
-        if copy:
-            self._copied_at, self._lacks_copy = now, False
+        self._copied_at, self._lacks_copy = now if copy else self._copied_at, False
         return Sequel(following, snapshot, Orders(copy))
 
     def _copy_due(self, now: float, step: int, before: Configuration, after: Configuration) -> bool:
         """A trial's copy is of the step before it, and stays for as long as it lasts."""
         assert self._spec
-        if self._snapshots.unhealthy_step >= step - 1:
+        if self._snapshots.unhealthy_step >= max(step - 1, 0):
             return False
         if before.risky or after.risky:
             return after.risky and (self._lacks_copy or not before.risky)

@@ -3,13 +3,12 @@
 from collections.abc import Iterable
 
 from cotune.core.configuration import Setting
-from cotune.core.measurements import Measurement, Parts, Transfer
+from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.worker.core.round_messages import Ready
-from cotune.worker.trainer import Applied
 
 
 def measure(
-    job: str, vote: Ready, setting: Setting, step_s: float, parts: Parts, applied: Applied
+    job: str, vote: Ready, setting: Setting, step_s: float, parts: Parts, signals: Signals
 ) -> Measurement:
     stamp = vote.stamp
     return Measurement(
@@ -22,7 +21,7 @@ def measure(
         vote.compute_s,
         vote.codec_s,
         _by_pod(vote.transfers),
-        applied.signals,
+        signals,
         skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
         attempts=stamp.attempt + 1,
         parts=parts,
