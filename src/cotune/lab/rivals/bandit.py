@@ -23,24 +23,24 @@ from cotune.tuning.fixed import nearest
 
 Reals = NDArray[np.float64]
 
-OPENING = Setting(2.0, 4)
+OPENING = Setting(1.0, 2)
 # An arm is played for at least this many updates, and this many rounds.
-PULL_STEPS, PULL_ROUNDS = 10, 2
+PULL_STEPS, PULL_ROUNDS = 20, 2
 # Samples are drawn this much closer to the mean than the posterior says, since runs are short.
 DARING = 0.1
 # Another arm must be drawn this much better, since a switch can cost steps.
-LOYALTY = 1.03
+LOYALTY = 1.08
 # Before any evidence, a step of a micro-batches is worth a / (a + this) of a perfect one.
 EXPECTED_CRITICAL_BATCH = 8.0
 # The loss falls about linearly in log(progress + this), by the whole way over PHASE_SPAN.
 PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 # Prior mean and deviation of each effect on the fall per step, as shares of the fall.
-BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.12, 0.03), (0.0, 0.03)
+BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.06, 0.03), (0.0, 0.03)
 LOCAL_EFFECT = (-0.06, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
 # Past the first steps, an arm whose fall is surely below this share of the usual one is dropped.
-WARM_UP_PROGRESS, USELESS_FALL, SURENESS = 6.0, 0.2, 1.0
+WARM_UP_PROGRESS, USELESS_FALL, SURENESS = 6.0, 0.3, 1.0
 MOST_FAILURES = 16
 # What is known of step times fades by this factor with each pull.
 TIME_MEMORY = 0.9
