@@ -30,3 +30,27 @@ def test_independent_tuners_herd_past_what_joint_is_allowed(tmp_path):
     scenario = sample(tmp_path, job="count = 12\nmin_bits = 4", rest=spikes)
     herding = run_policy(scenario, "independent").herding
     assert herding.largest_move > 0.25 and herding.reversals_per_job_minute > 0.5
+
+
+def settings_used(tmp_path, policy):
+    """Every setting needs as many batches, on a link where a crossing at 1 bit takes 3 s."""
+    grid = [(bits, *rest) for bits in (32, 16, 4, 1) for rest in ((1, 1), (2, 1), (1, 4), (1, 8))]
+    rows = (f"{b},{a},{h},0,3\n{b},{a},{h},{400 // a},1\n" for b, a, h in grid)
+    recording = "bits,accumulation,local_steps,step,loss\n" + "".join(rows)
+    network, job = 'fleet_cap = "80 Mb/s"', "min_bits = 1"
+    events = simulate(sample(tmp_path, network=network, job=job, recording=recording), policy)
+    return [each.measurement.setting for each in events if isinstance(each, StepMeasured)]
+
+
+@pytest.mark.parametrize("policy", ["bandit", "independent"])
+def test_a_joint_rival_takes_up_local_steps_where_they_pay(tmp_path, policy):
+    last = settings_used(tmp_path, policy)[-1]
+    assert last.bits == 1 and last.local_steps >= 4
+
+
+def test_a_single_knob_leaves_the_others_as_an_owner_does(tmp_path):
+    used = settings_used(tmp_path, "precision-only")
+    assert {each.batches for each in used} == {1} and used[-1].bits == 1
+    used = settings_used(tmp_path, "accumulation-only")
+    assert {(each.bits, each.local_steps) for each in used} == {(16, 1)}
+    assert used[-1].accumulation == 2

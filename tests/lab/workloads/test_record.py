@@ -33,6 +33,7 @@ SHIFT = Workload(
     learning_rate=1.0,
     warm_up_steps=0,
 )
+DECAYING = replace(SHIFT, budget=20, schedule=lambda spent: 1 - spent)
 UNSTABLE = replace(SHIFT, learning_rate=1e6, max_grad_norm=None)
 """
 
@@ -61,6 +62,14 @@ def test_a_users_own_model_gives_a_recording_that_can_be_replayed(record, tmp_pa
     assert runs[Setting(2, 1)].codec_errors[-1] == pytest.approx(0.135, rel=0.2)
     # Each of the 64 inputs adds noise as large as the signal, in a batch of 32.
     assert runs[Setting(32, 1)].noise_scales[-1] == pytest.approx(2, rel=0.5)
+
+
+def test_local_steps_are_recorded_and_a_decay_is_replaced_by_its_mean_rate(record, tmp_path):
+    result = record("own_model:DECAYING --out r.csv --bits 8 --accumulation 2 --local-steps 4")
+    together, apart = read_recording(tmp_path / "r.csv").runs
+    assert apart.setting == Setting(8, 2, 4) and apart.lowest_loss < 0.1
+    assert together.steps[-1] > 20 and 0 < result["loss_noise"] < 0.1
+    assert together.learning_rates[1:] == pytest.approx([0.5**0.5] * (len(together.steps) - 1))
 
 
 def test_a_run_that_diverges_is_recorded_as_such(record, tmp_path):

@@ -1,21 +1,22 @@
 """The rival that learns by trial: for each job, contextual Thompson sampling over its settings.
 
-An arm's reward is the fall in loss per second. Arms share what they learn through two Bayesian
-linear models, one of the fall per step and one of the step's time, whose context is the link's
-free capacity. It sees the loss and the clock, but no gradient statistics and no other job.
+An arm's reward is the fall in loss per second. Arms share what they learn through a Bayesian
+linear model of the fall per step, and through the parts of a step's time, whose context is the
+link's free capacity. It sees the loss and the clock, but no gradient statistics and no other job.
 """
 
 import math
 import zlib
 from functools import partial
+from statistics import fmean
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import astuple
 from numpy.typing import NDArray
 
-from cotune.core.configuration import FULL_BITS, Configuration, Grant, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.lab.rivals.per_job import Congestion, PerJobPolicy, shunned_after
@@ -40,11 +41,10 @@ LOCAL_EFFECT = (-0.06, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
 # Past the first steps, an arm whose fall is surely below this share of the usual one is dropped.
-WARM_UP_PROGRESS, USELESS_FALL, SURENESS = 6.0, 0.3, 1.0
+WARM_UP_PROGRESS, USELESS_FALL, SURENESS = 6.0, 0.3, 0.5
 MOST_FAILURES = 16
 # What is known of step times fades by this factor with each pull.
-TIME_MEMORY = 0.9
-TIME_NOISE = 0.1
+TIME_MEMORY = 0.5
 
 
 class BanditPolicy(PerJobPolicy):
@@ -85,7 +85,9 @@ class _State(Struct):
     # The unit of loss: the fall expected in one unit of phase. 0 until a loss has been seen.
     unit: float = 0.0
     loss_variance: float = 0.0
-    beliefs: tuple[bytes, ...] = ()
+    belief: bytes = b""
+    # Seconds for a micro-batch, for the rest of an update, and for a bit a value on a free link.
+    times: list[float] = field(default_factory=lambda: [0.0] * 3)
 
 
 class _Bandit:
@@ -102,22 +104,21 @@ class _Bandit:
         self._features, priors = _fall_features(self._bits, self._batch, self._local)
         # The first weight is the loss itself, and the second its fall for an ordinary arm.
         means, deviations = np.array([(0.0, 100.0), (1.0, 0.5), *priors]).T
-        self._fall = _Belief(means, np.diag(deviations**2))
+        self._prior = _Belief(means, np.diag(deviations**2))
+        self._fall = _Belief(means, self._prior.covariance.copy())
         self._drift = np.diag([0.0, FALL_DRIFT, *[EFFECT_DRIFT] * len(priors)]) ** 2
-        self._time_prior = np.diag([0.3, 0.3, 0.1, 0.3]) ** 2
-        self._time = _Belief(np.array([0.2, 0.3, 0.03, 0.02]), self._time_prior)
         self._pull: list[Measurement] = []
         self._may_choose = self._just_diverged = False
         self._state = _State(nearest(spec.offered, OPENING))
         if memory:
             self._state = msgspec.msgpack.decode(memory, type=_State)
-            for belief, saved in zip((self._fall, self._time), self._state.beliefs, strict=True):
-                belief.restore(saved)
+        if self._state.belief:  # Version 0.1.0 saved one of another shape, under another name.
+            self._fall.restore(self._state.belief)
         self.setting = self._state.setting
 
     def memory(self) -> bytes:
         self._state.setting = self.setting
-        self._state.beliefs = self._fall.to_bytes(), self._time.to_bytes()
+        self._state.belief = self._fall.to_bytes()
         return msgspec.msgpack.encode(self._state)
 
     def observe(self, measurement: Measurement) -> None:
@@ -151,38 +152,42 @@ class _Bandit:
         return open_grant, Reason("sample", f"the best arm in a draw was {self.setting}")
 
     def _sample_rewards(self, current: Setting) -> Reals:
-        fall = self._features @ self._fall.sample(self._random)[1:] * self._worth
-        weights = np.maximum(self._time.sample(self._random), 1e-4)
-        step_s = self._time_features(weights) @ weights
+        # A draw below zero would make the slowest arm the best.
+        drawn = np.maximum(self._features @ self._fall.sample(self._random)[1:], 0.01)
+        fall = drawn * self._worth
         shunned = shunned_after(self._spec.offered, self._state.failed)
         allowed = np.array([each not in shunned for each in self._spec.offered])
         # A jump in accumulation costs steps, so it goes one offered value at a time.
         ranks = np.searchsorted(np.unique(self._batch), [*self._batch, current.accumulation])
         near = allowed & (abs(ranks[:-1] - ranks[-1]) <= 1)
-        rewards = fall / step_s
+        rewards = fall / np.maximum(self._update_s(), 1e-6)
         held = self._spec.offered.index(current)
-        rewards[held] += (LOYALTY - 1) * abs(rewards[held])
+        rewards[held] *= LOYALTY
         return np.where(near if near.any() else allowed, rewards, -np.inf)
 
-    def _time_features(self, weights: Reals) -> Reals:
-        """Of one update. Under local steps only the longer of compute and crossing counts."""
-        congestion = self._bits / self._congestion.free(self._spec) / self._local
-        coded = (self._bits < FULL_BITS) / self._local
-        features = np.column_stack([np.ones_like(congestion), self._batch, congestion, coded])
-        hidden = features[:, 2:] @ weights[2:] < features[:, :2] @ weights[:2]
-        features[(self._local > 1) & hidden, 2:] = 0
-        features[(self._local > 1) & ~hidden, :2] = 0
-        return features
+    def _update_s(self) -> Reals:
+        """For each arm. Under local steps only the longer of training and crossing counts."""
+        batch_s, rest_s, bit_s = self._state.times
+        training = batch_s * self._batch + rest_s
+        crossing = bit_s * self._bits / self._congestion.free(self._spec) / self._local
+        return np.asarray(np.maximum(training, crossing + training * (self._local == 1)))
+
+    def _learn_times(self, pull: list[Measurement]) -> None:
+        setting, old = pull[0].setting, self._state.times
+        step_s, compute_s = fmean(m.step_s for m in pull), fmean(m.compute_s for m in pull)
+        busy_s = fmean(max((each.busy_s for each in m.transfers), default=0.0) for m in pull)
+        rest_s = max(step_s - compute_s - busy_s, 0.0)
+        if setting.local_steps > 1:
+            hidden = busy_s < 0.9 * step_s
+            rest_s = (step_s - compute_s) / setting.local_steps if hidden else old[1]
+        bit_s = busy_s * self._congestion.free(self._spec) / setting.bits
+        new, kept = (compute_s / setting.batches, rest_s, bit_s), TIME_MEMORY * any(old)
+        self._state.times = [kept * a + (1 - kept) * b for a, b in zip(old, new, strict=True)]
 
     def _learn(self) -> None:
         pull, self._pull = self._pull, []
         arm = self._spec.offered.index(pull[0].setting)
-        step_s = sum(each.step_s for each in pull) / len(pull) / self._local[arm]
-        self._time.covariance = TIME_MEMORY * self._time.covariance + (
-            (1 - TIME_MEMORY) ** 2 * self._time_prior
-        )
-        features = self._time_features(self._time.mean)[arm]
-        self._time.observe(features, step_s, (TIME_NOISE * step_s) ** 2)
+        self._learn_times(pull)
         self._learn_fall(arm, np.array([each.signals.loss for each in pull], dtype=np.float64))
         if self._state.progress > WARM_UP_PROGRESS:
             self._drop_if_useless(arm)
@@ -193,7 +198,8 @@ class _Bandit:
         deviation = math.sqrt(max(float(features @ belief.covariance @ features), 0.0))
         if features @ belief.mean + SURENESS * deviation < USELESS_FALL:
             self._state.failed = [*self._state.failed[-MOST_FAILURES:], self._spec.offered[arm]]
-            belief.mean[1], belief.covariance[1, 1] = 0.7, belief.covariance[1, 1] + 0.25
+            self._fall = _Belief(self._prior.mean.copy(), self._prior.covariance.copy())
+            self._fall.mean[0] = belief.mean[0]
 
     def _learn_fall(self, arm: int, losses: Reals) -> None:
         state, batch = self._state, self._batch[arm] * self._local[arm]

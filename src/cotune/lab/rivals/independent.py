@@ -75,11 +75,13 @@ class _Knobs:
     def _turn(self, setting: Setting, crossing: float, waiting: float) -> None:
         exposed = min(crossing, waiting)
         rungs = (each.bits for each in self._allowed if each.bits >= LEAST_BITS)
-        bits = _next(setting.bits, rungs, -_pressure(exposed, *CROSSING_SHARES))
-        way = (exposed > LOCAL_SHARES[0]) - (crossing < LOCAL_SHARES[1])
+        bits = _next(setting.bits, rungs, -_pressure(exposed, crossing, *CROSSING_SHARES))
+        way = _pressure(exposed, crossing, *LOCAL_SHARES)
         local_steps = _next(setting.local_steps, (each.local_steps for each in self._allowed), way)
         batches = (each.accumulation for each in self._allowed)
-        accumulation = _next(setting.accumulation, batches, _pressure(waiting, *WAITING_SHARES))
+        accumulation = _next(
+            setting.accumulation, batches, _pressure(waiting, waiting, *WAITING_SHARES)
+        )
         compute_after = (1 - waiting) * accumulation / setting.accumulation
         if waiting / (waiting + compute_after) > max(WAITING_SHARES[0], waiting):
             accumulation = setting.accumulation  # On a coarse grid it would only jump back.
@@ -90,8 +92,8 @@ class _Knobs:
         return [each for each in self._spec.offered if each not in shunned]
 
 
-def _pressure(share: float, high: float, low: float) -> int:
-    return (share > high) - (share < low)
+def _pressure(waited_for: float, whole: float, high: float, low: float) -> int:
+    return (waited_for > high) - (whole < low)
 
 
 def _next(value: float, values: Iterable[float], way: int) -> float:
