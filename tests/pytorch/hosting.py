@@ -5,6 +5,8 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import cycle
 from pathlib import Path
 from unittest.mock import patch
 
@@ -14,6 +16,7 @@ from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.torch.plain import Alone
 from cotune.torch.stepper import Stepper
+from cotune.worker.core.quotas import Quotas
 from tests.pytorch.launching import Launcher, agreed_port
 
 
@@ -83,6 +86,17 @@ def changed(folder, job, run, accumulation):
 
     with on_cluster(folder, job):
         return run(job, pin, {"min_bits": 32, "max_accumulation": accumulation})
+
+
+def uneven(folder, job, run):
+    """Rank 1 does a quarter of one step's micro-batches, and none of the next's."""
+    turns = cycle([(3, 1), (4, 0)])
+    with on_cluster(folder, job), patch.object(Quotas, "of", lambda *_: next(turns)):
+        return run(folder / job)
+
+
+# Dropout would draw other numbers on another rank, or after a checkpoint with no random state.
+no_dropout = partial(patch.object, torch.nn.functional, "dropout", lambda inputs, *_, **__: inputs)
 
 
 @contextmanager

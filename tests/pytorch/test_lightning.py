@@ -2,7 +2,6 @@
 
 import os
 from collections import Counter
-from unittest.mock import patch
 
 import lightning.pytorch as pl
 import numpy as np
@@ -112,8 +111,8 @@ def everything(folder):
         with on_cluster(folder, f"pl-{case}"):
             runs[case] = fit(folder / case, case)
 
-    with patch.object(torch.nn.Dropout, "forward", lambda _, inputs: inputs):
-        # Lightning's checkpoints hold no random state.
+    with hosting.no_dropout():
+        runs["uneven"] = hosting.uneven(folder, "pl-uneven", fit)
         runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
@@ -139,13 +138,14 @@ def assert_alike(ours, stock, tolerance=1e-5):
 
 def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
-    jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
     jobs += [f"pl-local-{case}" for case in LOCAL]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_uneven_workers_give_the_stock_weights(ranks)
     check_local_steps_keep_the_events_and_the_schedule(ranks)
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
 
@@ -173,6 +173,14 @@ def check_local_steps_keep_the_events_and_the_schedule(ranks):
         for what in ("heard", "saved", "place", "rate"):
             assert ours[what] == stock[what]
         assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
+
+
+def check_uneven_workers_give_the_stock_weights(ranks):
+    ours, stock = ranks[0]["uneven"], ranks[0]["unbroken"]
+    assert_alike(ours, stock)
+    assert ours["saved"] == stock["saved"]
+    assert ours["heard"]["after_backward"] > ranks[1]["uneven"]["heard"]["after_backward"]
+    assert ours["heard"]["validation_end"] == stock["heard"]["validation_end"]
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):

@@ -43,6 +43,7 @@ CASES = {
     "classes": {"eval_strategy": "epoch", "lr_scheduler_type": "reduce_lr_on_plateau"}
     | {"lr_scheduler_kwargs": {"patience": 0, "threshold": 0.9}, "num_train_epochs": 3},
     "seq2seq": {"predict_with_generate": True, "max_steps": 4},
+    "still": {"include_num_input_tokens_seen": "all"},
     "stream": {"max_steps": 5},
     "early": {"load_best_model_at_end": True, "num_train_epochs": 5},
 }
@@ -74,8 +75,10 @@ def model_for(case):
         return transformers.T5ForConditionalGeneration(config)
     if case == "classes":
         return transformers.GPT2ForSequenceClassification(transformers.GPT2Config(**GPT2))
-    # A stream is opened in another way, so dropout draws other numbers.
-    still = {f"{part}_pdrop": 0.0 for part in ("resid", "embd", "attn") if case == "stream"}
+    # Dropout draws other numbers if a stream is opened in another way, or batches change ranks.
+    still = {
+        f"{part}_pdrop": 0.0 for part in ("resid", "embd", "attn") if case in ("stream", "still")
+    }
     model = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2, **still))
     if case == "lora":
         lora = peft.LoraConfig(task_type="CAUSAL_LM", fan_in_fan_out=True)
@@ -140,6 +143,7 @@ def beside_stock(folder):
 
 def through_changes(folder):
     runs = {"stock": train(folder / "stock", stock=True, **LONG)}
+    runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
     for case in LOCAL:
         with on_cluster(folder, f"hf-local-{case}"):
             runs[f"local {case}"] = train(
@@ -165,13 +169,14 @@ def assert_alike(ours, stock, tolerance=1e-5):
 
 def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
-    jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed")]
+    jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
     jobs += [f"hf-local-{case}" for case in LOCAL]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_uneven_workers_give_the_stock_weights(ranks)
     check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, tmp_path / "runs")
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
     for case in ("tokens", "lora"):
@@ -203,6 +208,14 @@ def check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, fol
         assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
     last = transformers.GPT2LMHeadModel.from_pretrained(folder / "local-tokens/checkpoint-8")
     assert (weights(last) == ranks[0]["local tokens"]["weights"]).all()
+
+
+def check_uneven_workers_give_the_stock_weights(ranks):
+    ours, stock = ranks[0]["uneven"], ranks[0]["stock still"]
+    assert_alike(ours, stock)
+    assert ours["saved"] == stock["saved"]
+    assert ours["heard"]["substep_end"] > ranks[1]["uneven"]["heard"]["substep_end"]
+    assert ours["heard"]["evaluate"] == stock["heard"]["evaluate"]
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):

@@ -33,9 +33,7 @@ class StepLoop(_TrainingEpochLoop):
         self._passed = range(0)
 
     def follow(self, job: Stepper[Any], epoch: int) -> None:
-        done, whole = job.batches_done, self.trainer.num_training_batches
-        if epoch < job.progress.epoch and isinstance(whole, int):
-            done = whole
+        done = self._batches_done(job, epoch)
         self.batch_progress.reset_on_run()
         self.batch_progress.current.increment_by(done)
         self._count_steps(job.progress.own_steps)
@@ -45,7 +43,13 @@ class StepLoop(_TrainingEpochLoop):
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()
         fetcher: Any = _Fetcher(step, self)
-        with ExitStack() as self._after_commit:
+        savers = self.trainer.checkpoint_callbacks
+        with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
+            # They meet in the process group, so each worker must call them as often as the others.
+            for saver in savers:
+                self._until_commit.enter_context(
+                    patch.object(saver, "on_train_batch_end", lambda *_: None)
+                )
             try:
                 while step.has_more:
                     self.advance(fetcher)
@@ -53,7 +57,13 @@ class StepLoop(_TrainingEpochLoop):
                 raise InputError("on_train_batch_start cannot end an epoch of a job") from None
             if not step.committed:  # This worker had no batch, or its last was None.
                 self.commit_if_whole()
-                self.has_ended_epoch = self.batch_progress.is_last_batch = False
+                self.update_lr_schedulers("step", update_plateau_schedulers=False)
+                if self.has_ended_epoch:
+                    self.update_lr_schedulers("epoch", update_plateau_schedulers=False)
+                for saver in savers:
+                    saver.on_train_batch_end(
+                        self.trainer, self.trainer.lightning_module, None, None, self.batch_idx
+                    )
             if self._result.outcome != "aborted":
                 self.on_advance_end(fetcher)
         self._batches_that_stepped = job.progress.own_steps
@@ -73,12 +83,12 @@ class StepLoop(_TrainingEpochLoop):
             return
         job, trainer = self._job, self.trainer
         self._result = self.step.commit()
+        self._until_commit.close()
         self._passed = passed = range(self.global_step + 1, job.progress.own_steps + 1)
         self.has_ended_epoch = job.progress.epoch != self._result.epoch
-        self.batch_progress.is_last_batch = self.has_ended_epoch
-        if not self.has_ended_epoch:  # Another worker may have had more batches.
-            others = job.batches_done - self.batch_progress.current.ready
-            self.batch_progress.increment_by(others)
+        # Another worker may have had more batches, or fewer.
+        others = self._batches_done(job, self._result.epoch) - self.batch_progress.current.ready
+        self.batch_progress.increment_by(others, is_last_batch=self.has_ended_epoch)
         self._count_steps(job.progress.own_steps)
         # What is due at a step that the job has leapt over happens now.
         for callback in trainer.checkpoint_callbacks:
@@ -128,6 +138,12 @@ class StepLoop(_TrainingEpochLoop):
 
     def _broadcast_sigterm_tensor(self) -> None:
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
+
+    def _batches_done(self, job: Stepper[Any], epoch: int) -> int:
+        if epoch == job.progress.epoch:
+            return job.batches_done
+        whole = self.trainer.num_training_batches
+        return whole if isinstance(whole, int) else self.batch_progress.current.ready
 
     def _batches_so_far(self) -> int:
         """As `val_check_interval` counts them."""

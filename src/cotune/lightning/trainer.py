@@ -22,7 +22,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signature
 
 from cotune.lightning.fit import FitLoop
-from cotune.torch.hosts import WHOLE_MODEL, is_asked_for, refuse
+from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, is_asked_for, refuse
 from cotune.torch.stepper import Stepper
 
 _REFUSED_CALLBACKS = {
@@ -49,7 +49,7 @@ class Trainer(pl.Trainer):
         is_sharded = not is_whole or isinstance(strategy, DeepSpeedStrategy)
         refuse(type(strategy).__name__, is_sharded, WHOLE_MODEL)
         vars(strategy)["configure_ddp"] = _leave_bare
-        self.fit_loop = FitLoop(self, dict(cotune or {}))
+        self.fit_loop = FitLoop(self, DEFAULTS | dict(cotune or {}))
         self._checkpoint_connector = _Checkpoints(self)
 
     @property

@@ -7,6 +7,8 @@ from cotune.core.errors import InputError
 from cotune.torch.launch import Launch
 
 WHOLE_MODEL = "every worker must hold the whole model"
+# The trainer's own process group cannot go on without a member.
+DEFAULTS = {"quorum": 1.0}
 
 
 def is_asked_for() -> bool:

@@ -9,6 +9,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
+from transformers.trainer_utils import has_length
 
 from cotune.torch import Step, StepResult
 from cotune.torch.hosts import refuse
@@ -50,6 +51,7 @@ class Loop:
             **options,
         )
         self._passes = Passes(trainer, model, self._epoch_batches)
+        self._is_sized = has_length(prepared)
         self._resumed_from: str | None = None
         self._step_is_open = False
         self._last: StepResult | None = None
@@ -106,7 +108,7 @@ class Loop:
         self._step_is_open = True
         tokens, done = 0, job.batches_done
         for inputs in step:
-            tokens += self._passes.run(step, inputs, done)
+            tokens += self._passes.run(step, inputs, job.batches_done)
             done += 1
             if step.has_more:
                 self._tell("on_substep_end")
@@ -120,7 +122,8 @@ class Loop:
         if result.applied:
             self._last = result
             trainer._tr_loss += result.loss * (job.progress.batches_seen - before)
-        trainer.state.epoch = result.epoch + (job.batches_done or done) / self._epoch_batches
+        done = job.batches_done or (self._epoch_batches if self._is_sized else done)
+        trainer.state.epoch = result.epoch + done / self._epoch_batches
         is_local = step.setting.local_steps > 1
         # The last evaluation and save wait for the weights that the pods agree on.
         if self._end_steps() and not (is_local and job.progress.finished):

@@ -21,7 +21,7 @@ class Passes:
         self._divides: bool | None = None
 
     def run(self, step: Step[Any], inputs: Any, number: int) -> int:
-        """The epoch's micro-batch `number`. Returns its tokens, if the trainer counts those."""
+        """The step begins at the epoch's micro-batch `number`. Returns any tokens counted."""
         trainer, args = self._trainer, self._trainer.args
         own = args.gradient_accumulation_steps
         batches = max(1, min(own, self._epoch_batches - number // own * own))

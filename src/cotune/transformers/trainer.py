@@ -8,7 +8,7 @@ import transformers
 from transformers.trainer import DEFAULT_CALLBACKS
 
 from cotune.core.environment import ticket_ignored, ticket_path
-from cotune.torch.hosts import WHOLE_MODEL, is_asked_for, refuse, require_same_workers
+from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, is_asked_for, refuse, require_same_workers
 from cotune.torch.stepper import Stepper
 from cotune.transformers.loop import Loop
 
@@ -36,7 +36,7 @@ class Trainer(transformers.Trainer):
             refuse("DeepSpeed", getattr(given, "deepspeed", None), WHOLE_MODEL)
             refuse("FSDP", getattr(given, "fsdp", None), WHOLE_MODEL)
         super().__init__(*args, **kwargs)
-        self._job_options = dict(cotune or {})
+        self._job_options = DEFAULTS | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)
 
     def _prepare_for_training(
