@@ -1,6 +1,6 @@
 """The arithmetic of local steps: what a pod sends of its weights, and what it makes of the mean.
 
-The mean arrives a round after the changes were sent. The agreed weights move by all of it, and a
+The mean arrives some steps after the changes were sent. The agreed weights move by all of it, and a
 pod's own move toward where the mean of all pods then was. journal/local-steps.md has the numbers.
 """
 
@@ -11,9 +11,14 @@ import torch
 
 from cotune.torch.gradients import Gradients
 
-# The share of its distance from the mean that a pod gives up. In steep directions its own steps
-# have undone that distance meanwhile, so giving up all of it would only swing it to the other side.
-PULL = 0.5
+
+def pull_share(lateness: float) -> float:
+    """For a mean that arrives after this share of a round's steps.
+
+    In steep directions those steps have undone the pod's distance already, and giving it up again
+    swings the pod to the other side. Only the steps that are left can damp that before it sends.
+    """
+    return 1 - lateness / 2
 
 
 class Changes:
@@ -33,13 +38,18 @@ class Changes:
             torch.sub(weight, agreed, out=sent)
 
     @torch.no_grad()
-    def merge(self, workers: int) -> None:
-        """What the codec left out stays in the weights, but for the share `PULL`."""
-        tensors = zip(self._weights, self._agreed, self._sent, self._summed, strict=True)
-        for weight, agreed, sent, summed in tensors:
-            mean = summed.div_(workers)
-            agreed.add_(mean)
-            weight.add_(mean.sub_(sent), alpha=PULL)
+    def pull(self, workers: int, share: float) -> None:
+        """Once `result` is there: give up this share of the pod's distance from the mean.
+
+        The rest stays in the weights to be sent again, and so does what the codec left out of it.
+        """
+        for weight, sent, summed in zip(self._weights, self._sent, self._summed, strict=True):
+            weight.sub_(sent.sub_(summed, alpha=1 / workers), alpha=share)
+
+    @torch.no_grad()
+    def agree(self, workers: int) -> None:
+        for agreed, summed in zip(self._agreed, self._summed, strict=True):
+            agreed.add_(summed.div_(workers))
 
     @torch.no_grad()
     def settle(self) -> None:

@@ -19,7 +19,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
-from cotune.torch.changes import PULL, Changes
+from cotune.torch.changes import Changes, pull_share
 from cotune.torch.learner import NO_BATCH, OTHER_DATA, Learner, Offer
 from cotune.torch.lookahead import is_stock
 from cotune.torch.parcel import Parcel
@@ -44,6 +44,9 @@ class _News:
     micro_batches: float = 0.0
     # The pod could apply none of them.
     spoiled: float = 0.0
+    # Of each worker: the share of its last steps that it took before the mean had arrived.
+    lateness: float = 0.0
+    timed: float = 0.0
     # As of now, of each worker. `stepping`: it will take a step in this round.
     stepping: float = 0.0
     more: float = 0.0
@@ -74,6 +77,11 @@ class LocalSteps:
         self._unsent = _News()
         self._signals: list[Signals] = []
         self._bits, self._loss = FULL_BITS, math.nan
+        # The same in all pods, or their changes would not all count alike.
+        self._pull_share = pull_share(lateness=1.0)
+        # After how many of this round's steps the pod took up the mean; the same of the last.
+        self._pulled_after: int | None = None
+        self._lateness: float | None = None
         self._learner.resting = False
 
     @property
@@ -96,6 +104,7 @@ class LocalSteps:
     def send(self, setting: Setting, seat: PodSeat) -> Sending:
         learner, state = self._learner, self._learner.state
         self._setting, self._seat, self._signals = setting, seat, []
+        self._pulled_after = None
         if setting.local_steps == 1 and self._settled:
             return self._send_optimizer()
         self._parcel, self._bits = None, setting.bits if setting.local_steps > 1 else self._bits
@@ -123,6 +132,8 @@ class LocalSteps:
         result = learner.update(commit, tally, setting, len(self._seat.ranks))
         self._signals.append(signals := learner.signals(result, tally))
         self._note(tally, result, signals)
+        if commit.crossed:
+            self._pull()
         self._loss = result.loss if result.applied else self._loss
         if not (learner.resting or progress.finished) and self._advance(tally, setting):
             result = replace(result, outcome="applied", loss=self._loss)
@@ -137,8 +148,15 @@ class LocalSteps:
         learner, state = self._learner, self._learner.state
         assert self.changes
         news, failed = self._hear(commit.tally), bool(commit.non_finite_ranks)
+        share = self._residual_share
         if not (self._settled or failed):
-            self.changes.merge(self._seat.workers)
+            share = self._pull_share if news.stepping else 1.0
+            self._pull()
+            self.changes.agree(self._seat.workers)
+        if self._pulled_after:
+            self._lateness = self._pulled_after / len(self._signals)
+        if news.timed:
+            self._pull_share = pull_share(news.lateness / news.timed)
         self._true_up(news)
         self._settled = not news.stepping
         if self._settled or failed:
@@ -154,8 +172,12 @@ class LocalSteps:
         finished = self._settled and state.progress.finished
         signals = Signals(math.nan) if failed else self._mean_signals()
         self._spoiled = bool(news.spoiled or (self._spoiled and not news.samples))
-        share = self._residual_share if failed or self._settled else PULL
         return self._applied(signals, finished, share, self._spoiled)
+
+    def _pull(self) -> None:
+        if self.changes and not self._settled and self._pulled_after is None:
+            self._pulled_after = len(self._signals)
+            self.changes.pull(self._seat.workers, self._pull_share)
 
     def _applied(self, signals: Signals, finished: bool, share: float, spoiled: bool) -> Applied:
         digest, reached = self._learner.state.digest(), self._learner.reached_target
@@ -167,6 +189,7 @@ class LocalSteps:
         learner, batches = self._learner, self._learner.batches
         news, self._unsent = self._unsent if self._seat.heads else _News(), _News()
         news.spoiled = float(news.spoiled > 0 and not news.loss_count)
+        news.lateness, news.timed = self._lateness or 0.0, self._lateness is not None
         news.stepping, news.more = self.stepping, batches.more
         news.stop, news.reached = learner.stop_requested, learner.claims_target
         lengths = np.zeros(learner.workers)

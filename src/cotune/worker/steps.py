@@ -132,7 +132,9 @@ class Generation:
         if self._local and (configuration.setting.local_steps > 1 or self._apart):
             assert self._holdings.live
             self._holdings.live = replace(self._holdings.live, apart=True)
-            (verdict, foreign_stamps), stepped = await self._local.run(self._digest)
+            (verdict, foreign_stamps), stepped = await self._local.run(
+                self._digest, shift, orders.timed
+            )
             self._hand_up_keepsake()
             apply = self._local.trainer.merge
         else:

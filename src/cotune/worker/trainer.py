@@ -51,6 +51,8 @@ class Commit(Struct, frozen=True):
     # Ranks whose gradient was not finite. If there are any, the weights stay as they are.
     non_finite_ranks: tuple[int, ...] = ()
     offer: bytes = b""
+    # Of a local step: the job's round has been committed, and the whole pod holds its `result`.
+    crossed: bool = False
 
 
 class Applied(Struct, frozen=True):

@@ -10,6 +10,7 @@ from cotune.lab.workloads import schedules
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload, squared_error
+from cotune.torch.local import LocalSteps
 from tests.pytorch.launching import Launcher, free_port
 
 STEPS = 20
@@ -64,20 +65,45 @@ def test_emulation_gives_the_weights_of_a_real_job_on_two_pods(tmp_path):
 
 
 def take_local_steps():
+    """Also returns, for each step, whether the mean had arrived: that is up to the network."""
     script = Script(WORKLOAD, seed=3, pin=(1, 1, 3), max_steps=STEPS)
+    apply, crossed = LocalSteps.apply, []
+    LocalSteps.apply = lambda *args: crossed.append(args[1].crossed) or apply(*args)
     for step in script.job.steps():
         script.feed(step)
         script.note(result := step.commit())
-    return state(script.model), result
+    return state(script.model), result, crossed
 
 
 def test_emulated_local_steps_give_the_weights_of_real_ones(tmp_path):
-    (weights, last), (others, _) = Launcher(tmp_path, "cotune").run(take_local_steps)
+    real = Launcher(tmp_path, "cotune").run(take_local_steps)
+    (weights, last, _), (others, _, _) = real
     job = EmulatedJob(WORKLOAD, Setting(1.0, 1, 3), seed=3, max_steps=STEPS)
+    job.has_crossed = lambda rank, _: real[rank][2][job.steps - 1]
     assert [job.step() for _ in range(STEPS)][-1] == last
     job.finish()
     torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
     torch.testing.assert_close(others, weights, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("crossing_steps", [1, 4])
+def test_a_pod_takes_up_the_mean_when_it_arrives_and_all_of_it_only_if_that_is_soon(crossing_steps):
+    job = EmulatedJob(WORKLOAD, Setting(32.0, 1, 4), seed=0, pods=2)
+    job.crossing_steps = crossing_steps
+    for _ in range(7 + 7 + 4):  # An epoch is a round of four steps, and one of three.
+        job.step()
+    for pod in job.pods:
+        pod.script.optimizer.register_step_pre_hook(lambda it, *_: it.param_groups[0].update(lr=0))
+
+    def gap():
+        first, second = (next(pod.script.model.parameters()) for pod in job.pods)
+        return (first - second).norm().item()
+
+    before = gap()
+    job.step()
+    assert gap() / before == pytest.approx(1 / 6 if crossing_steps == 1 else 1, rel=1e-3)
+    job.step(), job.step()
+    assert gap() / before == pytest.approx(1 / 6 if crossing_steps == 1 else 1 / 2, rel=1e-3)
 
 
 def test_pods_agree_again_after_local_steps_however_the_setting_changes():

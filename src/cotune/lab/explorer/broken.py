@@ -19,6 +19,8 @@ from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Label
 from cotune.lab.explorer.exchange import Exchange
+from cotune.lab.explorer.model import LocalModel
+from cotune.worker import shards
 from cotune.worker.core import handover
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
@@ -27,6 +29,7 @@ from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Committed, TreeMessage
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.job_lead import JobLead
+from cotune.worker.local import LocalRounds
 from cotune.worker.rounds import Rounds
 
 Build = AbstractContextManager[object]
@@ -158,6 +161,34 @@ def published_at_once() -> Build:
     return mock.patch("cotune.worker.core.lead.HEALTHY_STEPS", -1)
 
 
+def local_steps_switch_early() -> Build:
+    """A pod's steps follow the next round's version as soon as the commit has brought it."""
+    accumulate, rounds = LocalModel.accumulate, {}
+    run = LocalRounds.run
+
+    def noting(local: LocalRounds, *args: Any) -> Any:
+        rounds[local.trainer] = local._rounds
+        return run(local, *args)
+
+    def hasty(model: LocalModel, step: int, configuration: Configuration, ready: Any) -> Any:
+        newest = rounds[model].configuration if model._steps_left else configuration
+        return accumulate(model, step, newest, ready)
+
+    stack = contextlib.ExitStack()
+    stack.enter_context(mock.patch.object(LocalRounds, "run", noting))
+    stack.enter_context(mock.patch.object(LocalModel, "accumulate", hasty))
+    return stack
+
+
+def mean_taken_before_it_arrives() -> Build:
+    return mock.patch.object(LocalRounds, "_holds_result", lambda _: True)
+
+
+def shards_from_pods_apart() -> Build:
+    right = shards.uploaders
+    return mock.patch.object(shards, "uploaders", lambda plan, pod, _: right(plan, pod))
+
+
 def cuts_ignored() -> Build:
     obey = Rounds._obey
 
@@ -228,6 +259,9 @@ BUILDS = [
     (acknowledged_early, "checkpoints", ("kill_all",)),
     (older_checkpoint_restored, "checkpoints", ("kill_all",)),
     (published_at_once, "checkpoints", ("diverge",)),
+    (local_steps_switch_early, "one-version", ("fail_over",)),
+    (mean_taken_before_it_arrives, "result", ("pause",)),
+    (shards_from_pods_apart, "checkpoints", ("kill_all",)),
     (cuts_ignored, "send-rate", ("fail_over",)),
     (early_frames_dropped, "liveness", ("fail_over",)),
     (verdict_not_resent, "liveness", ("reset",)),

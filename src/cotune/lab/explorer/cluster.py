@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from random import Random
 
@@ -85,6 +85,7 @@ class Cluster:
         self.objects: dict[str, tuple[Position, bytes]] = {}
         self.uploaded: set[Position] = set()
         self.doomed: set[Position] = set()
+        self.moments: dict[Position, set[int]] = defaultdict(set)
         self.store_is_full = False
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
@@ -262,7 +263,9 @@ class Store:
         shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
         self._cluster.objects[shard.key] = (generation, step), data
         self._cluster.uploaded.add((generation, step))
-        if msgspec.msgpack.decode(data[1:], type=State).doomed_from:
+        state = msgspec.msgpack.decode(data[1:], type=State)
+        self._cluster.moments[generation, step].add(state.moments)
+        if state.doomed_from:
             self._cluster.doomed.add((generation, step))
         await self._reach()
         return shard

@@ -156,6 +156,7 @@ def explore(
     if draw.random() < 0.2:
         world.first_weights = lambda rank: rank + 1
     world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
+    world.offers_local_steps = seed % 2 == 1
     injector = Faults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
@@ -229,6 +230,8 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
             continue
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
+        if len(world.cluster.moments[position]) > 1:
+            breaches.append(f"checkpoints: {position} has shards of different pods' optimizers")
         if position in world.cluster.doomed:
             breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
@@ -251,5 +254,6 @@ def _seen(world: World) -> Counter[str]:
         bool(e.carried) and e.configuration.generation in world.cluster.went_back
         for e in world.cluster.entries
     )
+    seen["local steps"] = sum(each.local.updates for each in world.of(RoundApplied) if each.local)
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
     return seen + world.cluster.seen

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
 import random
 from collections.abc import Callable, Sequence
@@ -12,21 +11,18 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
-from msgspec.structs import replace
-
-from cotune.core.configuration import Configuration, Position
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, StepMeasured
 from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink
 from cotune.lab.explorer.exchange import Exchange
 from cotune.lab.explorer.loop import Process, VirtualLoop
+from cotune.lab.explorer.model import LocalModel
 from cotune.lab.explorer.network import Network
-from cotune.lab.rigs.toy import JOB, Toy, toy_spec
+from cotune.lab.rigs.toy import JOB, toy_spec
 from cotune.worker import run_worker
 from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Applied, Commit, Contribution
 
 E = TypeVar("E")
 INTERVAL_S = 0.5
@@ -39,61 +35,13 @@ TICKET = Ticket(
 )
 
 
-class Model(Toy):
-    def __init__(self, world: World, rank: int) -> None:
-        super().__init__(rank, len(world.pods), world.steps, weights=world.first_weights(rank))
-        self._world, self.elastic = world, world.elastic
-        # The last step that it applied. Each time that it went on in another generation: from
-        # which step, and after which.
-        self.applied: Position | None = None
-        self.moves: list[tuple[Position, Position]] = []
-        # For each version that was to undo a trial, the trial's step that it found still there.
-        self.trials_kept: list[tuple[int, int]] = []
-
-    async def accumulate(
-        self, step: int, configuration: Configuration, ready: Callable[[int], None]
-    ) -> Contribution:
-        generation, clock = configuration.generation, self._world.loop.time
-        if self.applied and self.applied[0] < generation:
-            self.moves.append((self.applied, (generation, step - 1)))
-            self.applied = generation, step - 1
-        if configuration.undoes and self.state.tried and not configuration.risky:
-            self.trials_kept.append((configuration.version, self.state.tried))
-        began = clock()
-        contribution = await super().accumulate(step, configuration, ready)
-        return replace(contribution, compute_s=clock() - began)
-
-    async def compute(self, step: int) -> None:
-        world = self._world
-        world.front = max(world.front, (self.configuration.generation, step))
-        seconds = world.long_steps.pop((self.rank, step), world.step_s)
-        seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
-        await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
-
-    async def apply(self, commit: Commit) -> Applied:
-        await asyncio.sleep(self._world.network.delay())
-        self.applied = self.configuration.generation, self.state.step + 1
-        return await super().apply(commit)
-
-    async def snapshot(self, shard: int) -> bytes:
-        await asyncio.sleep(self._world.network.delay())
-        return await super().snapshot(shard)
-
-    def is_finite(self, step: int) -> bool:
-        return (self.rank, step) not in self._world.bad_batches
-
-    def doom(self, step: int) -> int | None:
-        lag = self._world.poison.get((self.configuration.generation, step))
-        return None if lag is None else step + lag
-
-
 class Worker:
     """One process. `launch` tells apart copies of the whole job, each with its own lead."""
 
     def __init__(self, world: World, rank: int, launch: int) -> None:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
-        self.model = Model(world, rank)
+        self.model = LocalModel(world, rank)
         self._exchange = partial(Exchange, world.network, world.exchanges)
         self._world, self._notice = world, Notice(self._on_released)
         self._stays = False
@@ -136,7 +84,8 @@ class Worker:
 
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            await run_worker(placement, toy_spec(), self.model, self._exchange, self._notice)
+            spec = toy_spec(local=world.offers_local_steps)
+            await run_worker(placement, spec, self.model, self._exchange, self._notice)
             self.returned = True
         except Exception as error:
             if not self.process.alive:
@@ -175,7 +124,7 @@ class World:
         self.workers: list[Worker] = []
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
-        self.restarts_failed = self.store_was_full = False
+        self.restarts_failed = self.store_was_full = self.offers_local_steps = False
         self.quorum, self.elastic = 0.5, True
         self.slowness: dict[int, float] = {}
         self.first_weights: Callable[[int], int] = lambda rank: 0

@@ -17,8 +17,9 @@ from cotune.worker.trainer import Applied, Commit, Contribution, Shift
 JOB = "toy"
 
 
-def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8) -> JobSpec:
-    offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
+def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8, local: bool = False) -> JobSpec:
+    counts = [(1, 1), (2, 1), *([(1, 2), (1, 3), (2, 2)] if local else [])]
+    offered = tuple(Setting(float(each), *count) for each in bits for count in counts)
     return JobSpec(
         name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
     )
@@ -32,6 +33,8 @@ class State(msgspec.Struct):
     doomed_from: int | None = None
     # The last step, if it was one of a trial.
     tried: int = 0
+    # Stands for the optimizer's state, which local steps make differ by pod.
+    moments: int = 0
 
 
 class Toy:
@@ -94,6 +97,14 @@ class Toy:
         await self.compute(step)
         return Contribution(np.array([1, step], np.float32), finite, 0.01)
 
+    def right_sum(self) -> Floats:
+        return self._pattern() * sum(map(self._weight, self.shift.crew))
+
+    def holds_right_sum(self) -> bool:
+        expected = self.right_sum()
+        error = np.linalg.norm(self.result - expected)
+        return bool(error <= self.tolerance * np.linalg.norm(expected))
+
     async def apply(self, commit: Commit) -> Applied:
         state = self.state
         self.commits.append(commit)
@@ -103,9 +114,7 @@ class Toy:
         if commit.tally.tolist() != [len(crew), len(crew) * state.step]:
             self.wrong.append(state.step)
         if not commit.non_finite_ranks:
-            expected = self._pattern() * sum(map(self._weight, crew))
-            error = np.linalg.norm(self.result - expected)
-            if not error <= self.tolerance * np.linalg.norm(expected):
+            if not self.holds_right_sum():
                 self.wrong.append(state.step)
             state.updates += 1
             state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), state.weights)

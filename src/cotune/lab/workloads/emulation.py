@@ -3,6 +3,7 @@
 Each pod is a `Job` of one worker. Only the network and the step loop's messages are left out.
 """
 
+import math
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -11,6 +12,7 @@ from typing import Any
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 from torch import Tensor
 
 from cotune.codecs import ladder
@@ -114,10 +116,10 @@ class EmulatedPod:
             rank, workers = self.learner.rank, self.learner.workers
             return self.local.send(setting, PodSeat((rank,), workers, heads=True, leads=not rank))
 
-    def step_alone(self, setting: Setting) -> StepResult:
+    def step_alone(self, setting: Setting, crossed: bool) -> StepResult:
         learner = self.learner
         setting = learner.updater.within(learner.goal, learner.state.progress, setting)
-        commit = _verdict([self.contribute(setting)])
+        commit = replace(_verdict([self.contribute(setting)]), crossed=crossed)
         np.copyto(learner.gradients.total, learner.gradients.local)
         self.script.note(result := self.local.apply(commit, setting))
         return result
@@ -155,7 +157,10 @@ class EmulatedJob:
         self.spine = EmulatedSpine(self.shapes, pods)
         self.steps = self.rounds = 0
         # Of the round of local steps that is under way.
-        self._open: tuple[Setting, list[Sending]] | None = None
+        self._open: tuple[Setting, Commit] | None = None
+        self._steps_in_round = 0
+        # How many local steps a crossing takes. The whole round is the worst case for learning.
+        self.crossing_steps = math.inf
         # What the lead would report of the last round, and the latest error probed for each rung.
         self.signals = Signals(None)
         self.codec_errors: dict[float, float] = {}
@@ -173,7 +178,13 @@ class EmulatedJob:
                 raise CotuneError("the job has finished")
         if not self._open:
             return self._step_together()
-        results = [pod.step_alone(self._open[0]) for pod in self.pods if pod.local.stepping]
+        self._steps_in_round += 1
+        setting, is_finite = self._open[0], not self._open[1].non_finite_ranks
+        results = [
+            pod.step_alone(setting, is_finite and self.has_crossed(rank, self._steps_in_round))
+            for rank, pod in enumerate(self.pods)
+            if pod.local.stepping
+        ]
         if not any(pod.local.stepping for pod in self.pods):
             self._merge()
         return results[0]
@@ -187,15 +198,14 @@ class EmulatedJob:
         while self.pods[0].local.changes and not self._send():
             pass
 
+    def has_crossed(self, rank: int, steps: int) -> bool:
+        """Whether a pod holds the round's result by the end of so many of its steps."""
+        return steps >= self.crossing_steps
+
     def _send(self) -> bool:
         """Opens a round, and merges it at once if it has no steps. True if that ends the job."""
-        self._open = self.setting, (sent := [pod.send(self.setting) for pod in self.pods])
-        return not any(each.stepping for each in sent) and self._merge()
-
-    def _merge(self) -> bool:
-        assert self._open
-        sent, self._open = self._open[1], None
-        self.rounds += 1
+        self.rounds, self._steps_in_round = self.rounds + 1, 0
+        sent = [pod.send(self.setting) for pod in self.pods]
         commit = _verdict([each.contribution for each in sent])
         if bits := sent[0].bits:
             first, *others = arrays = [pod.local.arrays for pod in self.pods]
@@ -204,6 +214,12 @@ class EmulatedJob:
                 np.copyto(other.result, first.result)
             if not np.isfinite(first.result).all():
                 commit = Commit(commit.tally, tuple(range(len(sent))), commit.offer)
+        self._open = self.setting, commit
+        return not any(each.stepping for each in sent) and self._merge()
+
+    def _merge(self) -> bool:
+        assert self._open
+        commit, self._open = self._open[1], None
         applied, *_ = [pod.local.merge(commit) for pod in self.pods]
         self.spine.scale_residuals(applied.residual_share)
         self.signals = applied.signals
