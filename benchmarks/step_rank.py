@@ -82,21 +82,23 @@ def stock_steps(model, optimizer, loader, contender):
             yield loss.item()
 
 
-def job_steps(model, optimizer, loader, bits, steps):
+def job_steps(model, optimizer, loader, bits, local_steps, steps):
     from cotune.torch import Job
 
-    job = Job(model, optimizer, loader, max_grad_norm=1.0, pin=(bits, 1), sharded=False)
+    pin = (bits, 1, local_steps) if local_steps > 1 else (bits, 1)
+    job = Job(model, optimizer, loader, max_grad_norm=1.0, pin=pin, sharded=False)
     for step in job.steps():
         for text in step:
             step.backward(model(text) * len(text), count=len(text))
         result = step.commit()
         if result.step == steps - 1:
             job.stop()
-        yield result.loss
+        if result.step <= steps:
+            yield result.loss
 
 
-def parts():
-    """Means over the lead's measurements, in versions that have them."""
+def parts(local_steps):
+    """Means for a step over the lead's measurements, in versions that have them."""
     lines = (
         line
         for path in Path(os.environ["COTUNE_HISTORY"]).glob("*.jsonl")
@@ -106,27 +108,33 @@ def parts():
     if not measured or len(measured[0]) < 13:
         return {}
     names = "compute_s", "stragglers_s", "pod_s", "coding_s", "spine_s", "update_s"
-    rows = [measurement[12] for measurement in measured[WARM_UP_STEPS:]]
+    if local_steps > 1:
+        measured = measured[1:-2]  # The rounds that open and close them.
+    rows = [[s / local_steps for s in each[12]] for each in measured[WARM_UP_STEPS:]]
     return dict(zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True))
 
 
 def main(contender, width, layers, vocabulary, tokens, steps, seed):
     torch.manual_seed(seed)
-    model, steps = GPT(width, layers, vocabulary), WARM_UP_STEPS + steps
+    bits, _, local = contender.partition(":")
+    local_steps = int(local or 1)
+    # Whole rounds are timed.
+    warm_up = WARM_UP_STEPS * local_steps
+    model, steps = GPT(width, layers, vocabulary), warm_up + steps + -steps % local_steps
     optimizer = torch.optim.AdamW(model.parameters(), 1e-4)
     loader = DataLoader(texts(vocabulary), tokens // CONTEXT, shuffle=True, drop_last=True)
     if contender[0].isdigit():
-        loop = job_steps(model, optimizer, loader, float(contender), steps)
+        loop = job_steps(model, optimizer, loader, float(bits), local_steps, steps)
     else:
         loop = islice(stock_steps(model, optimizer, loader, contender), steps)
     losses, ends = zip(*((loss, time.perf_counter()) for loss in loop), strict=True)
     return {
         "gradient_mb": 4e-6 * sum(parameter.numel() for parameter in model.parameters()),
-        "step_s": (ends[-1] - ends[WARM_UP_STEPS - 1]) / (steps - WARM_UP_STEPS),
+        "step_s": (ends[-1] - ends[warm_up - 1]) / (steps - warm_up),
         "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000,
         "first_loss": losses[0],
         "last_loss": losses[-1],
-        **parts(),
+        **parts(local_steps),
     }
 
 
