@@ -21,6 +21,7 @@ from cotune.torch.generators import States, mix
 from cotune.torch.gradients import Gradients
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.sameness import SAY_IF_SHARDED
+from cotune.torch.slowdown import SlowdownMeter
 from cotune.torch.state import TrainingState
 from cotune.torch.statistics import Statistics
 from cotune.torch.tally import Tally, digits_agree, spread
@@ -69,6 +70,7 @@ class Learner(Generic[Batch]):
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     _step_is_open: bool = False
+    meter: SlowdownMeter = field(init=False)
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
@@ -152,6 +154,7 @@ class Learner(Generic[Batch]):
             fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
             sketch=self._statistics.sketch(count * finite, step),
             norm_sketch=norm_sketch,
+            sample=self.meter.sample(bits),
             used=self.gradients.used,
         )
         return Contribution(
@@ -196,6 +199,7 @@ class Learner(Generic[Batch]):
         )
         if tally.count > 0 and not commit.non_finite_ranks:
             self._estimate_noise(tally)
+            self.meter.compare(tally.sample, tally.count)
             result = self.updater.update(progress, tally, result)
         if result.applied:
             self.buffers.adopt(offer.buffers)
@@ -223,9 +227,11 @@ class Learner(Generic[Batch]):
             noise_scale=self.state.progress.noise_scale,
             codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
             learning_rate=None if math.isnan(result.lr) else result.lr * result.lr_factor,
+            slowdown=self.meter.read(result, self.state.progress.noise_scale),
         )
 
     def _forget_statistics(self) -> None:
+        self.meter = SlowdownMeter(self.updater)
         optimizer = self.updater.schedule.optimizer
         self._statistics = Statistics(self.gradients, optimizer, self.rungs)
 

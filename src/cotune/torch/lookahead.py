@@ -31,6 +31,10 @@ class Lookahead:
         self._is_proportional = is_stock(optimizer)
         self._offsets: dict[Tensor, Tensor] = {}
 
+    @property
+    def is_ahead(self) -> bool:
+        return bool(self._offsets)
+
     def step(self, bits: float) -> None:
         """The optimizer's step, for a gradient that was summed at `bits`."""
         looking_ahead = self._is_proportional and bits <= MOST_BITS_WITH_FEEDBACK

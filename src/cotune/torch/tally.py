@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cotune.collective.core.norms import sketch_length
+from cotune.collective.core.shadow import sample_length
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
@@ -29,19 +30,20 @@ class Tally:
     fingerprint: Floats
     sketch: Floats
     norm_sketch: Floats
+    sample: Floats
     # For each parameter, how many workers used it.
     used: Floats
 
     def pack(self) -> Floats:
         sums = self.count, self.loss, self.micro_batches, self.samples
         votes = self.more, self.stop, self.reached
-        parts = sums, votes, self.fingerprint, self.sketch, self.norm_sketch, self.used
-        return np.concatenate(parts, dtype=np.float32)
+        vectors = self.fingerprint, self.sketch, self.norm_sketch, self.sample, self.used
+        return np.concatenate([sums, votes, *vectors], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, bits: float) -> "Tally":
-        ends = np.cumsum([SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits)])
-        scalars, *vectors = np.split(values, ends)
+        lengths = SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
+        scalars, *vectors = np.split(values, np.cumsum(lengths))
         return cls(*scalars.tolist(), *vectors)
 
 

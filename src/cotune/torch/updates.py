@@ -59,7 +59,7 @@ class Updater:
     # The step's batch over its setting's, which is less if workers are slow or absent.
     share: float = 1.0
     clipping: Clipping = field(init=False)
-    _lookahead: Lookahead = field(init=False)
+    lookahead: Lookahead = field(init=False)
 
     def __post_init__(self) -> None:
         self.reset()
@@ -67,7 +67,7 @@ class Updater:
     def reset(self) -> None:
         """After a restore: forget what no checkpoint holds."""
         self.clipping = Clipping(self.max_grad_norm)
-        self._lookahead = Lookahead(self.schedule.optimizer)
+        self.lookahead = Lookahead(self.schedule.optimizer)
         self.schedule.note_position()
 
     def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
@@ -83,7 +83,7 @@ class Updater:
         accumulation = skipped.setting.accumulation * self.share
         factor = self.schedule.factor(accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
-            self._lookahead.step(skipped.setting.bits)
+            self.lookahead.step(skipped.setting.bits)
         return replace(
             skipped,
             outcome="applied",
