@@ -87,7 +87,7 @@ def train(
 class Trial:
     name: str
     bits: float
-    # The logarithms of its final loss over the exact run's, and of the batches that this stands for.
+    # The logarithms of its final loss over the exact run's, and of the batches that this is worth.
     excess: float
     slowdown: float
     # Steps since the switch by causes; NaN where there was no reading.
@@ -161,7 +161,7 @@ def summarise(trials: list[Trial], readings: list[np.ndarray]) -> dict:
 
 @app.command()
 def score(files: list[Path], leave_out: bool = True, each: bool = False) -> None:
-    """Each model is judged by costs fitted to the others; with `--no-leave-out`, by the product's."""
+    """Judges each model by costs fitted to the others, or with `--no-leave-out` by `COSTS`."""
     trials = read_trials(files)
     costs = {
         model: fit([trial for trial in trials if trial.model != model]) if leave_out else COSTS

@@ -1,6 +1,6 @@
 """Deviations of rungs that a job is not running: its exact sum is coded on the side for 48 steps.
 
-    python benchmarks/harm_ahead.py NAME[:ACCUMULATION]
+python benchmarks/harm_ahead.py NAME[:ACCUMULATION]
 """
 
 import json
@@ -19,7 +19,9 @@ model, _, times = sys.argv[1].partition(":")
 workload, accumulation = find(model), int(times or 1)
 steps = workload.budget or USUAL_BUDGET
 steps = max(FEWEST_STEPS, 2 * steps // accumulation) if accumulation > 1 else steps
-job = EmulatedJob(replace(workload, budget=steps * accumulation), Setting(FULL_BITS, accumulation), 0)
+job = EmulatedJob(
+    replace(workload, budget=steps * accumulation), Setting(FULL_BITS, accumulation), 0
+)
 for _ in range(int(OPENING * steps)):
     job.step()
 learner = job.pods[0].learner

@@ -1,20 +1,19 @@
 """Whole runs that note, at every step, what each candidate measurement of harm would need.
 
-    python benchmarks/harm_lab.py OUT.npz NAME BITS LOCAL_STEPS SEED BUDGET_SHARE [SWITCH_SHARE]
+python benchmarks/harm_lab.py OUT.npz NAME BITS LOCAL_STEPS SEED BUDGET_SHARE [SWITCH_SHARE]
 """
 
 import copy
 import sys
 import time
 from dataclasses import replace
-from itertools import islice
 
 import numpy as np
 import torch
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
-from cotune.collective.core.norms import norm_sketch
+from cotune.collective.core.norms import survey
 from cotune.lab.workloads.catalogue import SET_ASIDE, find
 from cotune.torch.clipping import Clipping
 from cotune.torch.gradients import Gradients
@@ -55,7 +54,7 @@ class Replica:
         return torch.cat([p.detach().reshape(-1) for p in self.gradients.parameters]).numpy()
 
     def lead(self):
-        leads = self.lookahead._leads
+        leads = self.lookahead._offsets
         parts = [leads[p] if p in leads else torch.zeros_like(p) for p in self.gradients.parameters]
         return torch.cat([p.detach().reshape(-1) for p in parts]).numpy()
 
@@ -70,11 +69,13 @@ class Replica:
 class Spine:
     def __init__(self, bits, shapes):
         self.chunks = split(shapes)
-        self.coders = [[ladder.coder(bits, c.shapes, pod, c.start) for pod in (0, 1)] for c in self.chunks]
+        self.coders = [
+            [ladder.coder(bits, c.shapes, pod, c.start) for pod in (0, 1)] for c in self.chunks
+        ]
 
     def add(self, parts, step):
         out = np.empty_like(parts[0])
-        for chunk, coders in zip(self.chunks, self.coders):
+        for chunk, coders in zip(self.chunks, self.coders, strict=False):
             span = slice(chunk.start, chunk.stop)
             payloads = [coder.encode(parts[pod][span], step) for pod, coder in enumerate(coders)]
             for coder in coders:
@@ -89,10 +90,14 @@ class Spine:
                     coder.scale_residuals(share)
 
     def residual(self, pod):
-        return np.concatenate([
-            np.zeros(c.stop - c.start, np.float32) if k[pod].own.residual is None else k[pod].own.residual
-            for c, k in zip(self.chunks, self.coders)
-        ])
+        return np.concatenate(
+            [
+                np.zeros(c.stop - c.start, np.float32)
+                if k[pod].own.residual is None
+                else k[pod].own.residual
+                for c, k in zip(self.chunks, self.coders, strict=False)
+            ]
+        )
 
 
 def run(name, bits, local, seed, share, switch=0.0):
@@ -106,10 +111,12 @@ def run(name, bits, local, seed, share, switch=0.0):
     order = np.concatenate([random.permutation(workload.samples) for _ in range(epochs)])
 
     def batches(step):
-        return [workload.batch(order[(2 * step - 2 + pod) * half :][:half].tolist()) for pod in (0, 1)]
+        return [
+            workload.batch(order[(2 * step - 2 + pod) * half :][:half].tolist()) for pod in (0, 1)
+        ]
 
     def exact_step(replica, step):
-        sums, losses, counts = zip(*map(replica.gradient, batches(step)))
+        sums, losses, counts = zip(*map(replica.gradient, batches(step)), strict=True)
         replica.update(sums[0] + sums[1], sum(counts), step)
         return sum(losses) / sum(counts)
 
@@ -126,7 +133,9 @@ def run(name, bits, local, seed, share, switch=0.0):
         if step in forks and not plain:
             with torch.random.fork_rng():
                 branch = main.fork()
-                notes["branches"].append([step] + [exact_step(branch, s) for s in range(step, step + BRANCH)])
+                notes["branches"].append(
+                    [step] + [exact_step(branch, s) for s in range(step, step + BRANCH)]
+                )
         if plain or step < first:
             loss = exact_step(main, step)
         else:
@@ -140,7 +149,9 @@ def run(name, bits, local, seed, share, switch=0.0):
                 # errors and exact updates at each memory; gradients, lead, residuals, decoded
                 rows = np.zeros((14, len(picks)), np.float32)
                 keep = (1 - 1 / MEMORIES).astype(np.float32)[:, None]
-            sums, losses, counts = zip(*(pod.gradient(b) for pod, b in zip(pods, batches(step))))
+            sums, losses, counts = zip(
+                *(pod.gradient(b) for pod, b in zip(pods, batches(step), strict=False)), strict=True
+            )
             count, loss = sum(counts), sum(losses) / sum(counts)
             rows[8], rows[9] = sums[0][picks] / count, sums[1][picks] / count
             notes["wide"].append(rows @ rows.T * (size / len(picks)))
@@ -149,14 +160,14 @@ def run(name, bits, local, seed, share, switch=0.0):
             shadow.update(sums[0] + sums[1], count, step)
             exact = shadow.weights()[picks] - now[picks]
             if local == 1:
-                sketch = norm_sketch(sums[0], bits, step) + norm_sketch(sums[1], bits, step)
+                sketch = survey(sums[0], bits, step)[1] + survey(sums[1], bits, step)[1]
                 decoded = spine.add(sums, step)
                 main.update(decoded, count, step, bits, sketch)
                 spine.scale(main.clipping.take_residual_share())
                 after = main.weights()
                 rows[13] = decoded[picks] / count
             else:
-                for pod, total, n in zip(pods, sums, counts):
+                for pod, total, n in zip(pods, sums, counts, strict=False):
                     pod.update(total, n, step, lead_bits=bits)
                 if step % local == 0 or step == budget:
                     base = after = base + spine.add([p.weights() - base for p in pods], step) / 2
@@ -164,11 +175,15 @@ def run(name, bits, local, seed, share, switch=0.0):
                         pod.set(base)
                 else:
                     after = (pods[0].weights() + pods[1].weights()) / 2
-            lead = main.lead()[picks] if local == 1 else (pods[0].lead() + pods[1].lead())[picks] / 2
+            lead = (
+                main.lead()[picks] if local == 1 else (pods[0].lead() + pods[1].lead())[picks] / 2
+            )
             rows[0:4] = rows[0:4] * keep + (after[picks] - now[picks] - (lead - rows[10]) - exact)
             rows[4:8] = rows[4:8] * keep + exact
             rows[10] = lead
-            rows[11], rows[12] = (spine.residual(pod)[picks] / (count if local == 1 else 2) for pod in (0, 1))
+            rows[11], rows[12] = (
+                spine.residual(pod)[picks] / (count if local == 1 else 2) for pod in (0, 1)
+            )
             now = after
         notes["loss"].append(loss)
         notes["rate"].append(workload.rate_at(step, 1))

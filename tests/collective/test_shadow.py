@@ -56,5 +56,5 @@ def test_zeros_say_nothing_and_an_overflow_is_passed_over():
 
 
 def test_a_deviation_and_the_lookahead_both_cost_more_where_there_is_little_noise():
-    assert 0 < causes(0.3, 0.05, False) @ COSTS < causes(0.3, 0.9, False) @ COSTS / 2
-    assert causes(0.0, 0.05, True) @ COSTS < 0 < causes(0.0, 0.9, True) @ COSTS
+    assert 0 < causes(0.3, 0.05, 0) @ COSTS < causes(0.3, 0.9, 0) @ COSTS / 2
+    assert causes(0.0, 0.05, 1) @ COSTS < 0 < causes(0.0, 0.9, 1) @ COSTS

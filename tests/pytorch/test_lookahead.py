@@ -1,7 +1,7 @@
 import pytest
 import torch
 
-from cotune.torch.lookahead import Lookahead
+from cotune.torch.lookahead import GROWING_STEPS, Lookahead
 
 OPTIMIZERS = {
     "sgd": lambda weights: torch.optim.SGD([weights], lr=0.1, momentum=0.9),
@@ -25,10 +25,26 @@ def path(optimizer, rungs):
 def test_error_feedback_leads_along_the_last_update_and_a_higher_rung_takes_the_lead_back(
     optimizer,
 ):
-    plain, led = path(optimizer, [32] * 5), path(optimizer, [32, 0.5, 0.25, 2, 4])
+    rungs = [32, 0.5, 0.25, *[2] * GROWING_STEPS, 4]
+    plain, led = path(optimizer, [32] * len(rungs)), path(optimizer, rungs)
     assert torch.equal(led[0], plain[0])
-    torch.testing.assert_close(led[3], plain[3] + 2.25 * (plain[3] - plain[2]))
-    torch.testing.assert_close(led[4], plain[4])
+    torch.testing.assert_close(led[2], plain[2] + 2.25 * 2 / GROWING_STEPS * (plain[2] - plain[1]))
+    torch.testing.assert_close(led[-2], plain[-2] + 2.25 * (plain[-2] - plain[-3]))
+    torch.testing.assert_close(led[-1], plain[-1])
+
+
+def test_a_direction_that_is_stable_only_without_an_offset_stays_stable():
+    """Momentum SGD bears a curvature of 3.8 over its rate, and with the full offset 0.7."""
+    weights = torch.ones(8, requires_grad=True)
+    lookahead = Lookahead(torch.optim.SGD([weights], lr=1.0, momentum=0.9))
+    noise, sizes = torch.Generator().manual_seed(0), []
+    for bits in [32] * 100 + [2] * 5 * GROWING_STEPS:
+        weights.grad = 2 * weights.detach() + 0.01 * torch.randn(8, generator=noise)
+        lookahead.watch(weights.grad.numpy())
+        lookahead.step(bits)
+        sizes.append(float(weights.detach().norm()))
+    assert max(sizes[100:]) < 10 * max(sizes[90:100])
+    assert 0 < lookahead.reach < 0.2
 
 
 def test_without_momentum_there_is_no_lead():

@@ -199,7 +199,7 @@ class Learner(Generic[Batch]):
         )
         if tally.count > 0 and not commit.non_finite_ranks:
             self._estimate_noise(tally)
-            self.meter.compare(tally.sample, tally.count)
+            self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
             result = self.updater.update(progress, tally, result)
         if result.applied:
             self.buffers.adopt(offer.buffers)

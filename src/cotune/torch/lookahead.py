@@ -7,19 +7,27 @@ nothing to the path that the optimizer takes. journal/lookahead.md has the measu
 
 The optimizer makes the offset itself, by a step at a higher rate. So it has the last word, and any
 bound that its step enforces holds.
+
+An offset also makes steep directions less stable, and training tends to keep them at the very edge.
+So it grows slowly enough for the model to adapt, and shrinks whenever the gradient turns round.
 """
 
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.core.gradients import Floats
 
 # Momentum m delays a gradient by m / (1 - m) steps, and the best offset is about a quarter of that.
 SHARE_OF_DELAY = 0.25
 LARGEST_MOMENTUM = 0.92
+GROWING_STEPS = 128
+# A gradient has turned round if its cosine with the last is below this. The offset then shrinks.
+REVERSAL, BACK_OFF = -0.5, 0.8
 
 
 class Lookahead:
@@ -30,19 +38,33 @@ class Lookahead:
         # Only of PyTorch's own optimizers is it known that an update is proportional to the rate.
         self._is_proportional = is_stock(optimizer)
         self._offsets: dict[Tensor, Tensor] = {}
+        self._reach = 0.0
+        self._last_sample = np.zeros(0)
 
     @property
-    def is_ahead(self) -> bool:
-        return bool(self._offsets)
+    def reach(self) -> float:
+        """The share of the full offset that the weights have."""
+        return self._reach if self._offsets else 0.0
+
+    @np.errstate(invalid="ignore")
+    def watch(self, sample: Floats) -> None:
+        """Takes the same few values of each step's gradient, without any codec's error."""
+        last, new = self._last_sample, sample.astype(np.float64)
+        # Not BLAS, as all workers must decide alike.
+        if self._reach and len(last):
+            lengths = np.sqrt(np.sum(last * last) * np.sum(new * new))
+            self._reach *= BACK_OFF if np.sum(last * new) < REVERSAL * lengths else 1
+        self._last_sample = new
 
     def step(self, bits: float) -> None:
         """The optimizer's step, for a gradient that was summed at `bits`."""
         looking_ahead = self._is_proportional and bits <= MOST_BITS_WITH_FEEDBACK
+        self._reach = min(1.0, self._reach + 1 / GROWING_STEPS) if looking_ahead else 0.0
         moves, rates = [], []
         for group in self._optimizer.param_groups:
             if not group.get("lr"):
                 continue
-            updates = _updates_ahead(group) if looking_ahead else 0.0
+            updates = self._reach * _updates_ahead(group) if looking_ahead else 0.0
             moves += [
                 _Move(parameter, self._offsets.pop(parameter, None), updates)
                 for parameter in group["params"]

@@ -27,10 +27,11 @@ class SlowdownMeter:
         """This worker's part, for the tally."""
         return self._gradients.local[self._coordinates[: sample_length(bits)]]
 
-    def compare(self, exact: Floats, count: float) -> None:
-        """Given the sum of the samples. The update will overwrite what the codec made of them."""
-        self._exact, self._count = exact, count
-        self._decoded = self._gradients.total[self._coordinates[: len(exact)]]
+    def compare(self, summed: Floats, count: float) -> Floats:
+        """Takes the sum of the samples. Gives the exact sum there, whether or not any were sent."""
+        self._decoded, self._count = self._gradients.total[self._coordinates], count
+        self._exact = summed if len(summed) else self._decoded
+        return self._exact
 
     def read(self, result: StepResult, noise_scale: float | None) -> float | None:
         """As `Signals.slowdown`."""
@@ -47,7 +48,7 @@ class SlowdownMeter:
         if deviation is None or noise_scale is None:
             return None
         signal = setting.accumulation / (setting.accumulation + noise_scale)
-        self.causes = causes(deviation, signal, self._updater.lookahead.is_ahead)
+        self.causes = causes(deviation, signal, self._updater.lookahead.reach)
         return float(self.causes @ COSTS)
 
 

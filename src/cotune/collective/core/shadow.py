@@ -37,7 +37,7 @@ class Shadow:
         self._weight, self._steps = 0.0, 0
 
     def deviation(self, exact: Floats, decoded: Floats, scale: float) -> float | None:
-        """Takes a step. Gives the squared distance between the paths, over the exact one's square."""
+        """Takes a step. Gives the squared gap between the paths, over the exact one squared."""
         gradients = np.stack([exact, decoded]).astype(np.float64) * scale
         if not np.isfinite(gradients).all():
             return None
@@ -52,10 +52,10 @@ class Shadow:
         return min(LARGEST_DEVIATION, float(np.sum((taken - wanted) ** 2) / np.sum(wanted**2)))
 
 
-def causes(deviation: float, signal: float, is_ahead: bool) -> NDArray[np.float64]:
+def causes(deviation: float, signal: float, lookahead: float) -> NDArray[np.float64]:
     """`signal` is the share of a step's squared gradient that is not noise.
 
     A bent path costs more the less of it was noise anyway. The lookahead gains where noise
     prevails, and overshoots where it does not.
     """
-    return np.outer([deviation, is_ahead], [1, signal]).ravel()
+    return np.outer([deviation, lookahead], [1, signal]).ravel()
