@@ -5,7 +5,7 @@ from typing import ParamSpec, TypeVar
 
 import structlog
 
-from cotune.core.configuration import Reason
+from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.grants import EqualGrants
@@ -66,8 +66,8 @@ class GuardedPolicy:
         self._shared = memory
         self._try(self._policy.restore_shared, now, memory)
 
-    def assess(self, job: str) -> Sequence[Assessment]:
-        return self._try(self._policy.assess, job) or ()
+    def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
+        return self._try(self._policy.assess, job, only) or ()
 
     def _try(
         self, call: Callable[Arguments, Result], *args: Arguments.args, **kwargs: Arguments.kwargs

@@ -23,6 +23,7 @@ from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
+from cotune.history.events import Event, JobAccounted
 from cotune.history.report.content import Content
 from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
@@ -51,9 +52,10 @@ class Leader:
         metrics: Metrics,
         send: Callable[[Send], None],
         store_for: StoreFinder,
+        record: Callable[[Event], None],
     ) -> None:
         self.term = term
-        self._metrics, self._send = metrics, send
+        self._metrics, self._send, self._record = metrics, send, record
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
         self.controller = Controller(fleet, policy, term.values, now())
@@ -89,14 +91,18 @@ class Leader:
         if self.controller.link_sample(now(), sample):
             self._recent.sampled(now(), sample, self.controller.links.specs[sample.pod].capacity)
 
+    async def confirm(self) -> None:
+        """An empty write proves that no successor has saved anything that an answer would lack."""
+        saved = self.term.commit(Transaction(0, {}, {}))
+        if await asyncio.shield(saved) is not Outcome.SAVED or self._over:
+            raise TermOver
+
     def content(self, matching: str) -> Content:
         return self._recent.content(self.controller, now(), matching)
 
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, and `TermOver`."""
-        # An empty write proves that no successor has saved anything that the answer would lack.
-        if await self.term.commit(Transaction(0, {}, {})) is not Outcome.SAVED or self._over:
-            raise TermOver
+        await self.confirm()
         match request:
             case Status():
                 return status.fleet_status(self.controller, now())
@@ -181,6 +187,8 @@ class Leader:
         configuration = entry.configuration
         if entry.kind in ("generation", "change"):
             self._recent.decided(now(), configuration)
+        elif entry.kind != "deferral" and (job := self.controller.jobs.get(configuration.job)):
+            self._record(JobAccounted(time.time(), job.name, job.books.account))
         _log.info(
             "entry_saved",
             job=configuration.job,

@@ -20,7 +20,7 @@ from cotune.controller.web import serve_web, viewer_password
 from cotune.core.jobs import FleetSpec
 from cotune.core.messages import JOB, MONITOR, OPERATOR
 from cotune.core.tickets import Address, derive_key
-from cotune.history.events import LeaderElected
+from cotune.history.events import Event, LeaderElected
 from cotune.history.files import HistoryWriter
 from cotune.storage.ledger import Ledger, LedgerAccess
 from cotune.storage.ledger.term import Term
@@ -87,7 +87,9 @@ class _Replica:
     async def _lead(self, term: Term) -> None:
         plan, switchboard = self._plan, self._switchboard
         try:
-            leader = Leader(term, plan.fleet, self._metrics, switchboard.send, plan.store_for)
+            leader = Leader(
+                term, plan.fleet, self._metrics, switchboard.send, plan.store_for, self._record
+            )
             switchboard.lead(leader)
             self._note_election(leader)
             _log.warning("term_ended", term=term.number, why=await leader.run())
@@ -97,14 +99,20 @@ class _Replica:
             self._metrics.leading.set(0)
 
     def _note_election(self, leader: Leader) -> None:
-        plan = self._plan
         _log.info("elected", term=leader.term.number, jobs=len(leader.controller.jobs))
         self._metrics.terms.inc()
         self._metrics.leading.set(1)
+        self._record(LeaderElected(time.time(), self._plan.replica))
+
+    def _record(self, event: Event) -> None:
+        plan = self._plan
         if plan.history:
-            writer = HistoryWriter(plan.history, f"controller-{plan.replica}")
-            with contextlib.closing(writer):
-                writer.write(LeaderElected(time.time(), plan.replica))
+            try:
+                writer = HistoryWriter(plan.history, f"controller-{plan.replica}")
+                with contextlib.closing(writer):
+                    writer.write(event)
+            except OSError as error:
+                _log.warning("history_unwritten", why=str(error))
 
     def _status(self) -> FleetStatus | None:
         leader = self._switchboard.leader

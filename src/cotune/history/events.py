@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from cotune.core.accounts import Account
 from cotune.core.configuration import Setting, Stamp, Warrant
 from cotune.core.entries import Entry
 from cotune.core.jobs import FleetSpec, StartCause
@@ -195,6 +196,13 @@ class LeaderElected(Event, frozen=True):
     replica: int
 
 
+class JobAccounted(Event, frozen=True):
+    """The leader's account of a job so far. `check` takes no evidence from it."""
+
+    job: str
+    account: Account
+
+
 AnyEvent = (
     RunStarted
     | RunEnded
@@ -215,4 +223,5 @@ AnyEvent = (
     | TargetReached
     | SettingFailed
     | LeaderElected
+    | JobAccounted
 )

@@ -81,5 +81,5 @@ class FixedPolicy:
     def restore_shared(self, now: float, memory: bytes) -> None:
         pass
 
-    def assess(self, job: str) -> Sequence[Assessment]:
+    def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         return [Assessment(self._settings[job], 1.0)]

@@ -56,6 +56,8 @@ class Assessment(Struct, frozen=True):
     batches: tuple[float, float] | None = None
     # What that rests on.
     evidence: str = ""
+    # Over each of the job's links, in a round.
+    sent_bytes: float | None = None
 
 
 class Policy(Protocol):
@@ -90,5 +92,8 @@ class Policy(Protocol):
 
     def restore_shared(self, now: float, memory: bytes) -> None: ...
 
-    def assess(self, job: str) -> Sequence[Assessment]:
-        """The job's settings, the preferred one first, for `explain` and observe mode."""
+    def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
+        """The job's settings, the preferred one first, for `explain` and the job's account.
+
+        Given `only`, it is called often, and may leave out the evidence and all other rivals.
+        """

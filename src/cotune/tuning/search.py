@@ -113,10 +113,10 @@ class SearchPolicy:
             self._knowledge.inherit(shared.families)
             self._network.restore(shared.links)
 
-    def assess(self, job: str) -> Sequence[Assessment]:
+    def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         if job not in self._beliefs or self._planner is None or job not in self._planner.board.row:
             return []
-        return assess(self._beliefs[job], self._planner)
+        return assess(self._beliefs[job], self._planner, only)
 
     def _capacity(self, now: float) -> Reals:
         return self._network.capacity(now)

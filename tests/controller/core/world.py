@@ -76,7 +76,7 @@ class Wishful:
     def restore_shared(self, now, memory):
         assert memory == b"shared"
 
-    def assess(self, job):
+    def assess(self, job, only=()):
         return [Assessment(setting, None, WHY) for setting in self.banned[job]]
 
     def _wish(self, job):

@@ -43,6 +43,7 @@ class Batch:
             part, value = job.saved_trace.next_part()
             self._put(records.job_prefix(job.name) + part, value)
             self.jobs[job] = job.trace.position
+        self._put(records.job_prefix(job.name) + "account", job.books.account)
 
     def put_fleet(self, record: FleetRecord) -> None:
         self._put(records.FLEET, record)

@@ -7,6 +7,7 @@ from math import isfinite
 
 from msgspec.structs import replace
 
+from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.lease import Lease
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
@@ -14,6 +15,7 @@ from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
 from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.trace import Trace
+from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Reason, Setting
 from cotune.core.entries import Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
@@ -48,6 +50,7 @@ class Job:
         self.admitted: JobSpec | None = None
         self.memory: bytes | None = None
         self.spoilage = Spoilage()
+        self.books = Bookkeeper(record.account or Account())
 
         # These go into the next record. Nothing undoes `cancelled`.
         self.confirmed = record.confirmed
@@ -207,12 +210,13 @@ class Job:
 
     # What its leads do.
 
-    def take_in(self, measurement: Measurement) -> bool:
+    def take_in(self, measurement: Measurement, ended_at: float) -> bool:
         """Note a measurement; return whether it is new to the policy."""
         position = (measurement.generation, measurement.step)
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
-            self.saved_trace.add(measurement)
+            self.saved_trace.add(measurement, ended_at)
+            self.books.account.add(measurement, ended_at)
             self.spoilage.observe(measurement)
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)

@@ -5,6 +5,7 @@
     state/job/NAME/record          JobRecord, but for its parts that seldom change:
     state/job/NAME/spec
     state/job/NAME/checkpoints
+    state/job/NAME/account
     state/job/NAME/memory          Memory
     state/job/NAME/trace           Trace
     state/job/NAME/steps-N         the steps since that was saved
@@ -23,6 +24,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.controller.core.lease import Lapse
+from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import CotuneError
@@ -83,6 +85,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lapsed: Lapse | None = None
     # The serial of the write that saved this record.
     serial: int = 0
+    # As it was loaded or archived; `Job.books` goes on from there.
+    account: Account | None = None
 
 
 def encode(value: object) -> bytes:

@@ -5,7 +5,7 @@ operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpo
 """
 
 from collections import deque
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from itertools import islice
 from math import inf
 
@@ -17,6 +17,7 @@ from cotune.controller.core.batch import Batch
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.work import Collect
+from cotune.core.accounts import Totals
 
 WHOLE_ENDED_JOBS = 50
 # Forgetting pauses at this many, until the store has caught up.
@@ -42,6 +43,7 @@ class Retention:
         self.forgotten = deque(fleet.forgotten, _FORGOTTEN_NAMES)
         self._unwritten: list[str] = []
         self._retry_at = -inf
+        self._accounts: dict[bytes, tuple[Totals, int]] = {}
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
@@ -72,6 +74,15 @@ class Retention:
         del self.archive[name]
         return job
 
+    def accounts(self) -> Iterable[tuple[Totals, int]]:
+        """The totals and workers of each archived job."""
+        known = self._accounts
+        self._accounts = {
+            record: known.get(record) or _account(self._record(name))
+            for name, record in self.archive.items()
+        }
+        return self._accounts.values()
+
     def expire(self, jobs: dict[str, Job], busy: Container[Job], batch: Batch) -> None:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
         ended = [job for job in jobs.values() if (job.number or job.cancelled) and not job.live]
@@ -79,7 +90,8 @@ class Retention:
         whole = min(WHOLE_ENDED_JOBS, self._most_kept or WHOLE_ENDED_JOBS)
         for job in reversed(ended[whole:]):
             if job.saved is job.latest and not (job.request or job.behind or job in busy):
-                record = replace(job.saved, checkpoints=job.saved.checkpoints[-1:])
+                last = job.saved.checkpoints[-1:]
+                record = replace(job.saved, checkpoints=last, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)
                 del jobs[job.name]
         if self._most_kept is not None:
@@ -98,3 +110,8 @@ class Retention:
 
     def _record(self, name: str) -> JobRecord:
         return records.decode(records.archive_key(name), self.archive[name], JobRecord)
+
+
+def _account(record: JobRecord) -> tuple[Totals, int]:
+    account, spec = record.account, record.spec
+    return (account.totals, spec.workers) if account and spec else (Totals(), 0)

@@ -35,8 +35,8 @@ class SavedTrace:
                 trace.append(span)
         self.trace, self.position = trace, trace.position
 
-    def add(self, measurement: Measurement) -> None:
-        self.trace.add(measurement)
+    def add(self, measurement: Measurement, ended_at: float) -> None:
+        self.trace.add(measurement, ended_at)
         self._steps += 1
 
     def is_due(self, now: float) -> bool:

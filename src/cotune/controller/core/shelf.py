@@ -11,6 +11,7 @@ from cotune.controller.core import records
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord, Memory, Value
 from cotune.controller.core.trace import Span, Trace
+from cotune.core.accounts import Account
 from cotune.core.entries import Entry, Manifest
 from cotune.core.jobs import JobSpec
 
@@ -20,7 +21,9 @@ def record_parts(job: Job) -> Iterator[tuple[str, object]]:
     prefix, old, new = records.job_prefix(job.name), job.saved, job.latest
     entry = new.entry
     bare = entry and replace(entry, checkpoint=None)
-    yield prefix + "record", replace(new, spec=None, entry=bare, checkpoints=())
+    yield prefix + "record", replace(new, spec=None, entry=bare, checkpoints=(), account=None)
+    if job.archived:
+        yield prefix + "account", job.books.account
     if new.spec and (job.archived or new.spec != old.spec):
         yield prefix + "spec", new.spec
     if job.archived or new.checkpoints != old.checkpoints:
@@ -49,7 +52,7 @@ def _load(
     kept = read("checkpoints", tuple[Manifest, ...]) or ()
     entry = record.entry and replace(record.entry, checkpoint=kept[-1] if kept else None)
     record = replace(record, spec=read("spec", JobSpec), entry=entry, checkpoints=kept)
-    job = Job(name, record, now, control_interval)
+    job = Job(name, replace(record, account=read("account", Account)), now, control_interval)
     if memory := read("memory", Memory):
         job.release(memory.learned if memory.policy == policy else None, memory.observed)
     job.saved_trace.load(read("trace", Trace) or Trace(), lambda part: read(part, list[Span]))

@@ -5,12 +5,14 @@ from math import isfinite
 from typing import Literal, get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import is_on
 from cotune.controller.core.trace import Span
+from cotune.core.accounts import Totals
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.errors import InputError
@@ -52,6 +54,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # The steps of the kept checkpoints, oldest first.
     checkpoints: tuple[int, ...]
     silent_s: float
+    # The owner's own setting; and for a job that is not tuned, the one that it would be given.
+    own: Setting | None
+    advised: Setting | None
+    totals: Totals
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -73,6 +79,8 @@ class FleetStatus(Struct, frozen=True, kw_only=True):
     links: tuple[LinkStatus, ...]
     # Jobs that ended long ago. Each still has its last checkpoint.
     archived: tuple[str, ...]
+    # Of all jobs, archived ones too, each times its workers.
+    totals: Totals
 
 
 class Choice(Struct, frozen=True):
@@ -117,12 +125,13 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
         jobs=tuple(job_status(job, now) for _, job in sorted(controller.jobs.items())),
         links=tuple(_link_status(controller, pod, now) for pod in controller.links.specs),
         archived=tuple(controller.archived),
+        totals=controller.totals(),
     )
 
 
 def job_status(job: Job, now: float) -> JobStatus:
     spec = job.saved.spec or (job.request.spec if job.request else None)
-    recent = job.trace.last_steps(_LOSS_STEPS)
+    recent, quote = job.trace.last_steps(_LOSS_STEPS), job.books.account.quote
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
     return JobStatus(
         name=job.name,
@@ -142,6 +151,9 @@ def job_status(job: Job, now: float) -> JobStatus:
         pinned=job.pinned,
         checkpoints=tuple(manifest.step for manifest in job.saved.checkpoints),
         silent_s=now - job.progress.heard_at,
+        own=spec.default if spec else None,
+        advised=quote.tuned.setting if quote and quote.is_forecast else None,
+        totals=replace(job.books.account.totals),
     )
 
 

@@ -32,6 +32,8 @@ class Span(Struct, array_like=True, gc=False):
     codec_error: float | None
     skipped: int
     seconds: float
+    # On the leader's clock. 0 in a ledger that was written before this was kept.
+    ended_at: float = 0.0
 
     def absorb(self, later: "Span") -> None:
         steps = self.steps + later.steps
@@ -47,7 +49,7 @@ class Span(Struct, array_like=True, gc=False):
         self.last = max(self.last, later.last)
         self.steps, self.setting, self.learning_rate = steps, later.setting, later.learning_rate
         self.skipped += later.skipped
-        self.seconds += later.seconds
+        self.seconds, self.ended_at = self.seconds + later.seconds, later.ended_at
 
     @property
     def diverged(self) -> bool:
@@ -68,7 +70,7 @@ class Trace(Struct):
     filling: Span | None = None
     width: int = 1
 
-    def add(self, measurement: Measurement) -> None:
+    def add(self, measurement: Measurement, ended_at: float = 0.0) -> None:
         m, signals = measurement, measurement.signals
         bits, error = m.setting.bits, None
         for probed, probed_error in signals.codec_errors:
@@ -86,6 +88,7 @@ class Trace(Struct):
                 error,
                 int(m.skipped),
                 m.step_s,
+                ended_at,
             )
         )
 

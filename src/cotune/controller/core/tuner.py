@@ -1,10 +1,11 @@
 """Holds the policy: tells it of jobs and their steps, and vets what it decides."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from cotune.controller.core.author import keeping, switches
+from cotune.controller.core.bookkeeper import ends_of
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links, lowered
 from cotune.controller.core.origins import origin_of
@@ -63,11 +64,13 @@ class Tuner:
             self.policy.retire(now, job.name)
             self.has_lesson = True
 
-    def observe(self, now: float, job: Job, measurements: Iterable[Measurement]) -> None:
+    def observe(self, now: float, job: Job, measurements: Sequence[Measurement]) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
-        for measurement in measurements:
-            if job.take_in(measurement) and job.admitted:
+        for measurement, ended_at in zip(measurements, ends_of(now, measurements), strict=True):
+            if job.admitted:
+                job.books.price(now, job.admitted, measurement.setting, self.policy)
+            if job.take_in(measurement, ended_at) and job.admitted:
                 self.policy.observe_step(now, measurement)
 
     def open_generation(self, now: float, job: Job, request: GenerationRequest) -> Decision:
@@ -78,6 +81,7 @@ class Tuner:
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
+        job.books.restarts(cause, had_ended=not job.live)
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         if self.frozen and newest and cause != "diverged":
             return keeping(newest, _FROZEN)

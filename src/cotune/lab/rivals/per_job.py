@@ -100,7 +100,7 @@ class PerJobPolicy:
     def restore_shared(self, now: float, memory: bytes) -> None:
         pass
 
-    def assess(self, job: str) -> Sequence[Assessment]:
+    def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         return [Assessment(self._tuners[job].setting, 1.0)]
 
 

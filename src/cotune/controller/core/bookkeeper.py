@@ -1,0 +1,51 @@
+"""Keeps a job's account: dates its steps, and has the policy price them."""
+
+from collections.abc import Sequence
+from itertools import accumulate
+from math import inf, isfinite
+
+from cotune.core.accounts import Account, Price, Quote
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.measurements import Measurement
+from cotune.tuning.policy import Assessment, Policy
+
+_QUOTE_LASTS_S = 2.0
+
+
+def ends_of(now: float, measurements: Sequence[Measurement]) -> list[float]:
+    """Leads report only durations, so the steps of a report are laid back from its arrival."""
+    later_s = accumulate((each.step_s for each in reversed(measurements)), initial=0.0)
+    return [now - seconds for seconds in later_s][-2::-1]
+
+
+class Bookkeeper:
+    def __init__(self, account: Account) -> None:
+        self.account = account
+        self._quoted: tuple[float, Setting | None] = (-inf, None)
+
+    def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
+        """A policy with no prediction, as just after a failover, leaves the last one standing."""
+        quoted_at, quoted = self._quoted
+        if setting == quoted and now < quoted_at + _QUOTE_LASTS_S:
+            return
+        self._quoted = (now, setting)
+        assessments = policy.assess(spec.name, (spec.default, setting))
+        prices = {price.setting: price for price in map(_price, assessments) if price}
+        is_forecast = spec.mode != "full" and setting == spec.default
+        tuned = assessments[0].setting if is_forecast and assessments else setting
+        if spec.default in prices and tuned in prices:
+            self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
+
+    def restarts(self, cause: StartCause, had_ended: bool) -> None:
+        quote = self.account.quote
+        was_tuned = bool(quote and not quote.is_forecast and quote.tuned != quote.own)
+        self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
+        self.account.is_rest |= had_ended
+
+
+def _price(each: Assessment) -> Price | None:
+    if each.round_s is None or each.sent_bytes is None or each.batches is None:
+        return None
+    usable = isfinite(each.round_s + each.sent_bytes + sum(each.batches)) and min(each.batches) > 0
+    return Price(each.setting, each.round_s, each.sent_bytes, *each.batches) if usable else None

@@ -1,0 +1,200 @@
+"""Where a job's time went, and what tuning saved it against its owner's own setting.
+
+Times and bytes are measured. What another setting would have taken is predicted, step by step, for
+the links and the other jobs as they were, and for the batches that each setting needs.
+"""
+
+from collections.abc import Iterable
+from math import exp, isfinite
+from operator import mul
+from typing import NamedTuple
+
+from msgspec import Struct, field
+from msgspec.structs import astuple
+
+from cotune.core.configuration import Position, Setting
+from cotune.core.measurements import Measurement
+
+_KEPT_HOLDS = 8
+
+
+class Totals(Struct, omit_defaults=True):
+    """Every field is a sum over the steps that were kept, so that jobs add up to a fleet."""
+
+    # As in `Parts`.
+    compute_s: float = 0.0
+    stragglers_s: float = 0.0
+    pod_s: float = 0.0
+    coding_s: float = 0.0
+    spine_s: float = 0.0
+    update_s: float = 0.0
+    # Restarts, retried rounds and steps done again: after a fault, and after a bad setting.
+    faults_s: float = 0.0
+    setbacks_s: float = 0.0
+    sent_bytes: float = 0.0
+    # The time for which the policy had a prediction. The rest is taken to have saved nothing.
+    priced_s: float = 0.0
+    # Against the owner's setting: expected, and if the harm is the most that the evidence allows.
+    saved_s: float = 0.0
+    least_saved_s: float = 0.0
+    saved_bytes: float = 0.0
+    # The same for a job whose setting is not tuned: what the preferred one would have saved.
+    forecast_s: float = 0.0
+    least_forecast_s: float = 0.0
+    forecast_bytes: float = 0.0
+    # A worker's micro-batches, and how many of them the owner's setting would not have needed.
+    batches: float = 0.0
+    extra_batches: float = 0.0
+    # The same two, in the steps whose harm the workers measured, and by that measurement.
+    measured_batches: float = 0.0
+    measured_extra_batches: float = 0.0
+
+    @property
+    def parts(self) -> dict[str, float]:
+        names = (name.removesuffix("_s") for name in self.__struct_fields__[:8])
+        return dict(zip(names, astuple(self), strict=False))
+
+    @property
+    def seconds(self) -> float:
+        return sum(self.parts.values())
+
+    @property
+    def harm(self) -> float | None:
+        """The share of batches more than exact steps would have needed, where that was measured."""
+        needed = self.measured_batches - self.measured_extra_batches
+        return self.measured_extra_batches / needed if needed > 0 else None
+
+
+def weighted_sum(each: Iterable[tuple[Totals, float]]) -> Totals:
+    """A fleet's totals are its jobs', each times its workers."""
+    pairs = list(each)
+    weights = [weight for _, weight in pairs]
+    columns = zip(*(astuple(totals) for totals, _ in pairs), strict=True)
+    return Totals(*(sum(map(mul, column, weights)) for column in columns))
+
+
+class Price(NamedTuple):
+    """What a policy predicts for a round at one setting."""
+
+    setting: Setting
+    round_s: float
+    # Over each of the job's links.
+    sent_bytes: float
+    # The batches that it needs, over those of the owner's setting: expected, and at worst.
+    batches: float
+    worst_batches: float
+
+
+class Quote(NamedTuple):
+    own: Price
+    # The setting that the job runs if it is tuned; otherwise, the one that it would be given.
+    tuned: Price
+    is_forecast: bool
+
+
+class Hold(NamedTuple):
+    began: float
+    ended: float
+
+
+class Account(Struct, omit_defaults=True):
+    """Times of day are the leader's, or a history's."""
+
+    totals: Totals = field(default_factory=Totals)
+    quote: Quote | None = None
+    # The last step that is counted: when it ended, and how long it would take with no retry.
+    position: Position = (0, 0)
+    ended_at: float = 0.0
+    step_s: float = 0.0
+    # The latest times that it was held up.
+    holds: tuple[Hold, ...] = ()
+    # Of the restart that is under way: tuning caused it; it follows the job's end.
+    is_setback: bool = False
+    is_rest: bool = False
+
+    def add(self, step: Measurement, ended_at: float) -> None:
+        """A step may be given twice, as after a failover, and counts once."""
+        if (step.generation, step.step) <= self.position:
+            return
+        totals, seconds = self.totals, step.step_s
+        if step.generation > self.position[0] > 0:
+            self._restart(step.step, ended_at - seconds)
+        if step.attempts > 1 and seconds > self.step_s > 0:
+            totals.faults_s += seconds - self.step_s
+            self._hold(ended_at - seconds, ended_at - self.step_s)
+            seconds = self.step_s
+        self.position, self.ended_at, self.step_s = (step.generation, step.step), ended_at, seconds
+        self.is_setback = self.is_rest = False
+        self._add_parts(step, seconds)
+        sent = sum([transfer.sent_bytes for transfer in step.transfers])
+        updates = step.setting.local_steps if step.updates is None else step.updates
+        batches = step.setting.accumulation * updates
+        totals.sent_bytes += sent
+        totals.batches += batches
+        if (slowdown := step.signals.slowdown) is not None and abs(slowdown) < 100:
+            totals.measured_batches += batches
+            totals.measured_extra_batches += batches * (1 - exp(-slowdown))
+        if self.quote:
+            self._add_savings(self.quote, step, seconds, sent, batches)
+
+    def _add_parts(self, step: Measurement, seconds: float) -> None:
+        totals = self.totals
+        if step.parts:
+            parts = astuple(step.parts)
+        else:  # From workers of an earlier release.
+            rest = max(step.step_s - step.compute_s - step.codec_s, 0.0)
+            spine = min(rest, max([each.busy_s for each in step.transfers], default=0.0))
+            parts = (step.compute_s, 0.0, rest - spine, step.codec_s, spine, 0.0)
+        whole = sum(parts)
+        if not (whole > 0 and isfinite(whole)):
+            parts, whole = (1.0, 0.0, 0.0, 0.0, 0.0, 0.0), 1.0
+        share = seconds / whole
+        totals.compute_s += share * parts[0]
+        totals.stragglers_s += share * parts[1]
+        totals.pod_s += share * parts[2]
+        totals.coding_s += share * parts[3]
+        totals.spine_s += share * parts[4]
+        totals.update_s += share * parts[5]
+
+    def _add_savings(
+        self, quote: Quote, step: Measurement, seconds: float, sent: float, batches: float
+    ) -> None:
+        totals, (own, tuned, is_forecast), links = self.totals, quote, len(step.transfers)
+        if step.setting == own.setting:
+            totals.priced_s += seconds
+            if is_forecast and tuned.setting != own.setting:
+                rounds = batches / tuned.setting.batches
+                totals.forecast_s += seconds - rounds * tuned.batches * tuned.round_s
+                totals.least_forecast_s += seconds - rounds * tuned.worst_batches * tuned.round_s
+                totals.forecast_bytes += sent - rounds * tuned.batches * tuned.sent_bytes * links
+        elif step.setting == tuned.setting and not is_forecast:
+            rounds = 0.0 if step.skipped else batches / own.setting.batches
+            totals.priced_s += seconds
+            totals.saved_s += rounds / tuned.batches * own.round_s - seconds
+            totals.least_saved_s += rounds / tuned.worst_batches * own.round_s - seconds
+            totals.saved_bytes += rounds / tuned.batches * own.sent_bytes * links - sent
+            totals.extra_batches += batches * (1 - 1 / tuned.batches)
+
+    def _restart(self, first_step: int, began_at: float) -> None:
+        """Steps that are done again lose their place in every total, and so their savings."""
+        old = self.totals
+        trained_s = old.seconds - old.faults_s - old.setbacks_s
+        lost_s = min(max(self.position[1] + 1 - first_step, 0) * self.step_s, trained_s)
+        self.totals = totals = weighted_sum([(old, 1 - lost_s / trained_s if lost_s else 1.0)])
+        totals.faults_s, totals.setbacks_s = old.faults_s, old.setbacks_s
+        totals.sent_bytes = old.sent_bytes
+        # What earlier setbacks cost is not taken back with the steps.
+        kept_setbacks = old.setbacks_s * lost_s / trained_s if lost_s else 0.0
+        if began_at > self.ended_at and not self.is_rest:
+            lost_s += began_at - self.ended_at
+            self._hold(self.ended_at, began_at)
+        charged_s = kept_setbacks + lost_s * self.is_setback
+        totals.saved_s -= charged_s
+        totals.least_saved_s -= charged_s
+        if self.is_setback:
+            totals.setbacks_s += lost_s
+        else:
+            totals.faults_s += lost_s
+
+    def _hold(self, began: float, ended: float) -> None:
+        self.holds = (*self.holds, Hold(began, ended))[-_KEPT_HOLDS:]
