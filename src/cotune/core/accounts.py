@@ -1,7 +1,8 @@
 """Where a job's time went, and what tuning saved it against its owner's own setting.
 
-Times and bytes are measured. What another setting would have taken is predicted, step by step, for
-the links and the other jobs as they were, and for the batches that each setting needs.
+Times and bytes are measured. Savings are predicted, by racing the job against a twin at the other
+setting. The twin meets the same links and the same other jobs, second for second, and needs the
+batches that its setting needs. Whichever is behind is taken to go on at its mean pace so far.
 """
 
 from collections.abc import Iterable
@@ -10,7 +11,7 @@ from operator import mul
 from typing import NamedTuple
 
 from msgspec import Struct, field
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from cotune.core.configuration import Position, Setting
 from cotune.core.measurements import Measurement
@@ -34,7 +35,8 @@ class Totals(Struct, omit_defaults=True):
     sent_bytes: float = 0.0
     # The time for which the policy had a prediction. The rest is taken to have saved nothing.
     priced_s: float = 0.0
-    # Against the owner's setting: expected, and if the harm is the most that the evidence allows.
+    # Against the owner's setting. The least is for the most harm that the evidence allows, and a
+    # twin that shares its links with none of the fleet's other jobs.
     saved_s: float = 0.0
     least_saved_s: float = 0.0
     saved_bytes: float = 0.0
@@ -73,11 +75,27 @@ def weighted_sum(each: Iterable[tuple[Totals, float]]) -> Totals:
     return Totals(*(sum(map(mul, column, weights)) for column in columns))
 
 
+class Race(Struct, array_like=True):
+    """The progress made in the same `seconds`, in batches at the owner's own setting."""
+
+    seconds: float = 0.0
+    own: float = 0.0
+    tuned: float = 0.0
+    # As in `Totals.least_saved_s`.
+    most_own: float = 0.0
+    least_tuned: float = 0.0
+
+    def add(self, *amounts: float) -> None:
+        for name, amount in zip(self.__struct_fields__, amounts, strict=True):
+            setattr(self, name, getattr(self, name) + amount)
+
+
 class Price(NamedTuple):
     """What a policy predicts for a round at one setting."""
 
     setting: Setting
     round_s: float
+    alone_s: float
     # Over each of the job's links.
     sent_bytes: float
     # The batches that it needs, over those of the owner's setting: expected, and at worst.
@@ -102,6 +120,9 @@ class Account(Struct, omit_defaults=True):
 
     totals: Totals = field(default_factory=Totals)
     quote: Quote | None = None
+    # While it was tuned, and while it was not.
+    race: Race = field(default_factory=Race)
+    forecast: Race = field(default_factory=Race)
     # The last step that is counted: when it ended, and how long it would take with no retry.
     position: Position = (0, 0)
     ended_at: float = 0.0
@@ -135,7 +156,8 @@ class Account(Struct, omit_defaults=True):
             totals.measured_batches += batches
             totals.measured_extra_batches += batches * (1 - exp(-slowdown))
         if self.quote:
-            self._add_savings(self.quote, step, seconds, sent, batches)
+            self._run(self.quote, step, seconds, sent, batches)
+        self._settle()
 
     def _add_parts(self, step: Measurement, seconds: float) -> None:
         totals = self.totals
@@ -156,45 +178,59 @@ class Account(Struct, omit_defaults=True):
         totals.spine_s += share * parts[4]
         totals.update_s += share * parts[5]
 
-    def _add_savings(
+    def _run(
         self, quote: Quote, step: Measurement, seconds: float, sent: float, batches: float
     ) -> None:
         totals, (own, tuned, is_forecast), links = self.totals, quote, len(step.transfers)
-        if step.setting == own.setting:
-            totals.priced_s += seconds
-            if is_forecast and tuned.setting != own.setting:
-                rounds = batches / tuned.setting.batches
-                totals.forecast_s += seconds - rounds * tuned.batches * tuned.round_s
-                totals.least_forecast_s += seconds - rounds * tuned.worst_batches * tuned.round_s
-                totals.forecast_bytes += sent - rounds * tuned.batches * tuned.sent_bytes * links
-        elif step.setting == tuned.setting and not is_forecast:
-            rounds = 0.0 if step.skipped else batches / own.setting.batches
-            totals.priced_s += seconds
-            totals.saved_s += rounds / tuned.batches * own.round_s - seconds
-            totals.least_saved_s += rounds / tuned.worst_batches * own.round_s - seconds
-            totals.saved_bytes += rounds / tuned.batches * own.sent_bytes * links - sent
-            totals.extra_batches += batches * (1 - 1 / tuned.batches)
+        if step.setting != (own if is_forecast else tuned).setting:
+            return
+        race = self.forecast if is_forecast else self.race
+        if tuned.setting == own.setting:
+            race.add(seconds, batches, batches, batches, batches)
+        elif is_forecast:
+            twin = tuned.setting.batches * seconds / tuned.round_s
+            race.add(seconds, batches, twin / tuned.batches, batches, twin / tuned.worst_batches)
+            rounds = batches * tuned.batches / tuned.setting.batches
+            totals.forecast_bytes += sent - rounds * tuned.sent_bytes * links
+        else:
+            twin, useful = own.setting.batches * seconds, batches * (not step.skipped)
+            made, least = useful / tuned.batches, useful / tuned.worst_batches
+            race.add(seconds, twin / own.round_s, made, twin / own.alone_s, least)
+            totals.saved_bytes += made / own.setting.batches * own.sent_bytes * links - sent
+            totals.extra_batches += batches - made
+
+    def _settle(self) -> None:
+        totals, race, forecast = self.totals, self.race, self.forecast
+        totals.priced_s = race.seconds + forecast.seconds
+        totals.saved_s = race.seconds * _gain(race.tuned, race.own) - totals.setbacks_s
+        least = _gain(race.least_tuned, race.most_own)
+        totals.least_saved_s = race.seconds * least - totals.setbacks_s
+        totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.tuned)
+        totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
 
     def _restart(self, first_step: int, began_at: float) -> None:
         """Steps that are done again lose their place in every total, and so their savings."""
         old = self.totals
         trained_s = old.seconds - old.faults_s - old.setbacks_s
         lost_s = min(max(self.position[1] + 1 - first_step, 0) * self.step_s, trained_s)
-        self.totals = totals = weighted_sum([(old, 1 - lost_s / trained_s if lost_s else 1.0)])
-        totals.faults_s, totals.setbacks_s = old.faults_s, old.setbacks_s
-        totals.sent_bytes = old.sent_bytes
-        # What earlier setbacks cost is not taken back with the steps.
-        kept_setbacks = old.setbacks_s * lost_s / trained_s if lost_s else 0.0
+        kept = 1 - lost_s / trained_s if lost_s > 0 else 1.0
+        self.race, self.forecast = (
+            Race(*(kept * each for each in astuple(race))) for race in (self.race, self.forecast)
+        )
         if began_at > self.ended_at and not self.is_rest:
             lost_s += began_at - self.ended_at
             self._hold(self.ended_at, began_at)
-        charged_s = kept_setbacks + lost_s * self.is_setback
-        totals.saved_s -= charged_s
-        totals.least_saved_s -= charged_s
-        if self.is_setback:
-            totals.setbacks_s += lost_s
-        else:
-            totals.faults_s += lost_s
+        self.totals = replace(
+            weighted_sum([(old, kept)]),
+            sent_bytes=old.sent_bytes,
+            faults_s=old.faults_s + lost_s * (not self.is_setback),
+            setbacks_s=old.setbacks_s + lost_s * self.is_setback,
+        )
 
     def _hold(self, began: float, ended: float) -> None:
         self.holds = (*self.holds, Hold(began, ended))[-_KEPT_HOLDS:]
+
+
+def _gain(made: float, twin_made: float) -> float:
+    """The twin's time for the same progress, over the job's, less one."""
+    return made / twin_made - 1 if twin_made > 0 else 0.0

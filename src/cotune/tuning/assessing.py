@@ -18,6 +18,7 @@ def assess(belief: Belief, planner: Planner, only: Sequence[Setting] = ()) -> li
     outlook, costs = planner.board.seats[row].outlook, planner.costs(row)
     round_s = round_times(outlook, planner.congestion.pace[row])
     left_s = outlook.progress_left * np.exp(outlook.log_rounds) * round_s
+    alone_s = round_times(outlook, (planner.board.uses[row] / planner.capacity).max(initial=0.0))
     best = int(costs.argmin())
     objections, own, shared = dict[Setting, Reason](), Counter[Setting](), Counter[Setting]()
     if only:
@@ -38,6 +39,7 @@ def assess(belief: Belief, planner: Planner, only: Sequence[Setting] = ()) -> li
             (float(np.exp(belief.slowdown[index])), float(np.exp(belief.worst_slowdown[index]))),
             "" if only else _evidence(own[setting], shared[setting], bool(outlook.unproven[index])),
             float(outlook.sent_bytes[index]),
+            float(min(alone_s[index], round_s[index])),
         )
         for index in sorted(shown, key=lambda index: (index != best, left_s[index], index))
     ]

@@ -27,7 +27,7 @@ class Planner:
 
     def __init__(self, board: Board, capacity: Reals, priced: bool, restarting: Mask) -> None:
         self.board = board
-        self._capacity, self._priced = capacity, priced
+        self.capacity, self._priced = capacity, priced
         self.congestion = board.congestion(capacity)
         self.budget = MoveBudget(board.uses, restarting)
 
@@ -98,4 +98,4 @@ class Planner:
         return self.board.costs(self.congestion.pace, self._priced * self.congestion.price, rows)
 
     def _settle(self) -> None:
-        self.congestion = self.board.congestion(self._capacity)
+        self.congestion = self.board.congestion(self.capacity)

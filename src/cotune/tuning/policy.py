@@ -58,6 +58,8 @@ class Assessment(Struct, frozen=True):
     evidence: str = ""
     # Over each of the job's links, in a round.
     sent_bytes: float | None = None
+    # A round's time, were the job the only one of the fleet on its links.
+    alone_s: float | None = None
 
 
 class Policy(Protocol):

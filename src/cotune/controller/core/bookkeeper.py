@@ -45,7 +45,7 @@ class Bookkeeper:
 
 
 def _price(each: Assessment) -> Price | None:
-    if each.round_s is None or each.sent_bytes is None or each.batches is None:
+    if not (each.round_s and each.alone_s and each.batches) or each.sent_bytes is None:
         return None
-    usable = isfinite(each.round_s + each.sent_bytes + sum(each.batches)) and min(each.batches) > 0
-    return Price(each.setting, each.round_s, each.sent_bytes, *each.batches) if usable else None
+    numbers = (each.round_s, each.alone_s, each.sent_bytes, *each.batches)
+    return Price(each.setting, *numbers) if isfinite(sum(numbers)) and min(each.batches) else None
