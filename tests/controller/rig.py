@@ -161,6 +161,7 @@ class Rig:
                 fleet=self.fleet,
                 ledger=None,
                 http=http,
+                all_http=tuple(self.web),
             )
             self.spawn(replica.run_replica(plan))
         self.term = self.ledger.elect(0)

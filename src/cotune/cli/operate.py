@@ -42,7 +42,7 @@ def explain(
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
-    """Show a job's steps, what was chosen for it and why, what that beat, and what is ruled out."""
+    """Show what a job spent and saved, its steps, what was chosen and why, and the alternatives."""
     import asyncio
 
     from cotune.cli import operate_views
@@ -193,10 +193,10 @@ def viewer(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     import asyncio
 
     from cotune.cluster import find_cluster, health
-    from cotune.controller.web import VIEWER, viewer_password
+    from cotune.controller.web import VIEWER, origin, viewer_password
 
     cluster = find_cluster(folder)
-    urls = [f"http://{table.web}/" for table in cluster.file.controllers]
+    urls = [f"{origin(table.web)}/" for table in cluster.file.controllers]
     password = viewer_password(cluster.secret)
     leader = asyncio.run(health(cluster)).leader
     lines = [f"{url} (leads)" if number == leader else url for number, url in enumerate(urls)]

@@ -8,7 +8,8 @@ from rich.text import Text
 from cotune.cli.output import console
 from cotune.cluster.jobs import Overview
 from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
-from cotune.history.report.formats import rate
+from cotune.history.report import savings
+from cotune.history.report.formats import duration, rate
 from cotune.tuning.policy import Assessment
 
 _SHOWN_STEPS = 40
@@ -40,10 +41,22 @@ def show_overview(overview: Overview) -> None:
     jobs = [job for job in fleet.jobs if job.name not in hidden]
     if not jobs:
         return _say("\nNo jobs.")
-    columns = ("job", "state", "step", "loss", "setting", "ceiling", "saved", "notes")
+    columns = (
+        "job",
+        "state",
+        "step",
+        "loss",
+        "setting",
+        "ceiling",
+        "checkpoint",
+        "time saved",
+        "notes",
+    )
     _table(columns, map(_job_row, jobs))
     if more := len(hidden) + len(fleet.archived):
         _say(f"{more} more jobs have ended; --json lists them.")
+    if lines := list(savings.fleet_lines(fleet.totals)):
+        _say("\n".join(["", *lines]))
     for state, advice in _ADVICE.items():
         if any(job.state == state for job in jobs):
             _say(f"{state}: {advice}.")
@@ -56,6 +69,9 @@ def show_explanation(explanation: Explanation) -> None:
     if notes := _notes(job):
         _say(notes)
     _say(f"Kept checkpoints: {', '.join(map(str, job.checkpoints)) or 'none'}")
+    if lines := list(savings.job_lines(job.totals, job.own, job.advised)):
+        claims = savings.saved(job.totals) or savings.forecast(job.totals)
+        _say("\n".join(["", *lines, *([savings.ASSUMPTIONS] if claims else [])]))
     if steps:
         columns = ("steps", "gen", "loss", "setting", "learn. rate", "codec error", "skips", "step")
         _table(columns, map(_steps_row, steps[-_SHOWN_STEPS:]))
@@ -70,11 +86,24 @@ def show_explanation(explanation: Explanation) -> None:
 
 
 def _show_assessments(assessments: Sequence[Assessment], job: JobStatus) -> None:
-    open_ones = [each for each in assessments if not each.ruled_out][:_SHOWN_RIVALS]
-    if open_ones:
-        heading = "preferred now" if job.mode == "full" else "would be chosen"
-        rows = ((str(each.setting), _number(each.relative_time, "{:.2f}x")) for each in open_ones)
-        _table((heading, "time to target"), rows)
+    open_ones = [each for each in assessments if not each.ruled_out]
+    now = job.current and job.current.setting
+    preferred = "preferred" if job.mode == "full" else "would be chosen"
+    roles = {preferred: open_ones and open_ones[0].setting, "in force": now, "own": job.own}
+    rows = [
+        (
+            str(each.setting),
+            ", ".join(role for role, setting in roles.items() if setting == each.setting),
+            "-" if each.round_s is None else duration(each.round_s),
+            "-" if each.left_s is None else duration(each.left_s),
+            "-" if each.batches is None else "{:.2f}x, at worst {:.2f}x".format(*each.batches),
+            each.evidence,
+        )
+        for place, each in enumerate(open_ones)
+        if place < _SHOWN_RIVALS or each.setting in (now, job.own)
+    ]
+    if rows:
+        _table(("predicted for", "", "a round", "time left", "batches needed", "evidence"), rows)
     if banned := [(str(e.setting), e.ruled_out.text) for e in assessments if e.ruled_out]:
         _table(("ruled out", "why"), banned)
 
@@ -95,6 +124,7 @@ def _job_row(job: JobStatus) -> tuple[str, ...]:
         str(shown.setting) if shown else "-",
         rate(shown.grant.ceiling) if shown else "-",
         str(job.checkpoints[-1]) if job.checkpoints else "-",
+        savings.saved(job.totals) or "-",
         _notes(job),
     )
 
@@ -105,12 +135,13 @@ def _notes(job: JobStatus) -> str:
         job.state == "failed" and job.failure,
         job.state == "missed" and f"short of its target loss of {_number(job.target_loss)}",
         job.mode != "full" and job.mode,
+        job.advised and (would := savings.forecast(job.totals)) and f"tuning would save {would}",
         job.pinned and f"pinned at {job.pinned}",
         job.current and job.current.risky and "in a trial",
         pending and f"{pending.setting} from step {pending.effective_step}",
         job.state == "out-of-reach" and f"silent for {job.silent_s:.0f} s",
     )
-    return "; ".join(note for note in notes if isinstance(note, str))
+    return "; ".join(note for note in notes if note and isinstance(note, str))
 
 
 def _steps_row(steps: Steps) -> tuple[str, ...]:

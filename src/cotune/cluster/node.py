@@ -60,6 +60,7 @@ def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
         fleet=cluster.fleet,
         ledger=cluster.ledger,
         http=table.web,
+        all_http=tuple(each.web for each in cluster.file.controllers),
         store_for=cluster.store_access,
         history=cluster.history,
         more_metrics=nodes,

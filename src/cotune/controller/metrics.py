@@ -8,6 +8,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from cotune.controller.core.status import ENDED, FleetStatus, JobStatus, LinkStatus
+from cotune.core.accounts import Totals
 from cotune.core.configuration import Configuration
 
 Subject = TypeVar("Subject")
@@ -29,6 +30,16 @@ _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] =
     "local_steps": ("Updates a round", lambda current: current.setting.local_steps),
     "ceiling_bytes_per_second": ("Grant in force", lambda current: current.grant.ceiling),
     "version": ("Version in force", lambda current: current.version),
+}
+_TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
+    "sent_bytes": ("Sent over the spine", lambda totals: totals.sent_bytes),
+    "saved_bytes": ("Against the owner's setting", lambda totals: totals.saved_bytes),
+    "saved_seconds": ("Against it: the lower estimate", lambda totals: totals.least_saved_s),
+    "saved_high_seconds": ("Against it: the higher estimate", lambda totals: totals.saved_s),
+    "forecast_bytes": ("What tuning would have saved", lambda totals: totals.forecast_bytes),
+    "forecast_seconds": ("The same: the lower estimate", lambda totals: totals.least_forecast_s),
+    "forecast_high_seconds": ("The same: the higher estimate", lambda totals: totals.forecast_s),
+    "harm_ratio": ("Extra batches, as workers measured them", lambda totals: totals.harm),
 }
 _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {
     "capacity_bytes_per_second": ("Capacity each way", lambda link: link.capacity),
@@ -70,6 +81,7 @@ class Metrics(Collector):
         if fleet := self._fleet():
             yield GaugeMetricFamily("cotune_frozen", "1 while tuning is frozen", fleet.frozen)
             yield from _job_metrics(fleet)
+            yield from _totals("fleet", "policy", {fleet.policy: fleet.totals})
             links = {str(link.pod): link for link in fleet.links}
             yield from _gauges("link", "pod", _LINK_GAUGES, links)
 
@@ -84,6 +96,17 @@ def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
     yield from _gauges("job", "name", _JOB_GAUGES, {job.name: job for job in jobs})
     in_force = {job.name: job.current for job in jobs if job.current}
     yield from _gauges("job", "name", _CONFIGURATION_GAUGES, in_force)
+    yield from _totals("job", "name", {job.name: job.totals for job in jobs})
+
+
+def _totals(kind: str, label: str, subjects: Mapping[str, Totals]) -> Iterator[Metric]:
+    """Gauges, as a restart takes back the steps that it loses. A fleet's times are worker-times."""
+    spent = GaugeMetricFamily(f"cotune_{kind}_spent_seconds", "By part", labels=[label, "part"])
+    for name, totals in subjects.items():
+        for part, seconds in totals.parts.items():
+            spent.add_metric([name, part], seconds)
+    yield spent
+    yield from _gauges(kind, label, _TOTALS_GAUGES, subjects)
 
 
 def _gauges(

@@ -41,6 +41,8 @@ class ReplicaPlan:
     ledger: LedgerAccess
     # Metrics, status and the live report. None serves no HTTP.
     http: Address | None = None
+    # Of every replica, so that the live report can follow the leader.
+    all_http: tuple[Address, ...] = ()
     store_for: StoreFinder = lambda _: None
     history: Path | None = None
     more_metrics: Collector | None = None
@@ -75,7 +77,9 @@ class _Replica:
             stack.callback(self._server.close)
             if plan.http:
                 password = viewer_password(plan.secret)
-                web = serve_web(plan.http, password, self._metrics, self._switchboard)
+                web = serve_web(
+                    plan.http, plan.all_http, password, self._metrics, self._switchboard
+                )
                 await stack.enter_async_context(web)
             ledger = Ledger(plan.ledger, nearest=plan.replica)
             stack.push_async_callback(ledger.close)

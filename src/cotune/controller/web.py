@@ -5,27 +5,35 @@ import base64
 import contextlib
 import hmac
 import logging
+import time
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cotune.controller.core.status import fleet_status
-from cotune.controller.leader import Leader, now
+from cotune.controller.leader import Leader, TermOver, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, derive_key
+from cotune.history.report.content import Content, Live
 from cotune.history.report.page import render
 from cotune.transport.hosts import listening_address
 
 VIEWER = "viewer"
 MAX_CONNECTIONS = 128
-_PAGE_HEADERS = {"Cache-Control": "no-store", "X-Frame-Options": "DENY"}
+REFRESH_S = 10.0
+_CONFIRMING_S = 2.0
+_PASS, _PASS_LASTS_S = "Cotune-Pass", 3600
+# A browser never lets another site read an answer to its saved password under "*", only to a pass.
+_ANY_ORIGIN = {"Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": _PASS}
+_PAGE_HEADERS = {"Cache-Control": "no-store", "X-Frame-Options": "DENY", **_ANY_ORIGIN}
 
 
 def viewer_password(secret: bytes) -> str:
@@ -37,40 +45,75 @@ def authorization(password: str) -> str:
     return "Basic " + base64.b64encode(f"{VIEWER}:{password}".encode()).decode()
 
 
+def origin(address: Address) -> str:
+    return f"http://{address}"
+
+
+def _passes(password: str) -> list[str]:
+    """A browser sends its password to one replica only, so a page shows the others a pass.
+
+    It opens only the page. This hour's is first, and the others allow for clocks that differ.
+    """
+    hour = int(time.time() // _PASS_LASTS_S)
+    return [derive_key(password.encode(), f"page:{hour + off}").hex() for off in (0, -1, 1)]
+
+
 @contextlib.asynccontextmanager
 async def serve_web(
-    address: Address, password: str, metrics: Metrics, switchboard: Switchboard
+    address: Address,
+    replicas: Sequence[Address],
+    password: str,
+    metrics: Metrics,
+    switchboard: Switchboard,
 ) -> AsyncIterator[None]:
     expected = authorization(password).encode()
 
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "").encode(errors="replace")
-        if hmac.compare_digest(given, expected):
+        shown = request.headers.get(_PASS, "").encode(errors="replace")
+        passes = _passes(password) if request.path == "/" else []
+        if request.method == "OPTIONS":
+            return web.Response(headers=_ANY_ORIGIN)
+        if hmac.compare_digest(given, expected) or any(
+            hmac.compare_digest(shown, each.encode()) for each in passes
+        ):
             return await handler(request)
         refusal = web.Response(status=401, headers={"WWW-Authenticate": 'Basic realm="cotune"'})
         refusal.force_close()
         return refusal
 
-    def leader() -> Leader:
-        if switchboard.leader is None:
-            raise web.HTTPServiceUnavailable(text="This replica stands by; see `cotune viewer`.")
-        return switchboard.leader
+    async def leader() -> Leader | None:
+        """One that has been cut off may not know that it is deposed."""
+        with contextlib.suppress(TermOver, TimeoutError):
+            if found := switchboard.leader:
+                await asyncio.wait_for(found.confirm(), _CONFIRMING_S)
+                return found
+        return None
 
     async def show_metrics(_: web.Request) -> web.Response:
         body = generate_latest(metrics.registry)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def show_status(_: web.Request) -> web.Response:
-        body = msgspec.json.encode(fleet_status(leader().controller, now()))
+        if not (found := await leader()):
+            raise web.HTTPServiceUnavailable(text="This replica stands by; see `cotune viewer`.")
+        body = msgspec.json.encode(fleet_status(found.controller, now()))
         return web.Response(body=body, content_type="application/json")
 
     async def show_report(request: web.Request) -> web.Response:
+        found = await leader()
+        live = Live(bool(found), list(map(origin, replicas)), _passes(password)[0], REFRESH_S)
         # One at a time and off the event loop, so that viewers cannot hold up the control of jobs.
         async with drawing:
-            content = leader().content(request.query.get("jobs", ""))
-            page = await asyncio.to_thread(render, content)
-        return web.Response(text=page, content_type="text/html", headers=_PAGE_HEADERS)
+            content = Content(title="cotune", subtitle="", duration=0)
+            if found:
+                content = found.content(request.query.get("jobs", ""))
+            page = await asyncio.to_thread(render, replace(content, live=live))
+        status = 200 if found else 503
+        return web.Response(
+            text=page, status=status, content_type="text/html", headers=_PAGE_HEADERS
+        )
 
     drawing = asyncio.Lock()
     app = web.Application(middlewares=[authenticate])

@@ -7,11 +7,10 @@ batches that its setting needs. Whichever is behind is taken to go on at its mea
 
 from collections.abc import Iterable
 from math import exp, isfinite
-from operator import mul
 from typing import NamedTuple
 
 from msgspec import Struct, field
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, astuple, replace
 
 from cotune.core.configuration import Position, Setting
 from cotune.core.measurements import Measurement
@@ -61,18 +60,23 @@ class Totals(Struct, omit_defaults=True):
         return sum(self.parts.values())
 
     @property
+    def unpriced_s(self) -> float:
+        return max(self.seconds - self.faults_s - self.setbacks_s - self.priced_s, 0.0)
+
+    @property
     def harm(self) -> float | None:
         """The share of batches more than exact steps would have needed, where that was measured."""
         needed = self.measured_batches - self.measured_extra_batches
         return self.measured_extra_batches / needed if needed > 0 else None
 
 
-def weighted_sum(each: Iterable[tuple[Totals, float]]) -> Totals:
-    """A fleet's totals are its jobs', each times its workers."""
-    pairs = list(each)
-    weights = [weight for _, weight in pairs]
-    columns = zip(*(astuple(totals) for totals, _ in pairs), strict=True)
-    return Totals(*(sum(map(mul, column, weights)) for column in columns))
+def fleet_totals(jobs: Iterable[tuple[Totals, int]]) -> Totals:
+    """From each job's totals and workers. Times and batches count once for each worker."""
+    sums = dict.fromkeys(Totals.__struct_fields__, 0.0)
+    for totals, workers in jobs:
+        for name, value in asdict(totals).items():
+            sums[name] += value if name.endswith("_bytes") else value * workers
+    return Totals(**sums)
 
 
 class Race(Struct, array_like=True):
@@ -132,6 +136,11 @@ class Account(Struct, omit_defaults=True):
     # Of the restart that is under way: tuning caused it; it follows the job's end.
     is_setback: bool = False
     is_rest: bool = False
+
+    @property
+    def advised(self) -> Setting | None:
+        """For a job that is not tuned: the setting that it would last have been given."""
+        return self.quote.tuned.setting if self.quote and self.quote.is_forecast else None
 
     def add(self, step: Measurement, ended_at: float) -> None:
         """A step may be given twice, as after a failover, and counts once."""
@@ -221,7 +230,7 @@ class Account(Struct, omit_defaults=True):
             lost_s += began_at - self.ended_at
             self._hold(self.ended_at, began_at)
         self.totals = replace(
-            weighted_sum([(old, kept)]),
+            Totals(*(kept * each for each in astuple(old))),
             sent_bytes=old.sent_bytes,
             faults_s=old.faults_s + lost_s * (not self.is_setback),
             setbacks_s=old.setbacks_s + lost_s * self.is_setback,

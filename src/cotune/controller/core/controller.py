@@ -30,7 +30,7 @@ from cotune.controller.core.work import (
     Work,
 )
 from cotune.controller.core.writer import Writer
-from cotune.core.accounts import Totals, weighted_sum
+from cotune.core.accounts import Totals, fleet_totals
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
@@ -73,10 +73,10 @@ class Controller:
         return self._retention.archive.keys()
 
     def totals(self) -> Totals:
-        """Of every job that the ledger holds, each times its workers."""
+        """Of every job that the ledger holds."""
         specs = ((job, job.latest.spec) for job in self.jobs.values())
         present = [(job.books.account.totals, spec.workers) for job, spec in specs if spec]
-        return weighted_sum([*present, *self._retention.accounts()])
+        return fleet_totals([*present, *self._retention.accounts()])
 
     def find(self, now: float, name: str) -> Job | None:
         """The job, which is brought back from the archive if it is there."""

@@ -79,7 +79,7 @@ class FleetStatus(Struct, frozen=True, kw_only=True):
     links: tuple[LinkStatus, ...]
     # Jobs that ended long ago. Each still has its last checkpoint.
     archived: tuple[str, ...]
-    # Of all jobs, archived ones too, each times its workers.
+    # Of all jobs, archived ones too. Times count once for each worker.
     totals: Totals
 
 
@@ -131,7 +131,7 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
 
 def job_status(job: Job, now: float) -> JobStatus:
     spec = job.saved.spec or (job.request.spec if job.request else None)
-    recent, quote = job.trace.last_steps(_LOSS_STEPS), job.books.account.quote
+    recent = job.trace.last_steps(_LOSS_STEPS)
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
     return JobStatus(
         name=job.name,
@@ -152,7 +152,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         checkpoints=tuple(manifest.step for manifest in job.saved.checkpoints),
         silent_s=now - job.progress.heard_at,
         own=spec.default if spec else None,
-        advised=quote.tuned.setting if quote and quote.is_forecast else None,
+        advised=job.books.account.advised,
         totals=replace(job.books.account.totals),
     )
 

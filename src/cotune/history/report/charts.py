@@ -18,7 +18,7 @@ TICK_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 216
 # A loss curve's first plunge would flatten the rest, so the top of its chart cuts off this share.
 LOSSES_CUT_OFF = 0.03
 # The hue of the lightest shade and of the darkest, in degrees.
-BITS_HUES, BATCH_HUES = (175, 275), (100, 30)
+BITS_HUES, BATCH_HUES, LOCAL_HUES = (175, 275), (100, 30), (350, 310)
 
 
 class Stay(NamedTuple):
@@ -43,6 +43,8 @@ class Charts:
         # Darker always means fewer bytes.
         self.bits_colours = _ramp(BITS_HUES, sorted({each.bits for each in settings}, reverse=True))
         self.batch_colours = _ramp(BATCH_HUES, sorted({each.accumulation for each in settings}))
+        local_steps = sorted({each.local_steps for each in settings})
+        self.local_colours = _ramp(LOCAL_HUES, local_steps) if max([1, *local_steps]) > 1 else {}
 
     def x(self, at: float) -> float:
         return round(min(max(at / self._duration, 0.0), 1.0) * WIDTH, 1)

@@ -18,3 +18,21 @@ def rate(bytes_a_second: float) -> str:
     units = ((1e12, "Tb/s"), (1e9, "Gb/s"), (1e6, "Mb/s"))
     size, unit = next(((size, unit) for size, unit in units if bits >= size), (1e3, "kb/s"))
     return f"{bits / size:.3g} {unit}"
+
+
+def duration(seconds: float) -> str:
+    for unit, name in ((3600, "h"), (60, "min")):
+        if abs(seconds) >= 2 * unit:
+            return f"{seconds / unit:,.1f} {name}"
+    return f"{seconds:.3g} s"
+
+
+def worker_time(seconds: float) -> str:
+    hours = seconds / 3600
+    return f"{hours:,.0f} worker-h" if abs(hours) >= 100 else f"{hours:.3g} worker-h"
+
+
+def size(number: float) -> str:
+    units = ((1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB"))
+    scale, unit = next((each for each in units if abs(number) >= each[0]), (1e3, "kB"))
+    return f"{round(number / scale, 1):g} {unit}"

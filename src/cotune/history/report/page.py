@@ -2,16 +2,19 @@
 
 import base64
 import hashlib
+from collections import defaultdict
+from collections.abc import Sequence
 from importlib.resources import files
 
 import jinja2
+import msgspec
 
-from cotune.history.report import formats
+from cotune.history.report import formats, savings
 from cotune.history.report.charts import HEIGHT, WIDTH, Charts
-from cotune.history.report.content import Content
+from cotune.history.report.content import Content, DecisionContent
 
-# The newest are kept; the history or the ledger has the rest.
-MAX_DECISIONS = 5000
+# Jobs share these equally; the history or the ledger has the rest.
+MAX_DECISIONS, LEAST_FOR_A_JOB = 5000, 5
 
 _environment = jinja2.Environment(
     loader=jinja2.PackageLoader(__package__, "."),
@@ -30,10 +33,29 @@ def render(content: Content) -> str:
     return _environment.get_template("page.html").render(
         content=content,
         charts=Charts(content),
-        decisions=content.decisions[-MAX_DECISIONS:],
+        decisions=_shown(content.decisions),
+        formats=formats,
+        savings=savings,
+        live=content.live and msgspec.json.encode(content.live).decode(),
         width=WIDTH,
         height=HEIGHT,
         style=style,
         script=script,
         script_hash=base64.b64encode(hashlib.sha256(script.encode()).digest()).decode(),
     )
+
+
+def _shown(decisions: Sequence[DecisionContent]) -> Sequence[DecisionContent]:
+    """Of each job: its first, then its newest changes of setting, then those of its grant."""
+    if len(decisions) <= MAX_DECISIONS:
+        return decisions
+    by_job: dict[str, list[int]] = defaultdict(list)
+    for index, (_, configuration) in enumerate(decisions):
+        by_job[configuration.job].append(index)
+    share, kept = max(MAX_DECISIONS // len(by_job), LEAST_FOR_A_JOB), []
+    for indices in by_job.values():
+        settings = [decisions[index].configuration.setting for index in indices]
+        changes = zip(settings, settings[1:], indices[1:], strict=False)
+        ranked = sorted(((old != new, index) for old, new, index in changes), reverse=True)
+        kept += [indices[0], *(index for _, index in ranked[: share - 1])]
+    return [decisions[index] for index in sorted(kept)]

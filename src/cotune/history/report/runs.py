@@ -1,10 +1,16 @@
 """A report's content, from a run's history."""
 
-from collections import defaultdict, deque
+import copy
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from math import inf
 from operator import attrgetter
 
-from cotune.history.events import Event
+from cotune.core.accounts import fleet_totals
+from cotune.core.errors import InputError
+from cotune.core.jobs import FleetSpec
+from cotune.history.events import FORMAT, Event, RunEnded, RunStarted, StepMeasured
 from cotune.history.report.content import (
     Content,
     DecisionContent,
@@ -17,14 +23,18 @@ from cotune.history.report.content import (
 )
 from cotune.history.report.formats import clock, count
 from cotune.history.results import Results, results
+from cotune.history.results.holds import measured_account, outages
 from cotune.history.results.timeline import JobTimeline, LinkTimeline, Timeline
 
 
 def content_of(events: Sequence[Event]) -> Content:
+    is_run = any(isinstance(event, RunStarted) for event in events)
+    if not is_run:
+        events = [_beginning(events), *events]
     run, outcome = Timeline.of(events), results(events)
     origin = run.started.at
     workers = sum(job.workers for job in run.jobs.values())
-    facts = [outcome.kind.capitalize(), f"policy {outcome.policy}"]
+    facts = [outcome.kind.capitalize()] + [f"policy {outcome.policy}"] * is_run
     facts += [count(len(run.jobs), "job"), count(workers, "worker"), clock(run.ended - origin)]
     if outcome.scale != 1:
         facts.append(f"bytes and rates divided by {outcome.scale:g}")
@@ -33,33 +43,71 @@ def content_of(events: Sequence[Event]) -> Content:
         for job in run.jobs.values()
         for at, configuration in job.versions
     )
+    jobs = [_job(job, origin, is_run) for job in run.jobs.values()]
     return Content(
         title=outcome.scenario,
         subtitle=" · ".join(facts),
         duration=run.ended - origin,
-        figures=list(_figures(outcome)),
+        figures=list(_figures(outcome, is_run, bool(run.links))),
         links=_links(run),
-        jobs=[_job(job, origin) for job in run.jobs.values()],
+        jobs=jobs,
         decisions=sorted(decisions, key=attrgetter("at")),
-        faults=_faults(run),
+        faults=[
+            FaultContent(at - origin, until and until - origin, text, held)
+            for text, at, until, held in outages(run)
+        ],
         violations=[str(violation) for violation in outcome.violations],
         notes=outcome.notes,
+        totals=fleet_totals((job.totals, job.workers) for job in jobs),
+        gaps=list(_gaps(run, events, is_run)),
     )
 
 
-def _figures(outcome: Results) -> Iterator[Figure]:
-    if outcome.geomean_s is None:
-        unfinished = count(sum(not job.reached for job in outcome.jobs), "job")
-        yield Figure("Time to loss", "Failed", f"{unfinished} unfinished", bad=True)
-    else:
-        yield Figure("Time to loss", f"{outcome.geomean_s:,.0f} s", "geometric mean over jobs")
-    if (worst := outcome.worst_job) and worst.time_to_loss_s:
-        yield Figure("Slowest job", f"{worst.time_to_loss_s:,.0f} s", worst.name)
-    yield Figure("Worker-hours", f"{outcome.worker_hours:,.1f}")
-    worst_window = f"{outcome.tenants_kept_worst_10s:.1%} in the worst 10 s"
-    yield Figure("Other tenants kept", f"{outcome.tenants_kept:.1%}", worst_window)
-    reversals = f"{outcome.herding.reversals_per_job_minute:.2f} reversals a job-minute"
-    yield Figure("Largest move", f"{outcome.herding.largest_move:.0%}", reversals)
+def _beginning(events: Sequence[Event]) -> RunStarted:
+    """For a history that jobs wrote on a cluster of their own, where no harness runs."""
+    if not events:
+        raise InputError("this history holds no events")
+    steps = (each.at - each.measurement.step_s for each in events if isinstance(each, StepMeasured))
+    return RunStarted(min([events[0].at, *steps]), FORMAT, "live", "History", FleetSpec(()), ())
+
+
+def _gaps(run: Timeline, events: Sequence[Event], is_run: bool) -> Iterator[str]:
+    if not is_run:
+        yield "Nothing says how the run began, so links, faults and time to loss are not known."
+    elif not any(isinstance(event, RunEnded) for event in reversed(events)):
+        yield "Nothing says that the run ended: it is still going, or was cut short."
+    if run.jobs and not run.entries:
+        yield "It holds nothing from the ledger, so decisions and how jobs ended are not known."
+    if names := [job.name for job in run.jobs.values() if _lacks_steps(job)]:
+        more = f" and {len(names) - 5} more" if len(names) > 5 else ""
+        yield f"Steps of {', '.join(names[:5])}{more} are missing; is a worker's file?"
+
+
+def _lacks_steps(job: JobTimeline) -> bool:
+    steps = [event.measurement for event in job.steps]
+    if not steps:
+        return job.reached or len(job.versions) > 1
+    # A lead that is lost may not have written its last step.
+    skips = (b.step - a.step > 1 + (b.generation > a.generation) for a, b in pairwise(steps))
+    counted = job.account.position if job.account else (0, 0)
+    return any(skips) or counted > (steps[-1].generation, steps[-1].step)
+
+
+def _figures(outcome: Results, is_run: bool, has_links: bool) -> Iterator[Figure]:
+    if is_run:
+        if outcome.geomean_s is None:
+            short = count(sum(not job.reached for job in outcome.jobs), "job")
+            yield Figure("Time to loss", "None", f"{short} unfinished", bad=True)
+        else:
+            yield Figure("Time to loss", f"{outcome.geomean_s:,.0f} s", "geometric mean over jobs")
+        if (worst := outcome.worst_job) and worst.time_to_loss_s:
+            yield Figure("Slowest job", f"{worst.time_to_loss_s:,.0f} s", worst.name)
+        yield Figure("Worker-hours", f"{outcome.worker_hours:,.1f}")
+    if has_links:
+        worst_window = f"{outcome.tenants_kept_worst_10s:.1%} in the worst 10 s"
+        yield Figure("Other tenants kept", f"{outcome.tenants_kept:.1%}", worst_window)
+        reversals = f"{outcome.herding.reversals_per_job_minute:.2f} reversals a job-minute"
+        yield Figure("Largest move", f"{outcome.herding.largest_move:.0%}", reversals)
     checked = f"{count(len(outcome.promises_checked), 'promise')} checked"
     yield Figure("Violations", str(len(outcome.violations)), checked, bad=bool(outcome.violations))
 
@@ -80,29 +128,30 @@ def _links(run: Timeline) -> list[LinkContent]:
     ]
 
 
-def _job(job: JobTimeline, origin: float) -> JobContent:
+def _job(job: JobTimeline, origin: float, is_run: bool) -> JobContent:
     steps = ((event.at - origin, event.measurement) for event in job.steps)
+    account, last = job.account, job.steps[-1].measurement if job.steps else None
+    if account is None:
+        account = measured_account(job)[0]
+    elif last and account.position < (last.generation, last.step):
+        account = copy.deepcopy(account)
+        for event in job.steps:
+            account.add(event.measurement, event.at)
+    unknown = "unfinished" if is_run else "end unknown"
+    state = job.ending.outcome if job.ending else "finished" if job.left_at < inf else unknown
+    ended = job.steps[-1].at if job.steps and not is_run else min(job.ended, job.left_at)
+    quote = account.quote
     return JobContent(
         name=job.name,
         workers=job.workers,
         began=job.submitted - origin,
-        ended=job.ended - origin,
-        state="reached" if job.reached else "unfinished",
+        ended=ended - origin,
+        state="reached" if job.reached and state == unknown else state,
+        failure=job.ending.why if job.ending else None,
+        totals=account.totals,
+        own=quote.own.setting if quote else None,
+        advised=account.advised,
         target_loss=job.target_loss,
         restarts=max(job.generations - 1, 0),
         steps=[StepPoint(at, step.step_s, step.setting, step.signals.loss) for at, step in steps],
     )
-
-
-def _faults(run: Timeline) -> list[FaultContent]:
-    faults: list[FaultContent] = []
-    unhealed: dict[str, deque[int]] = defaultdict(deque)
-    for event in run.faults:
-        at, text = event.at - run.started.at, f"{event.do} {event.target}"
-        if not event.healed:
-            unhealed[text].append(len(faults))
-            faults.append(FaultContent(at, None, text))
-        elif unhealed[text]:
-            index = unhealed[text].popleft()
-            faults[index] = faults[index]._replace(until=at)
-    return faults

@@ -10,7 +10,9 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.entries import Ending
 from cotune.core.errors import InputError
 from cotune.core.jobs import LinkSpec
 from cotune.history import events as ev
@@ -30,6 +32,10 @@ class JobTimeline:
     # When it reached its target, or else when the run ended.
     ended: float = math.inf
     reached: bool = False
+    # As the ledger, and the leader's account, last had them.
+    ending: Ending | None = None
+    left_at: float = math.inf
+    account: Account | None = None
     workers: int = 0
     pods: tuple[int, ...] = ()
     target_loss: float | None = None
@@ -114,6 +120,8 @@ class Timeline:
             if pod in specs
         ]
         for job in run.jobs.values():
+            if job.steps and job.submitted == math.inf:
+                job.submitted = job.steps[0].at - job.steps[0].measurement.step_s
             job.submitted, job.ended = min(job.submitted, run.ended), min(job.ended, run.ended)
         return run
 
@@ -147,6 +155,12 @@ class Timeline:
                 job.reached, job.ended = True, min(job.ended, event.at)
             case ev.SettingFailed():
                 self._job(event.job).failed.setdefault(event.setting, event.at)
+            case ev.JobAccounted():
+                self._job(event.job).account = event.account
+            case ev.GenerationEntered():
+                job = self._job(event.job)
+                job.workers = max(job.workers, event.rank + 1)
+                job.generations = max(job.generations, event.generation)
             case ev.Fault():
                 self.faults.append(event)
             case ev.LeaderElected():
@@ -159,6 +173,8 @@ class Timeline:
         configuration = event.entry.configuration
         job = self._job(configuration.job)
         job.generations = max(job.generations, configuration.generation)
+        job.ending = event.entry.ending
+        job.left_at = event.at if event.entry.kind == "finish" else math.inf
         if not job.versions or configuration.version > job.versions[-1].configuration.version:
             job.versions.append(Version(event.at, configuration))
 
@@ -169,6 +185,8 @@ _KINDS_USED = (
     ev.StepMeasured,
     ev.SettingFailed,
     ev.EntrySaved,
+    ev.JobAccounted,
+    ev.GenerationEntered,
     ev.LinkCounted,
     ev.Fault,
     ev.LeaderElected,

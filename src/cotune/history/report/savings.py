@@ -1,0 +1,69 @@
+"""An account in words, for the terminal and the page alike. The lower estimate comes first."""
+
+from collections.abc import Callable, Iterator
+
+from cotune.core.accounts import Totals
+from cotune.core.configuration import Setting
+from cotune.history.report.formats import duration, size, worker_time
+
+ASSUMPTIONS = (
+    "Savings are predicted, and count the extra batches that a setting needs. They assume that "
+    "the other jobs stay as they were, and that the links go on as they did on average. The lower "
+    "figure takes the most harm that the evidence allows and, for a tuned job, lets the owner's "
+    "setting have the fleet's part of the links to itself."
+)
+
+
+def time_by_part(totals: Totals) -> str:
+    whole = totals.seconds
+    parts = [(name, seconds) for name, seconds in totals.parts.items() if seconds > whole / 200]
+    return ", ".join(f"{name} {seconds / whole:.0%}" for name, seconds in parts)
+
+
+def saved(totals: Totals, span: Callable[[float], str] = duration) -> str:
+    """Brief; empty if nothing was tuned."""
+    return _range(totals.least_saved_s, totals.saved_s, span)
+
+
+def forecast(totals: Totals, span: Callable[[float], str] = duration) -> str:
+    return _range(totals.least_forecast_s, totals.forecast_s, span)
+
+
+def harm(totals: Totals) -> str:
+    if totals.harm is None:
+        return "not measured"
+    return f"{totals.harm:+.1%} batches, in {totals.measured_batches / totals.batches:.0%} of them"
+
+
+def job_lines(totals: Totals, own: Setting | None, advised: Setting | None) -> Iterator[str]:
+    return _lines(totals, duration, f"its own {own}", str(advised or "tuning"))
+
+
+def fleet_lines(totals: Totals) -> Iterator[str]:
+    return _lines(totals, worker_time, "the owners' settings", "tuning")
+
+
+def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str) -> Iterator[str]:
+    if not totals.seconds:
+        return
+    sent = totals.sent_bytes
+    yield f"Spent {span(totals.seconds)}: {time_by_part(totals)}. Sent {size(sent)} over the spine."
+    if time := saved(totals, span):
+        extra = totals.extra_batches / (totals.batches - totals.extra_batches or 1)
+        less = size(totals.saved_bytes)
+        yield f"Saved against {own}: {time}, and {less}, with {extra:+.0%} batches."
+        yield f"Harm as the workers measured it: {harm(totals)}."
+    if time := forecast(totals, span):
+        less = size(totals.forecast_bytes)
+        yield f"Forecast against {own}: {advised} would have saved {time}, and {less}."
+    if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
+        yield f"The policy made no prediction for {unpriced:.0%} of the time, so claims none of it."
+    elif not (saved(totals) or forecast(totals)):
+        yield f"Nothing was known to beat {own}."
+
+
+def _range(least: float, most: float, span: Callable[[float], str]) -> str:
+    if max(abs(least), abs(most)) < 0.05:
+        return ""
+    low, high = span(least), span(most)
+    return low if low == high else f"{low} to {high}"
