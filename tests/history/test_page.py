@@ -1,22 +1,27 @@
 import json
-import os
 import re
-import shutil
-import subprocess
 from html.parser import HTMLParser
 from urllib.parse import urlencode
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from cotune.cli.main import app
+from cotune.core.configuration import Setting
+from cotune.history import events as ev
+from cotune.history.files import read_history
+from cotune.history.report import page as pages
 from cotune.history.report.content import Content
 from cotune.history.report.page import render
+from cotune.history.report.runs import content_of
 from cotune.lab.simulator.comparison import run_policy
+from cotune.lab.simulator.simulation import simulate
+from tests.controller.rig import synchronous
+from tests.history.browser import PHONE, needs_browser, shown_jobs, tab
 from tests.lab.scenario.samples import JOB, background, fault, sample
 
 MARKUP = "<img src=x onerror=\"document.title='ran'\"></script>&amp;{{7*7}}"
-BROWSER = next(filter(None, map(shutil.which, ("chromium", "google-chrome"))), None)
 
 
 class Page(HTMLParser):
@@ -69,16 +74,68 @@ def test_an_empty_cluster_has_a_page_too():
     assert "There are no jobs." in render(Content(title="idle", subtitle="", duration=0))
 
 
-@pytest.mark.skipif(BROWSER is None, reason="needs Chromium on PATH")
-def test_in_a_real_browser_the_filter_works_and_a_name_runs_nothing(report, tmp_path):
-    flags = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]
-    flags += ["--disable-background-networking", "--disable-component-update"]
-    flags += ["--enable-logging=stderr", f"--user-data-dir={tmp_path}", "--dump-dom"]
-    flags += ["--no-sandbox"] if os.geteuid() == 0 else []
-    url = f"{report.as_uri()}#{urlencode({'job': MARKUP})}"
-    run = subprocess.run([BROWSER, *flags, url], capture_output=True, text=True, check=True)
-    page = Page(run.stdout)
-    assert (page.jobs(hidden=False), page.jobs(hidden=True)) == ({MARKUP}, {"a"})
-    assert f"{MARKUP} · cotune" in page.texts
-    assert "img" not in {tag for tag, _ in page.elements}
-    assert ":CONSOLE" not in run.stderr
+def test_jobs_end_as_the_ledger_says_and_the_spine_has_a_mean(report):
+    content = content_of(read_history(report.parent))
+    assert {job.name: job.state for job in content.jobs} == {"a": "failed", MARKUP: "reached"}
+    assert content.links[0].mean.tenants == pytest.approx(0.7, abs=0.01) and not content.gaps
+    assert "% full on average" in report.read_text()
+
+
+def test_a_fault_names_the_job_that_it_held_up(tmp_path):
+    faults = fault(20, "pause", "worker:a:1", 15) + fault(25, "kill", "controller:leader", 5)
+    faults += fault(50, "kill", "worker:b:0", 10)
+    content = content_of(simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned"))
+    paused, leader, killed = (each.held for each in content.faults)
+    assert paused == {"a": pytest.approx(15, abs=3)} and leader == {}
+    assert list(killed) == ["b"] and killed["b"] >= 10
+
+
+WORKERS = (ev.GenerationEntered, ev.RoundApplied, ev.StepMeasured, ev.GrantHeard, ev.RecipeDeclared)
+
+
+@pytest.mark.parametrize(
+    ("keeps", "said"),
+    [
+        (lambda event: isinstance(event, WORKERS), "how the run began"),
+        (lambda event: event.at < 30, "cut short"),
+        (lambda event: not isinstance(event, ev.EntrySaved), "nothing from the ledger"),
+        (lambda event: not (isinstance(event, WORKERS) and 40 < event.at < 60), "are missing"),
+        (lambda event: not isinstance(event, WORKERS), "are missing"),
+    ],
+)
+def test_a_history_with_parts_missing_opens_and_says_so(report, keeps, said):
+    content = content_of(list(filter(keeps, read_history(report.parent))))
+    text = " ".join(Page(render(content)).texts)
+    assert "This history is incomplete" in text and said in text
+    assert {job.name for job in content.jobs} == {"a", MARKUP} and content.totals.compute_s > 0
+
+
+def test_every_job_keeps_some_decisions_and_local_steps_are_shown(report, monkeypatch):
+    monkeypatch.setattr(pages, "MAX_DECISIONS", 20)
+    content = content_of(read_history(report.parent))
+    first = content.decisions[0]
+    local = replace(first.configuration, job="late", setting=Setting(8, 1, 77))
+    decisions = [first, *[first._replace(configuration=local)] * 100]
+    steps = [step._replace(setting=local.setting) for step in content.jobs[0].steps]
+    jobs = [replace(content.jobs[0], steps=steps)]
+    page = Page(render(replace(content, decisions=decisions, jobs=jobs, totals=None)))
+    rows = [each["data-job"] for tag, each in page.elements if tag == "tr" and each]
+    assert rows == [first.configuration.job, *["late"] * 10]
+    assert page.texts.count("77") == 11
+
+
+@needs_browser
+@synchronous
+async def test_on_a_phone_names_are_whole_and_run_nothing_and_back_stays_on_the_page(report):
+    async with tab(viewport=PHONE) as page:
+        await page.goto(f"{report.as_uri()}#{urlencode({'job': MARKUP})}")
+        assert await shown_jobs(page) == {MARKUP}
+        assert await page.title() == f"{MARKUP} · cotune" and not await page.locator("img").count()
+        await page.click("#all-jobs")
+        assert await shown_jobs(page) == {"a", MARKUP}
+        cut = "all => all.filter(each => each.scrollWidth > each.clientWidth).length"
+        assert await page.locator("html, .name").evaluate_all(cut) == 0
+        await page.click("#timeline [data-job=a] button")
+        assert await shown_jobs(page) == {"a"}
+        await page.go_back()
+        assert await shown_jobs(page) == {"a", MARKUP} and page.url.startswith(report.as_uri())

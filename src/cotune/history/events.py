@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from cotune.core.accounts import Account
 from cotune.core.configuration import Setting, Stamp, Warrant
-from cotune.core.entries import Entry
+from cotune.core.entries import Ending, Entry
 from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.measurements import Measurement
 
@@ -201,6 +201,8 @@ class JobAccounted(Event, frozen=True):
 
     job: str
     account: Account
+    # A simulation stops with its last job, before the ledger has this.
+    ending: Ending | None = None
 
 
 AnyEvent = (

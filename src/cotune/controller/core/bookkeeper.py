@@ -13,16 +13,21 @@ from cotune.tuning.policy import Assessment, Policy
 _QUOTE_LASTS_S = 2.0
 
 
-def ends_of(now: float, measurements: Sequence[Measurement]) -> list[float]:
-    """Leads report only durations, so the steps of a report are laid back from its arrival."""
-    later_s = accumulate((each.step_s for each in reversed(measurements)), initial=0.0)
-    return [now - seconds for seconds in later_s][-2::-1]
-
-
 class Bookkeeper:
     def __init__(self, account: Account) -> None:
         self.account = account
         self._quoted: tuple[float, Setting | None] = (-inf, None)
+
+    def ends(self, now: float, steps: Sequence[Measurement], is_running: bool) -> list[float]:
+        """Leads report only durations, so steps are laid back from their report's arrival.
+
+        A job that has stopped may have done so long ago, in an outage. Its steps follow the last.
+        """
+        account, seconds = self.account, [step.step_s for step in steps]
+        new = [step for step in steps if (step.generation, step.step) > account.position]
+        if not is_running and new and new[-1].generation == account.position[0]:
+            now = min(now, account.ended_at + sum(step.step_s for step in new))
+        return [now - later for later in accumulate(reversed(seconds), initial=0.0)][-2::-1]
 
     def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
         """A policy with no prediction, as just after a failover, leaves the last one standing."""

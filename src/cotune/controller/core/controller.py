@@ -95,7 +95,7 @@ class Controller:
         if report.follows is not None and report.follows > job.trace.position:
             job.lost_touch()
             return [Send(name, job.update(resend=True))]
-        self.tuner.observe(now, job, report.measurements)
+        self.tuner.observe(now, job, report)
         if report.more:
             job.lost_touch()
             return []

@@ -1,11 +1,10 @@
 """Holds the policy: tells it of jobs and their steps, and vets what it decides."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
 from cotune.controller.core.author import keeping, switches
-from cotune.controller.core.bookkeeper import ends_of
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links, lowered
 from cotune.controller.core.origins import origin_of
@@ -13,8 +12,7 @@ from cotune.controller.core.records import FleetRecord, Memory
 from cotune.controller.core.rules import within_limits
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec
-from cotune.core.measurements import Measurement
-from cotune.core.messages import GenerationRequest
+from cotune.core.messages import GenerationRequest, Report
 from cotune.tuning.grants import EqualGrants, is_stale
 from cotune.tuning.policy import Decision, JobView, Policy
 
@@ -64,10 +62,11 @@ class Tuner:
             self.policy.retire(now, job.name)
             self.has_lesson = True
 
-    def observe(self, now: float, job: Job, measurements: Sequence[Measurement]) -> None:
+    def observe(self, now: float, job: Job, report: Report) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
-        for measurement, ended_at in zip(measurements, ends_of(now, measurements), strict=True):
+        ends = job.books.ends(now, report.measurements, report.phase == "running")
+        for measurement, ended_at in zip(report.measurements, ends, strict=True):
             if job.admitted:
                 job.books.price(now, job.admitted, measurement.setting, self.policy)
             if job.take_in(measurement, ended_at) and job.admitted:

@@ -156,7 +156,8 @@ class Timeline:
             case ev.SettingFailed():
                 self._job(event.job).failed.setdefault(event.setting, event.at)
             case ev.JobAccounted():
-                self._job(event.job).account = event.account
+                job = self._job(event.job)
+                job.account, job.ending = event.account, job.ending or event.ending
             case ev.GenerationEntered():
                 job = self._job(event.job)
                 job.workers = max(job.workers, event.rank + 1)

@@ -81,7 +81,7 @@ class Simulation:
             world.record(ev.Note(world.clock.now, FLOODED))
         for name in self.jobs:
             if (leader := self.control.controller) and (job := leader.find(world.clock.now, name)):
-                world.record(ev.JobAccounted(world.clock.now, name, job.books.account))
+                world.record(ev.JobAccounted(world.clock.now, name, job.books.account, job.ending))
         world.record(ev.RunEnded(world.clock.now))
 
     def _submit(self, actor: JobActor) -> None:

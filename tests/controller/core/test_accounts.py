@@ -1,0 +1,165 @@
+"""A job's account: sums that can be worked out by hand, and what they outlast."""
+
+import pytest
+from msgspec.structs import replace
+
+from cotune.controller.core import retention
+from cotune.controller.core.status import fleet_status, job_status
+from cotune.controller.live import Recent
+from cotune.core.accounts import Account, Price, Quote
+from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.tuning.policy import Assessment
+from tests.controller.core.world import FAST, SAFE, Wishful, World
+
+# At FAST a round takes 1 s and needs 1.25 to 2 times the batches. At SAFE: 4 s, or 3 alone.
+OWN, TUNED = Price(SAFE, 4.0, 3.0, 400.0, 1.0, 1.0), Price(FAST, 1.0, 1.0, 100.0, 1.25, 2.0)
+
+
+def run(account, steps, price=TUNED, generation=1, gap=0.0, **changes):
+    at = account.ended_at + gap
+    for number in steps:
+        seconds, sent = price.round_s, (Transfer(0, int(price.sent_bytes), 0.1),)
+        stamp = ("job", generation, number, 1, price.setting)
+        parts = Parts(0.4, 0.1, 0.1, 0.1, seconds - 0.8, 0.1)
+        step = Measurement(*stamp, seconds, 0.5, 0.1, sent, Signals(1.0), parts=parts)
+        step = replace(step, **changes)
+        at += step.step_s
+        account.add(step, at)
+    return account.totals
+
+
+def tuned():
+    return Account(quote=Quote(OWN, TUNED, is_forecast=False))
+
+
+def test_a_saving_counts_the_extra_batches():
+    totals = run(tuned(), range(1, 101))
+    assert list(totals.parts.values()) == pytest.approx([40, 10, 10, 10, 20, 10, 0, 0])
+    assert totals.saved_s == pytest.approx(80 * 4 - 100)
+    assert totals.least_saved_s == pytest.approx(50 * 3 - 100)
+    assert (totals.saved_bytes, totals.extra_batches) == pytest.approx((80 * 400 - 10_000, 20))
+    assert totals.harm is None and totals.forecast_s == 0
+
+
+def test_a_forecast_mirrors_it_and_claims_no_saving():
+    totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(1, 81), OWN)
+    assert (totals.forecast_s, totals.least_forecast_s) == pytest.approx((220, 320 - 160))
+    assert (totals.forecast_bytes, totals.saved_s) == pytest.approx((22_000, 0))
+
+
+def test_a_busy_spell_is_not_taken_to_last_for_as_long_as_the_slower_twin_would():
+    account = tuned()
+    run(account, range(1, 51))
+    account.quote = Quote(OWN._replace(round_s=1e9), TUNED, is_forecast=False)
+    assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 80 * 4 - 100)
+
+
+def test_harm_is_what_workers_measured():
+    account = tuned()
+    run(account, range(1, 11))
+    assert run(account, range(11, 21), signals=Signals(1.0, slowdown=0.1)).harm == pytest.approx(
+        0.10517, 1e-4
+    )
+
+
+@pytest.mark.parametrize("is_setback", [False, True])
+def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
+    account = tuned()
+    run(account, range(1, 61))
+    account.is_setback = is_setback
+    totals = run(account, range(41, 101), generation=2, gap=7)
+    assert totals.seconds == pytest.approx(127) and account.holds == ((60, 67),)
+    assert totals.parts["setbacks" if is_setback else "faults"] == pytest.approx(27)
+    assert totals.saved_s == pytest.approx(220 - 27 * is_setback)
+
+
+def test_a_retried_round_is_a_fault():
+    account = tuned()
+    run(account, [1])
+    totals = run(account, [2], attempts=2, step_s=31.0)
+    assert (totals.faults_s, totals.seconds) == pytest.approx((30, 32))
+
+
+class Pricing(Wishful):
+    def assess(self, job, only=()):
+        return [
+            Assessment(
+                each.setting,
+                None,
+                round_s=each.round_s,
+                alone_s=each.alone_s,
+                sent_bytes=each.sent_bytes,
+                batches=(each.batches, each.worst_batches),
+            )
+            for each in (TUNED, OWN)
+        ]
+
+
+@pytest.fixture
+def world():
+    wishes = {}
+    world = World(make_policy=lambda: Pricing(wishes))
+    world.wishes = wishes
+    return world
+
+
+def status_of(world, name="job"):
+    return job_status(world.controller.find(world.now, name), world.now)
+
+
+def test_a_forecast_outlasts_failovers_the_job_and_its_archiving(world, monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 1)
+    job = world.submit(mode="observe")
+    for _ in range(8):
+        world.settle()
+        job.step(10, seconds=4.0)
+        world.settle()
+        world.tick()
+        world.settle()
+        world.elect()
+    world.settle()
+    job.finish()
+    world.settle()
+    world.start("later").finish()
+    world.settle()
+    world.elect()
+    fleet = fleet_status(world.controller, world.now)
+    assert fleet.archived == ("job",) and fleet.totals.forecast_s == pytest.approx(2 * 220)
+    status = status_of(world)
+    assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 220))
+    assert (status.own, status.advised) == (SAFE, FAST)
+
+
+def test_a_rest_after_a_jobs_end_is_no_fault(world):
+    job = world.start()
+    job.finish()
+    world.settle()
+    world.runners.remove(job)
+    world.now += 1000
+    world.start()
+    assert status_of(world).totals.faults_s <= 1
+
+
+def test_after_a_failover_the_page_keeps_a_jobs_times_and_its_outage(world):
+    job = world.start()
+    for _ in range(9):
+        job.step()
+        world.settle()
+    job.upload()
+    world.settle()
+    world.now += 50
+    job.request("lost-worker", after=1)
+    world.settle()
+    job.step()
+    world.settle()
+    job.step(9)  # It ends while no replica leads.
+    job.finish()
+    world.now += 500
+    for _ in range(2):
+        world.elect()
+        world.settle()
+    content = Recent(world.now).content(world.controller, world.now, "")
+    (drawn,), (fault,) = content.jobs, content.faults
+    assert [step.at for step in drawn.steps] == [*range(1, 11), *range(61, 71)]
+    assert (drawn.state, drawn.ended, content.duration) == ("finished", 70, 570)
+    assert (fault.at, fault.held) == (10, {"job": 50})
