@@ -1,23 +1,43 @@
-"""Checks what cotune says it saved, and what observe mode forecasts, against simulated runs.
+"""Checks what cotune says it saved, and what observe mode forecasts, against other runs.
 
     python benchmarks/savings.py scenarios/small.toml scenarios/dozen.toml [--jobs 3]
+    python benchmarks/savings.py scenarios/live/savings.toml --processes 1   # real training
 
 Each scenario is run tuned; then again for each of some jobs, with that job alone in observe mode,
 which is what a claim assumes; and once with every job in it. Times are from a job's first step.
 """
 
 import argparse
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from statistics import median
 from unittest import mock
 
+import tomlkit
 from msgspec.structs import replace
 
 from cotune.history.events import JobAccounted
+from cotune.history.files import read_history
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.simulation import Simulation
+
+
+def live_history(path, observed):
+    scenario = tomlkit.parse(path.read_text())
+    for job in scenario["jobs"]:
+        if job["name"] in observed:
+            job["options"] = {**job.get("options", {}), "mode": "observe"}
+    with tempfile.TemporaryDirectory() as scratch:
+        copy, out = Path(scratch, path.name), Path(scratch, "run")
+        copy.write_text(tomlkit.dumps(scenario))
+        command = [sys.executable, "-m", "cotune", "run", copy, "--out", out, "--json"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return read_history(out)
 
 
 def totals(path, observed):
@@ -31,8 +51,12 @@ def totals(path, observed):
         if isinstance(event, JobAccounted):
             found[event.job] = event.account.totals
 
-    with mock.patch.object(ReplayJob, "spec", observing):
-        Simulation(load(path), "joint", record).run()
+    if isinstance((scenario := load(path)).jobs[0], ReplayJob):
+        with mock.patch.object(ReplayJob, "spec", observing):
+            Simulation(scenario, "joint", record).run()
+    else:
+        for event in live_history(path, observed):
+            record(event)
     return found
 
 
@@ -41,29 +65,32 @@ def main():
     parser.add_argument("scenarios", nargs="+", type=Path)
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
-    options, claims, forecasts = parser.parse_args(), [], []
-    print("seconds: tuned, forecast | untuned, claimed, at least | with all jobs untuned")
+    options, errors = parser.parse_args(), defaultdict(list)
+    print("seconds: tuned, untuned, with all jobs untuned; then each prediction of their gap")
     with ProcessPoolExecutor(options.processes) as pool:
         for path in options.scenarios:
-            everyone = [job.name for job in load(path).jobs]
+            everyone = tuple(job.name for job in load(path).jobs)
             names = everyone[:: -(-len(everyone) // options.jobs)]
-            cases = [(), everyone, *([name] for name in names)]
-            tuned, untuned, *alone = pool.map(totals, [path] * len(cases), cases)
-            for name, run in zip(names, alone, strict=True):
-                ours, own = tuned[name], run[name]
-                claimed, least = ours.seconds + ours.saved_s, ours.seconds + ours.least_saved_s
-                forecast = own.seconds - own.forecast_s
-                claims.append(claimed / own.seconds - 1)
-                forecasts.append(forecast / ours.seconds - 1)
-                print(
-                    f"{path.stem:<12} {name:<10} {ours.seconds:7.0f} {forecast:7.0f}"
-                    f" {forecasts[-1]:+5.0%} | {own.seconds:7.0f} {claimed:7.0f}"
-                    f" {claims[-1]:+5.0%} {least:7.0f} | {untuned[name].seconds:7.0f}",
-                    flush=True,
-                )
-    for label, errors in (("forecast tuned time", forecasts), ("claimed untuned time", claims)):
-        spread = f"from {min(errors):+.0%} to {max(errors):+.0%}"
-        print(f"Error of the {label}: median size {median(map(abs, errors)):.0%}, {spread}")
+            cases = list(dict.fromkeys([(), everyone, *((name,) for name in names)]))
+            runs = dict(zip(cases, pool.map(totals, [path] * len(cases), cases), strict=True))
+            for name in names:
+                ours, own, all_own = (runs[case][name] for case in ((), (name,), everyone))
+                gap = own.seconds - ours.seconds
+                predictions = {
+                    "claim, low": ours.least_saved_s,
+                    "claim, high": ours.saved_s,
+                    "forecast, low": own.least_forecast_s,
+                    "forecast, high": own.forecast_s,
+                }
+                for label, seconds in predictions.items():
+                    errors[label].append(seconds / gap - 1)
+                errors["bytes"].append(ours.saved_bytes / (own.sent_bytes - ours.sent_bytes) - 1)
+                times = "".join(f"{each.seconds:7.0f}" for each in (ours, own, all_own))
+                guesses = "".join(f"{seconds:7.0f}" for seconds in predictions.values())
+                print(f"{path.stem:<12} {name:<10}{times}  saved {gap:5.0f}:{guesses}", flush=True)
+    for label, each in errors.items():
+        spread = f"from {min(each):+.0%} to {max(each):+.0%}"
+        print(f"Error of {label}: median {median(each):+.0%}, {spread}")
 
 
 if __name__ == "__main__":

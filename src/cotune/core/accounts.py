@@ -133,7 +133,8 @@ class Account(Struct, omit_defaults=True):
     step_s: float = 0.0
     # The latest times that it was held up.
     holds: tuple[Hold, ...] = ()
-    # Of the restart that is under way: tuning caused it; it follows the job's end.
+    # Of the last restart: when it was granted; that tuning caused it; that the job had ended.
+    opened_at: float = 0.0
     is_setback: bool = False
     is_rest: bool = False
 

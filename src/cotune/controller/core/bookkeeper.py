@@ -25,8 +25,9 @@ class Bookkeeper:
         """
         account, seconds = self.account, [step.step_s for step in steps]
         new = [step for step in steps if (step.generation, step.step) > account.position]
-        if not is_running and new and new[-1].generation == account.position[0]:
-            now = min(now, account.ended_at + sum(step.step_s for step in new))
+        if not is_running:
+            last = max(account.ended_at, account.opened_at)
+            now = min(now, last + sum(step.step_s for step in new)) if last else now
         return [now - later for later in accumulate(reversed(seconds), initial=0.0)][-2::-1]
 
     def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
@@ -42,11 +43,12 @@ class Bookkeeper:
         if spec.default in prices and tuned in prices:
             self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
 
-    def restarts(self, cause: StartCause, had_ended: bool) -> None:
+    def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
         quote = self.account.quote
         was_tuned = bool(quote and not quote.is_forecast and quote.tuned != quote.own)
         self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
         self.account.is_rest |= had_ended
+        self.account.opened_at = now
 
 
 def _price(each: Assessment) -> Price | None:

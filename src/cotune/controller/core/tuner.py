@@ -80,7 +80,7 @@ class Tuner:
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
-        job.books.restarts(cause, had_ended=not job.live)
+        job.books.restarts(now, cause, had_ended=not job.live)
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         if self.frozen and newest and cause != "diverged":
             return keeping(newest, _FROZEN)

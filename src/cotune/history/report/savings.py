@@ -52,7 +52,7 @@ def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str)
         extra = totals.extra_batches / (totals.batches - totals.extra_batches or 1)
         less = size(totals.saved_bytes)
         yield f"Saved against {own}: {time}, and {less}, with {extra:+.0%} batches."
-        yield f"Harm as the workers measured it: {harm(totals)}."
+        yield f"Harm, by the workers' own test: {harm(totals)}."
     if time := forecast(totals, span):
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and {less}."
@@ -66,4 +66,5 @@ def _range(least: float, most: float, span: Callable[[float], str]) -> str:
     if max(abs(least), abs(most)) < 0.05:
         return ""
     low, high = span(least), span(most)
-    return low if low == high else f"{low} to {high}"
+    unit = high.rpartition(" ")[2]
+    return low if low == high else f"{low.removesuffix(f' {unit}')} to {high}"

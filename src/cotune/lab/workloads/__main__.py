@@ -50,6 +50,7 @@ def main(
     max_accumulation: int | None = None,
     weight: float = 1.0,
     family: str | None = None,
+    mode: str = "full",
     checkpoint_every: Annotated[float, typer.Option(help="Seconds.")] = 600.0,
 ) -> None:
     try:
@@ -65,6 +66,7 @@ def main(
             max_accumulation=max_accumulation,
             weight=weight,
             family=family,
+            mode=mode,
             checkpoint_every=checkpoint_every,
         )
     except CotuneError as error:
