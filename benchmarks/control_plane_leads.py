@@ -112,7 +112,7 @@ class StandInJob:
             measurement = self.measure(configuration, step, cursor)
             await asyncio.sleep(measurement.step_s)
             now = time.monotonic()
-            (configuration, snapshot), work = lead.step(now, measurement, CHECKPOINT_EVERY_S)
+            (configuration, snapshot, _), work = lead.step(now, measurement, CHECKPOINT_EVERY_S)
             if snapshot:
                 work += lead.uploaded(now, self.manifest(configuration.generation, step))
             self.do(work + lead.tick(now))

@@ -129,7 +129,7 @@ class LiveJob:
         stamp = (self.name, ran.generation, step, ran.version, ran.setting)
         signals = Signals(2.0, None, ((ran.setting.bits, 0.25),), 0.001)
         measurement = Measurement(*stamp, 0.02, 0.01, 0.0, (), signals)
-        (self.configuration, _), work = self.lead.step(time.monotonic(), measurement)
+        (self.configuration, *_), work = self.lead.step(time.monotonic(), measurement)
         self.step += 1
         self.do(work)
 

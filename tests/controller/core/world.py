@@ -143,7 +143,7 @@ class Runner:
 
     def commit(self, measurement, every=None):
         """Return whether a snapshot is due."""
-        (self.configuration, snapshot), work = self.lead.step(self.world.now, measurement, every)
+        (self.configuration, snapshot, _), work = self.lead.step(self.world.now, measurement, every)
         self.step_number += 1
         self.do(work)
         return snapshot
