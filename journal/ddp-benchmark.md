@@ -1,4 +1,43 @@
-# A fair race against stock DDP
+# A fair race against outside methods
+
+## Why DDP alone was not enough
+
+0.1.0 was 2.2 times as fast as DDP at its best on `deep-lm`, `wide-lm` and `glyphs`. On the same link, stock post-local
+SGD took only 1.45 of our time, and Streaming DiLoCo 0.8. The judge also overshot the target by up to 45%. So
+`benchmarks/peers.py` replaced `ddp.py`; the sections from "The problem" on are about the older benchmark.
+
+| choice | options | why |
+| --- | --- | --- |
+| the judge | evaluate every 3%; keep copies of the weights | In a pause, bytes in flight cross for free, and an evaluation is as long as several steps. Copies need few pauses |
+| the spine | three jobs sharing one; one job on its even share | A shared one makes a model's time depend on its neighbours, so runs could not be split. The ratio is the same, but bursts cannot borrow; how much that costs DDP was not measured |
+| the load | 15 s a turn; 2 s | These races last 10 to 60 s, and the quickest would have met only the 70% |
+| the clock | from launch; from the first step | Starting takes as long as a short race |
+| the suite | the three older models; six of the corpus | The codecs were designed on the older ones, and they cost too much to sweep. The six were chosen by kind, before any race |
+
+`skip-gram`'s rule gave 7.9 Gb/s, which is past what the testbed emulates, so the spine is capped at 2 Gb/s.
+
+## Sweeping the three peers
+
+`python benchmarks/peers_sweep.py MODEL` ran for 9 to 17 minutes on 8 vCPUs for each model and peer, and kept 2,558
+trials. `lion-lm`'s DDP and post-local SGD got the fewest, about 20 to 35 for a race. Over 54 live runs of each peer, live
+time over the link model's was 1.13 for DDP, 1.10 for post-local SGD and 1.11 for DiLoCo. Four runs in five lay between
+0.88 and 1.54, on machines where the same step's compute varied by 2 times.
+
+- DiLoCo wins with a period of 16 to 32, a short flight, and an outer momentum far below the paper's 0.9. At a constant
+  rate it is mostly better to judge its shared weights than a replica's.
+- Post-local SGD often wins by exchanging once or twice, or not at all: a second worker adds little to these models.
+- A wrong guess was that one seed would do. `gru-waves`' annealed winner, at twice the owner's rate, ended at 0.057 on
+  two other seeds, against a goal of 0.037. A sweep now ends with a final on two more seeds, which has been run for
+  DiLoCo, for DDP in the mid-curve race, and for `skip-gram`'s DDP. The table in docs/peers.md is from before it.
+
+Mid-curve race, live training, seed 1, each beside DiLoCo on one machine
+(`peers.py --races mid-curve --contenders diloco joint joint@FOLDER`), in seconds:
+
+| model | a134c3f | 55aeccb | DiLoCo | 36ff134, at 4 bits | DiLoCo |
+| --- | --- | --- | --- | --- | --- |
+| `lion-lm` | 64 | 81 | 43 | 302 | 40 |
+| `lstm-words` | 107 | 173 | 15 | 149 | 20 |
+| `resnet` | 40 | 38 | 19 | 168 | 15 |
 
 ## The problem
 
@@ -6,7 +45,7 @@ A ratio over DDP can be made anything by the choice of link, and by how well the
 link's rule (12 micro-batches for a gradient on the empty spine, loads of 70 to 95%) was taken from
 Larkspur's figures and written down before any timed run.
 
-## The peer's sweep
+## DDP's sweep
 
 A guess that failed: since our own codec wanted a higher learning rate before it had the lookahead,
 we expected PowerSGD to want one too, and swept 1.5 and 2.25 times first. Both were worse for the
