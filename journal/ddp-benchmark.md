@@ -28,7 +28,7 @@ time over the link model's was 1.13 for DDP, 1.10 for post-local SGD and 1.11 fo
 - Post-local SGD often wins by exchanging once or twice, or not at all: a second worker adds little to these models.
 - A wrong guess was that one seed would do. `gru-waves`' annealed winner, at twice the owner's rate, ended at 0.057 on
   two other seeds, against a goal of 0.037. A sweep now ends with a final on two more seeds, which has been run for
-  DiLoCo, for DDP in the mid-curve race, and for `skip-gram`'s DDP. The table in docs/peers.md is from before it.
+  DiLoCo, for DDP in the mid-curve race, and for `skip-gram`'s peers. The table in docs/peers.md is from before it.
 
 Mid-curve race, live training, seed 1, each beside DiLoCo on one machine
 (`peers.py --races mid-curve --contenders diloco joint joint@FOLDER`), in seconds:
