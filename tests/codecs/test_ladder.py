@@ -120,3 +120,15 @@ def test_decoding_gives_the_same_bits_with_other_kernels_and_without_the_c_modul
         for script, variables in ((DECODE, {}), (no_compiler + DECODE, old_processor))
     }
     assert len(digests) == 1
+
+
+@pytest.mark.parametrize("bits", [0.25, 0.03125])
+def test_feedback_stays_bounded_where_a_few_rows_and_columns_are_loud(bits):
+    random = np.random.default_rng(0)
+    sizes = np.outer(1 / np.arange(1, 601), 1 / np.arange(1, 65)).astype(np.float32).ravel()
+    pods = Pods(bits, count=1, shapes=((600, 64),))
+    for step in range(300):
+        fresh = sizes * random.standard_normal((1, len(sizes)), np.float32)
+        owed = np.linalg.norm(fresh + pods.residual())
+        pods.round(fresh, step)
+        assert np.linalg.norm(pods.residual()) <= owed

@@ -27,6 +27,8 @@ SMALLEST_ENERGY = 1e-3
 FAINTEST_DIRECTION = 1e-12
 # Keeps least squares solvable when rounding has made two of a factor's rows alike.
 RIDGE = 1e-4
+# A product leaves more error than it removes if under half of it is in the matrix.
+LEAST_TRUE_SHARE = 0.6
 
 
 class Layout(NamedTuple):
@@ -83,7 +85,10 @@ class Factored(Codec):
         left, _ = _rounded(left, bits)
         # Least squares for the left factor as rounded, so that the right makes up for the rounding.
         solver = np.linalg.inv(left @ left.T + RIDGE * rows * np.eye(rank)).astype(np.float32)
-        right, weights = _rounded(solver @ left / row_scales @ matrix / column_scales, bits)
+        sent_left = left * row_scales
+        fitted, met = np.split(np.vstack([solver @ left / row_scales, sent_left]) @ matrix, 2)
+        right, weights = _rounded(fitted / column_scales, bits)
+        weights *= _safe_share(sent_left, right * column_scales * weights[:, None], met)
         return self._pack(weights, np.hstack([left, right]))
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
@@ -117,9 +122,10 @@ class Factored(Codec):
         energies = SCALE_DECAY * self._memory.energies + np.concatenate(latest)
         if not energies.any():
             return energies, self._memory.scales
+        # The root of a row's size. The size itself would let loud rows grow on their own errors.
         sides = np.split(energies, [self._layout.rows])
         shares = np.concatenate([side / side.mean() for side in sides])
-        return energies, np.sqrt(shares + SMALLEST_ENERGY).astype(np.float32)
+        return energies, np.sqrt(np.sqrt(shares + SMALLEST_ENERGY)).astype(np.float32)
 
     def _pack(self, weights: NDArray[np.floating], levels: NDArray[np.floating]) -> Bytes:
         bits = self._layout.factor_bits
@@ -153,6 +159,15 @@ def _orthonormal(factor: NDArray[np.floating]) -> Floats:
     kept = energies > max(FAINTEST_DIRECTION * energies[-1], SMALLEST_MEAN**2)
     turn = (axes * np.where(kept, energies**-0.5, 0)).T.astype(np.float32)
     return np.asarray(turn @ factor, np.float32)
+
+
+def _safe_share(left: Floats, right: Floats, left_times_matrix: Floats) -> float:
+    """How much of the product to send. It was fitted under scales, so without them it can be
+    further from the matrix than zero is, and error feedback would then grow without bound.
+    """
+    wide = right.astype(np.float64)
+    shared, energy = np.vdot(left_times_matrix, wide), np.vdot(left @ left.T, wide @ wide.T)
+    return max(0.0, float(shared / energy)) if shared < LEAST_TRUE_SHARE * energy else 1.0
 
 
 def _rounded(factor: NDArray[np.floating], bits: int) -> tuple[Floats, Floats]:
