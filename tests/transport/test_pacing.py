@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.transport.pacing import BUCKET_DEPTH_S, TokenBucket, YieldingWindow
+from cotune.transport.pacing import BUCKET_DEPTH_S, RoundBytes, TokenBucket, YieldingWindow
 
 CAPACITY, BUFFER_S, BASE_RTT, SEGMENT = 12.5e6, 0.01, 1e-4, 1448
 
@@ -76,11 +76,22 @@ def test_a_heavier_sender_gets_more():
 
 
 @pytest.mark.parametrize("least_rtt", [BASE_RTT, BUFFER_S], ids=["seen empty", "never seen empty"])
-def test_on_a_full_link_a_sender_keeps_to_its_floor(least_rtt):
+@pytest.mark.parametrize("lag", [None, -(10**9)], ids=["level", "far ahead"])
+def test_on_a_full_link_a_sender_keeps_to_its_floor(least_rtt, lag):
     window = YieldingWindow(BUFFER_S, SEGMENT, least_rtt)
     window.floor = 50_000
+    if lag:
+        window.trail(lag)
     (rate,), _ = share_a_queue([window], 1.1)
     assert rate == pytest.approx(window.floor, rel=0.1)
+
+
+def test_a_gateway_that_sends_more_than_it_gets_is_not_taken_to_be_ahead():
+    last = RoundBytes(1000)
+    last.delivered, last.received = 9000, 1000
+    halfway = last.again()
+    halfway.delivered, halfway.received = 4500, 500
+    assert (halfway.lag, halfway.share_left) == (0, 0.5)
 
 
 def test_bytes_that_the_kernel_sent_unasked_are_repaid_up_to_a_limit():

@@ -16,6 +16,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
+from cotune.transport.pacing import RoundBytes
 
 # Where other tenants are served first, our queue costs them nothing, and a packet of ours may
 # wait several buffers' time behind theirs even if it is the only one.
@@ -35,7 +36,7 @@ class TreeExchange:
         # Set by `join` on gateways; no other worker may send over the spine.
         self.pacer: Pacer | None = None
         self._spine: Spine | None = None
-        self._expected_bytes = 0
+        self._expected = RoundBytes(0)
 
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         rank, ticket, buffers = self._rank, self._ticket, self._buffers
@@ -73,11 +74,10 @@ class TreeExchange:
         if self._spine is None or bits != self._spine.bits:
             self._spine = self._spine_at(bits)
             self._arrivals.memory.clear()
-            self._expected_bytes = (
-                int(self._spine.payload_bytes * self.pacer.share) if self.pacer else 0
-            )
+            share = self.pacer.share if self.pacer else 0
+            self._expected = RoundBytes(int(self._spine.payload_bytes * share))
         if self.pacer:
-            self.pacer.begin(self._expected_bytes)
+            self.pacer.begin(self._expected)
         attempt = TreeAttempt(self._seat, stamp, self._spine, alike)
         self._arrivals.begin(attempt)
         return attempt
@@ -87,8 +87,7 @@ class TreeExchange:
             for stages in self._spine.stages.values():
                 stages.commit()
             if self.pacer:
-                # A gradient's zeros are not sent, so the last round is the best guess at the next.
-                self._expected_bytes = self.pacer.usage.progress.delivered
+                self._expected = self.pacer.usage.progress.again()
         self.abort()
 
     def scale_residuals(self, share: float) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from copy import copy
 from math import ceil, inf
 
 from cotune.core.configuration import Grant
@@ -24,8 +25,8 @@ def wire_bytes(size: int, segment: int = _ETHERNET_SEGMENT) -> int:
 class Usage:
     """What one attempt has sent, and for how long it had bytes on their way."""
 
-    def __init__(self, expected_bytes: int = 0) -> None:
-        self.progress = RoundBytes(expected_bytes)
+    def __init__(self, progress: RoundBytes) -> None:
+        self.progress = progress
         self.sent_bytes = 0
         self.busy = Span()
         self.capped = Span()
@@ -54,7 +55,7 @@ class Pacer:
         self.buffer_s = buffer_s
         self.bucket = TokenBucket(inf)
         self.floor, self.priority = 0.0, share
-        self.usage = Usage()
+        self.usage = Usage(RoundBytes(0))
         self._uploads = TokenBucket(inf)
 
     def obey(self, grant: Grant) -> None:
@@ -62,12 +63,12 @@ class Pacer:
         self.floor = grant.floor * self.share
         self.priority = grant.priority * self.share
 
-    def begin(self, expected_bytes: int) -> None:
+    def begin(self, expected: RoundBytes) -> None:
         """Start to count for a new attempt."""
         if self.usage.busy.seconds:
             # An upload cannot sense the queue, so it goes as fast as the last round could.
             self._uploads.rate = max(self.floor, self.usage.sent_bytes / self.usage.busy.seconds)
-        self.usage = Usage(expected_bytes)
+        self.usage = Usage(copy(expected))
 
     @property
     def burst_bytes(self) -> float:

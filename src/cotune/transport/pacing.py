@@ -37,20 +37,24 @@ def insistence(share_left: float) -> float:
 
 
 class RoundBytes:
-    """How far a gateway is through one round's bytes, of which it gets as many as it sends."""
+    """How far a gateway is through one round's bytes. It sends `ratio` times what it gets."""
 
-    def __init__(self, expected: int) -> None:
-        self._expected = max(1, expected)
+    def __init__(self, expected: int, ratio: float = 1.0) -> None:
+        self._expected, self._ratio = max(1, expected), ratio
         self.delivered = self.received = 0
+
+    def again(self) -> "RoundBytes":
+        """A gradient's zeros are not sent, so a finished round is the best guess at the next."""
+        return RoundBytes(self.delivered, max(1, self.delivered) / max(1, self.received))
 
     @property
     def share_left(self) -> float:
-        return 1 - min(self.delivered, self.received) / self._expected
+        return 1 - min(self.delivered, self.received * self._ratio) / self._expected
 
     @property
     def lag(self) -> int:
         """Bytes by which the outgoing direction trails the incoming one."""
-        return self.received - self.delivered
+        return round(self.received * self._ratio) - self.delivered
 
 
 # The queue that a sender aims for, as a share of the buffer, falls with the logarithm of its rate
@@ -141,7 +145,9 @@ class YieldingWindow:
         change = max(-_MOST_CHANGE, min(wanted, _MOST_CHANGE if held_back else 0.0))
         self._bytes *= exp(change * min(1.0, size / self._bytes))
         least_rate = max(self.floor, self._pair / _LONGEST_PAUSE_S)
-        self._bytes = max(min(self._bytes, _LARGEST_WINDOW), least_rate * rtt)
+        self._bytes = max(
+            min(self._bytes, _LARGEST_WINDOW), least_rate * rtt / min(self._balance, 1)
+        )
 
     def trail(self, lag: int) -> None:
         """Keep level with the opposite direction, which is `lag` bytes ahead.
