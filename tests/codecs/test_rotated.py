@@ -69,3 +69,13 @@ def test_errors_average_out_over_seeds(bits):
     error -= values * kept
     variance = RELATIVE_ERRORS[bits] - (1 - kept) ** 2
     assert error @ error / (values @ values) < 1.3 * variance / seeds
+
+
+@pytest.mark.parametrize("count", [0, 1, 1024, 70_001])
+def test_the_compiled_fold_gives_the_bits_of_its_definition(count):
+    native = pytest.importorskip("cotune.codecs._native")
+    values = np.random.default_rng(0).standard_normal(count, np.float32)
+    ours, expected = np.ones((2, 2, reference.FOLDED), np.float32)
+    native.fold(values, ours, 7)
+    reference.fold(values, expected, 7)
+    assert ours.tobytes() == expected.tobytes()

@@ -5,7 +5,9 @@ import pytest
 
 from cotune.collective.core import plan
 from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind
 from cotune.lab.costs import StandIn, round_cost
+from cotune.transport.mesh import Link
 from tests.collective.crew import crew
 
 SHAPES = ((300, 40), (40,), (64, 64), (7,), (20_000,), (90, 100), (3, 5, 7))
@@ -111,3 +113,78 @@ def test_a_stand_in_sums_exactly_and_sends_the_modelled_bytes(pod_of):
                 assert cost.spine_bytes <= sent <= 1.5 * cost.spine_bytes
 
     asyncio.run(run())
+
+
+def pod_bytes(monkeypatch):
+    """A list that gets the size of each frame that stays inside a pod."""
+    sizes, send = [], Link.send_frame
+
+    def counted(link, frame):
+        if frame.label.kind is not Kind.ENCODED:
+            sizes.append(len(frame.payload))
+        send(link, frame)
+
+    monkeypatch.setattr(Link, "send_frame", counted)
+    return sizes
+
+
+@pytest.mark.parametrize(
+    ("pod_of", "bits", "touched", "saving"),
+    [
+        ([0, 0, 0, 1, 1, 1], 0.125, 1, 14),
+        ([0, 0, 0, 1, 1, 1], 4.0, 1, 3.9),
+        ([0, 0, 0], 2.0, 1, 10),
+        ([0, 0, 0, 1, 1, 1], 32.0, 0.01, 25),
+    ],
+)
+def test_a_rung_and_untouched_rows_save_bytes_inside_a_pod(
+    monkeypatch, pod_of, bits, touched, saving
+):
+    async def run():
+        async with crew(pod_of, ((1000, 256),)) as members:
+            for rank, member in enumerate(members):
+                rows = np.random.default_rng(rank).random((1000, 1)) < touched
+                member.gradient[:] = ((member.gradient + 100).reshape(1000, -1) * rows).ravel()
+            sizes = pod_bytes(monkeypatch)
+            await members.round(1, bits)
+            assert bits < 32 or (members[-1].result == members.plain_sum()).all()
+            dense = 2 * (len(pod_of) - len(set(pod_of))) * members[0].gradient.nbytes
+            assert saving < dense / sum(sizes) < 1.5 * saving
+
+    asyncio.run(run())
+
+
+def test_workers_that_hold_the_same_gradient_send_none_of_it_up_their_pod():
+    async def run():
+        async with crew([0, 0, 0, 1, 1], SHAPES) as members:
+            for member, like in zip(members, (0, 0, 0, 3, 3), strict=True):
+                member.gradient = members[like].gradient.copy()
+            exact = members.plain_sum()
+            attempts = [each.exchange.begin(Stamp(1, 1, 0, 1), 32.0, True) for each in members]
+            for attempt in attempts:
+                attempt.ready(len(SHAPES))
+            await asyncio.gather(*(attempt.finished() for attempt in attempts))
+            assert all((member.result == exact).all() for member in members)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("bits", [32.0, 4.0, 0.25])
+def test_a_skipped_round_with_other_zeros_leaves_no_trace_on_any_worker(bits):
+    async def results(skips):
+        async with crew([0, 0, 1, 1], ((300, 300), (300, 300))) as members:
+            dense = [member.gradient + 100 for member in members]
+            for step, share in enumerate((0.05, 1, 0.1), 1):
+                live = np.random.default_rng(step).random(len(dense[0])) < share
+                for member, values in zip(members, dense, strict=True):
+                    member.gradient[:] = values * live
+                if step > 1:
+                    await members.round(step, bits)
+                elif skips:
+                    attempts = members.begin(Stamp(1, step, 0, 1), bits)
+                    await asyncio.gather(*(attempt.finished() for attempt in attempts))
+                    members.abort()
+            return {member.result.tobytes() for member in members}
+
+    skipped = asyncio.run(results(True))
+    assert len(skipped) == 1 and skipped == asyncio.run(results(False))

@@ -12,7 +12,7 @@
 #error "payloads are little-endian"
 #endif
 
-enum { LANES = 8, ROWS = 32, BLOCK = LANES * ROWS, SCALE_BYTES = 2 };
+enum { LANES = 8, ROWS = 32, BLOCK = LANES * ROWS, SCALE_BYTES = 2, FOLDED = 4 * BLOCK };
 
 typedef float Floats __attribute__((vector_size(4 * LANES)));
 typedef int32_t Ints __attribute__((vector_size(4 * LANES)));
@@ -196,6 +196,43 @@ FOR_EACH_PROCESSOR static void code(Work work, int bits) {
     else code_bfloat16(work);
 }
 
+FOR_EACH_PROCESSOR
+static void fold_blocks(const char *values, size_t count, char *out, uint32_t seed) {
+    Floats sums[2][FOLDED / LANES] = {0};
+    for (size_t block = 0; block * BLOCK < count; block++) {
+        const char *whole = values + block * BLOCK * sizeof(float);
+        size_t left = count - block * BLOCK, first = block * ROWS % (FOLDED / LANES);
+        char padded[BLOCK * sizeof(float)];
+        if (left < BLOCK)
+            whole = memcpy(memset(padded, 0, sizeof padded), whole, left * sizeof(float));
+        Words signs = random_signs(seed, block);
+        UNROLL for (int i = 0; i < ROWS; i++) {
+            Floats row;
+            memcpy(&row, whole + i * sizeof row, sizeof row);
+            sums[0][first + i] += row * row;
+            sums[1][first + i] += flip(row, signs, i);
+        }
+    }
+    memcpy(out, sums, sizeof sums);
+}
+
+static PyObject *fold(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer values, out;
+    uint32_t seed;
+    if (!PyArg_ParseTuple(args, "y*w*I", &values, &out, &seed)) return NULL;
+    int valid = out.len == 2 * FOLDED * sizeof(float);
+    if (valid) {
+        Py_BEGIN_ALLOW_THREADS
+        fold_blocks(values.buf, values.len / sizeof(float), out.buf, seed);
+        Py_END_ALLOW_THREADS
+    } else {
+        PyErr_Format(PyExc_ValueError, "%zd bytes are not two rows of sums", out.len);
+    }
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&out);
+    return valid ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *run(Py_buffer *values, Py_buffer *payload, int bits, Work work) {
     work.values = values->buf;
     work.count = values->len / sizeof(float);
@@ -236,6 +273,7 @@ static PyObject *decode(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef methods[] = {
     {"encode", encode, METH_VARARGS, "encode(values, payload, bits, seed)"},
     {"decode", decode, METH_VARARGS, "decode(payload, out, bits, seed, sign)"},
+    {"fold", fold, METH_VARARGS, "fold(values, out, seed)"},
     {NULL, NULL, 0, NULL},
 };
 

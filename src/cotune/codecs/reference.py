@@ -18,6 +18,7 @@ from cotune.core.gradients import Floats
 
 LANES, ROWS = 8, 32
 BLOCK = LANES * ROWS
+FOLDED = 4 * BLOCK
 # Mean magnitude of a Gaussian over the level spacing that rounds it best, by bits.
 STEPS_PER_MEAN = {1: 0.5, 2: 0.8013, 3: 1.3616, 4: 2.3803, 8: 25.905}
 # Smaller blocks are sent as zero, so that decoding never meets a subnormal number.
@@ -44,6 +45,14 @@ def decode(payload: Bytes, out: Floats, bits: int, seed: int, sign: int, /) -> N
     else:
         values = _decode_blocks(payload, bits, seed)[: len(out)]
     out[:] = out + sign * values if sign else values
+
+
+@np.errstate(all="ignore")
+def fold(values: Floats, out: Floats, seed: int, /) -> None:
+    """Adds rows of `FOLDED` values in order: squared into `out[0]`, with signs into `out[1]`."""
+    rows = np.pad(values, (0, -len(values) % FOLDED)).reshape(-1, FOLDED)
+    out[0] = np.square(rows).sum(axis=0)
+    out[1] = (rows * _signs(seed, rows.size // BLOCK).reshape(rows.shape)).sum(axis=0, initial=0)
 
 
 def _encode_blocks(values: Floats, payload: Bytes, bits: int, seed: int) -> None:

@@ -1,7 +1,8 @@
 """One worker's part in one attempt at a round."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -83,10 +84,10 @@ class TreeAttempt:
         out = self.result[duty.chunk.start : duty.chunk.stop]
         stages.begin()
         if duty.parent is None:
-            payloads = await spine.sum(post, duty, await self._add_up(duty, out), out)
+            payloads = await spine.sum(post, duty, await self._gather(duty, out), out)
         else:
             if not self._alike:
-                await self._send_up(duty, duty.parent, await self._add_up(duty, out))
+                await self._send_up(duty, duty.parent, await self._gather(duty, out))
             await spine.assist(post, duty)
             payloads = [await post.receive(_result(duty, index)) for index in range(spine.payloads)]
         for index, payload in enumerate(payloads):
@@ -97,26 +98,26 @@ class TreeAttempt:
         elif not is_in_place(payloads, out):
             await post.work.code(duty.chunk, stages.finish, payloads, out)
 
-    async def _add_up(self, duty: Duty, out: Floats) -> Floats:
-        """The sum over this worker's subtree."""
+    async def _gather(self, duty: Duty, out: Floats) -> Callable[[], Floats]:
+        """What makes the sum over this worker's subtree, so that one job can add and encode."""
         seat, post, stages = self._seat, self.post, self._spine.stages[duty.number]
         own = self._gradient[duty.chunk.start : duty.chunk.stop]
         if not duty.children:
-            return own
+            return lambda: own
         if stages.is_exact and duty.parent is None and len(seat.plan.pods) > 1:
             # This sum is its own payload, and may still be leaving when the result is written.
             out = np.frombuffer(seat.memory.take(out.nbytes), np.float32)
         if self._alike:
             workers = len(seat.plan.pod(seat.rank).ranks)
-            return await post.work.code(duty.chunk, _multiply, own, workers, out)
+            return partial(_multiply, own, workers, out)
         labels = (Label(Kind.PARTIAL, child, seat.rank, duty.number) for child in duty.children)
         partials = [await post.receive(label) for label in labels]
-        return await post.work.code(duty.chunk, stages.add, own, partials, out)
+        return lambda: stages.add(own, _taken(partials), out)
 
-    async def _send_up(self, duty: Duty, parent: int, total: Floats) -> None:
-        encode = self._spine.stages[duty.number].partial
-        partial = await self.post.work.code(duty.chunk, encode, total, self.stamp.step)
-        self.post.send(Label(Kind.PARTIAL, self._seat.rank, parent, duty.number), partial)
+    async def _send_up(self, duty: Duty, parent: int, add_up: Callable[[], Floats]) -> None:
+        encode, step = self._spine.stages[duty.number].partial, self.stamp.step
+        payload = await self.post.work.code(duty.chunk, lambda: encode(add_up(), step))
+        self.post.send(Label(Kind.PARTIAL, self._seat.rank, parent, duty.number), payload)
 
     def _transfer(self) -> Transfer | None:
         if self._seat.pacer is None or len(self._seat.plan.pods) == 1:
@@ -128,6 +129,12 @@ class TreeAttempt:
 
 def _result(duty: Duty, index: int) -> Label:
     return Label(Kind.RESULT, duty.owner, index, duty.number)
+
+
+def _taken(payloads: list[memoryview]) -> list[memoryview]:
+    """So that their memory is free again while the chunk waits for the spine."""
+    taken, payloads[:] = payloads[:], []
+    return taken
 
 
 @np.errstate(invalid="ignore", over="ignore")

@@ -1,9 +1,11 @@
 """The threads on which a worker codes, and makes its other passes over a whole gradient."""
 
 import os
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import cache, partial
+from threading import Lock
 from typing import TypeVar
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -13,9 +15,14 @@ Returned = TypeVar("Returned")
 
 # Work on fewer values takes less time than handing it to another thread.
 LEAST_HANDED_OVER = 1 << 16
+# In a burst. Jobs differ in size, so with fewer most cores would wait for the longest.
+_JOBS_FOR_EACH_CORE = 2
 _HASHED_AT_ONCE = 1 << 23
 
 _count = 1
+# Inside `in_bursts`, the jobs that wait for the next one, with their sizes.
+_backlog: list[tuple[int, Callable[[], None]]] | None = None
+_lock = Lock()
 
 
 def use(count: int) -> None:
@@ -30,14 +37,57 @@ def use(count: int) -> None:
         ThreadpoolController().select(prefix="libscipy_openblas").limit(limits=1)
 
 
-def threads() -> ThreadPoolExecutor:
-    return _threads(_count)
+def submit(call: Callable[[], Returned], size: int) -> Future[Returned]:
+    future: Future[Returned] = Future()
+    job = partial(_run, call, future)
+    with _lock:
+        if _backlog is None:
+            _threads(_count).submit(job)
+        else:
+            _backlog.append((size, job))
+    return future
+
+
+@contextmanager
+def in_bursts() -> Iterator[None]:
+    """Around a backward pass, which calls `burst` between its operations.
+
+    Its threads work in step, so a job that took one core from it would hold up all of them.
+    """
+    global _backlog
+    with _lock:
+        _backlog = (_backlog or []) if _count > 1 else None
+    try:
+        yield
+    finally:
+        with _lock:
+            jobs, _backlog = _backlog or [], None
+            for _, job in jobs:
+                _threads(_count).submit(job)
+
+
+def burst() -> None:
+    """Run the jobs that wait, once there are enough for all cores, and return when they end."""
+    with _lock:
+        if _backlog is None or len(_backlog) < _count * _JOBS_FOR_EACH_CORE:
+            return
+        jobs = sorted(_backlog, key=lambda job: -job[0])
+        _backlog.clear()
+    each(lambda job: job[1](), jobs)
+
+
+def _run(call: Callable[[], Returned], future: Future[Returned]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(call())
+        except Exception as error:
+            future.set_exception(error)
 
 
 def each(call: Callable[[Item], Returned], items: Iterable[Item]) -> list[Returned]:
     """In the order of `items`, so that the number of cores never shows in a result."""
     items = list(items)
-    return list((threads().map if _count > 1 and len(items) > 1 else map)(call, items))
+    return list((_threads(_count).map if _count > 1 and len(items) > 1 else map)(call, items))
 
 
 def digest(buffers: Iterable[memoryview]) -> int:

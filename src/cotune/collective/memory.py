@@ -1,18 +1,26 @@
-"""Memory for arriving payloads. Fresh pages cost more to fault in than to fill, so it is reused."""
+"""Memory for payloads and gradients."""
 
+import contextlib
+import mmap
 import weakref
 from collections import defaultdict
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cotune.core.gradients import Floats
+
 # The allocator itself reuses anything smaller.
 _LEAST_POOLED_BYTES = 1 << 17
 # Payloads vary in size, so memory comes in 2 ** _SIZE_BITS sizes to an octave, and no more.
 _SIZE_BITS = 2
+# Less is nothing beside PyTorch itself.
+_LEAST_RELEASED_BYTES = 1 << 25
 
 
 class Pool:
+    """Small pages cost more to fault in than to fill, so they are reused."""
+
     def __init__(self) -> None:
         self._free: dict[int, list[NDArray[np.uint8]]] = defaultdict(list)
 
@@ -30,3 +38,18 @@ class Pool:
 
     def clear(self) -> None:
         self._free.clear()
+
+
+class Scratch:
+    """An array of zeros, which takes no memory from `release` until it is next written."""
+
+    def __init__(self, count: int) -> None:
+        self._pages = mmap.mmap(-1, max(1, 4 * count), mmap.MAP_PRIVATE)
+        with contextlib.suppress(AttributeError, OSError):
+            self._pages.madvise(mmap.MADV_HUGEPAGE)
+        self.values: Floats = np.frombuffer(self._pages, np.float32, count)
+
+    def release(self) -> None:
+        """The values may then be anything."""
+        if len(self._pages) >= _LEAST_RELEASED_BYTES:
+            self._pages.madvise(mmap.MADV_DONTNEED)

@@ -1,6 +1,6 @@
 """Turns each pod's sum of a chunk into the payloads that every worker decodes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from cotune.codecs.interface import Coder, Payload
 from cotune.codecs.stages import Stages
@@ -38,12 +38,14 @@ class Spine:
             if duty.owner == rank
         }
 
-    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> Sequence[Payload]:
-        """On the chunk's owner in each pod. It may write to `out`."""
+    async def sum(
+        self, post: Post, duty: Duty, add_up: Callable[[], Floats], out: Floats
+    ) -> Sequence[Payload]:
+        """On the chunk's owner in each pod, whose sum `add_up` makes. It may write to `out`."""
         stages, step, code = self.stages[duty.number], post.stamp.step, post.work.code
         if len(post.seat.plan.pods) == 1:
-            return [await code(duty.chunk, stages.result, pod_sum, step)]
-        payload = await code(duty.chunk, stages.across.encode, pod_sum, step)
+            return [await code(duty.chunk, lambda: stages.result(add_up(), step))]
+        payload = await code(duty.chunk, lambda: stages.across.encode(add_up(), step))
         with post.work.waiting("spine"):
             payloads = await self._swap(post, duty, payload)
         if self.is_exact:

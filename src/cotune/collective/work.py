@@ -28,9 +28,9 @@ class Work:
         self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
     ) -> Returned:
         with self.waiting("coding"):
-            if chunk.stop - chunk.start < cores.LEAST_HANDED_OVER:
+            if (size := chunk.stop - chunk.start) < cores.LEAST_HANDED_OVER:
                 return call(*arguments)
-            self._jobs.add(job := cores.threads().submit(call, *arguments))
+            self._jobs.add(job := cores.submit(lambda: call(*arguments), size))
             returned = await asyncio.wrap_future(job)
             self._jobs.remove(job)
             return returned

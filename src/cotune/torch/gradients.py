@@ -9,6 +9,8 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from cotune.collective import cores
+from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 
@@ -26,8 +28,10 @@ class Gradients:
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
-        self.local, self._local_views = self.allocate()
-        self.total, self._total_views = self.allocate()
+        size = sum(parameter.numel() for parameter in self.parameters)
+        self._memory = Scratch(size), Scratch(size)
+        self.local, self.total = (memory.values for memory in self._memory)
+        self._local_views, self._total_views = map(self._views, (self.local, self.total))
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
@@ -49,6 +53,8 @@ class Gradients:
             raise CotuneError("the trained parameters changed; make a new Job after (un)freezing")
         for parameter in self.parameters:
             parameter.grad = None
+        for memory in self._memory:
+            memory.release()  # The activations are about to need it.
         self.used[:] = 0
         self._in_step = True
 
@@ -59,7 +65,8 @@ class Gradients:
         self._final = 0
         self._in_backward = True
         try:
-            loss.backward()  # type: ignore[no-untyped-call]
+            with cores.in_bursts():
+                loss.backward()  # type: ignore[no-untyped-call]
         finally:
             self._in_backward = False
         if self._arrives_whole is None:
@@ -112,6 +119,7 @@ class Gradients:
             while self._final in self._arrived:
                 self._final += 1
             self._ready(self._final)
+        cores.burst()
 
     def _take(self, index: int) -> None:
         parameter, view = self.parameters[index], self._local_views[index]
@@ -129,7 +137,9 @@ class Gradients:
         return {p for group in groups for p in group["params"] if p.requires_grad}
 
     def allocate(self) -> tuple[Floats, list[Tensor]]:
-        sizes = [parameter.numel() for parameter in self.parameters]
-        flat = torch.zeros(sum(sizes), dtype=torch.float32)
-        parts = zip(torch.split(flat, sizes), self.shapes, strict=True)
-        return flat.numpy(), [part.view(shape) for part, shape in parts]
+        flat = Scratch(len(self.local)).values
+        return flat, self._views(flat)
+
+    def _views(self, flat: Floats) -> list[Tensor]:
+        parts = torch.from_numpy(flat).split([parameter.numel() for parameter in self.parameters])
+        return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]

@@ -94,13 +94,15 @@ class _Move:
     @torch.no_grad()
     def __init__(self, parameter: Tensor, offset: Tensor | None, updates: float) -> None:
         self.parameter, self._updates = parameter, updates
-        self._idle: tuple[Tensor, Tensor, Tensor] | None = None
+        # The rows in which some weight has no gradient: where, and their weights and offsets.
+        self._idle: tuple[Tensor, Tensor, Tensor, Tensor] | None = None
         if offset is None:
             self._start = parameter.clone()
             return
         assert parameter.grad is not None
-        if parameter.grad.count_nonzero() < parameter.numel():
-            self._idle = parameter.grad == 0, parameter.clone(), offset.clone()
+        if len(rows := _rows_with_zeros(gradient := torch.atleast_1d(parameter.grad))):
+            weights, offsets = torch.atleast_1d(parameter, offset)
+            self._idle = rows, gradient[rows] == 0, weights[rows], offsets[rows]
         self._start = offset.copy_(parameter.sub_(offset))
 
     @torch.no_grad()
@@ -110,11 +112,21 @@ class _Move:
         update = torch.sub(parameter, self._start, out=self._start)
         if self._idle is None:
             return update.mul_(share) if share else None
-        idle, weights, offset = self._idle
-        idle &= update == 0
-        torch.where(idle, weights, parameter, out=parameter)
-        torch.where(idle, offset, update.mul_(share), out=offset)
-        return offset if share or offset.any() else None
+        rows, idle, old_weights, old_offsets = self._idle
+        weights, offsets = torch.atleast_1d(parameter, update)
+        idle &= offsets[rows] == 0
+        offsets.mul_(share)
+        for new, old in (weights, old_weights), (offsets, old_offsets):
+            new[rows] = torch.where(idle, old, new[rows], out=old)
+        return update if share or update.any() else None
+
+
+def _rows_with_zeros(values: Tensor) -> Tensor:
+    """A decoded matrix nearly always has a zero by chance, and then only its row is copied."""
+    if not values.numel():
+        return torch.empty(0)
+    live = values.bool().reshape(len(values), -1).view(torch.uint8)
+    return (live.amin(1) == 0).nonzero().flatten()
 
 
 def is_stock(optimizer: Optimizer) -> bool:

@@ -5,8 +5,11 @@ names. Any further shard, beyond those that the header counts, holds parts that 
 themselves: each is a whole checkpoint in one shard, as the bytes of the tensor `own/STEP/RANK`.
 """
 
+import contextlib
 import json
 import os
+import tempfile
+import weakref
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -32,18 +35,47 @@ def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
     sizes = [0] * shards
     mine: dict[str, Tensor] = {}
+    storages: set[int] = set()
     for name, tensor in tensors.items():
         place = 0
         if name.startswith(SPREAD):
             place = sizes.index(min(sizes))
             sizes[place] += tensor.nbytes
         if place == shard:
-            # A copy, as safetensors refuses tied weights.
-            mine[name] = tensor.detach().clone(memory_format=torch.contiguous_format)
+            mine[name] = _for_saving(tensor.detach(), storages)
     if shard == 0:
         header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
         mine[HEADER] = as_tensor(json.dumps(header).encode())
     return safetensors.torch.save(mine)
+
+
+def _for_saving(tensor: Tensor, storages: set[int]) -> Tensor:
+    """Safetensors refuses tied weights and views, so those alone are copied."""
+    storage = tensor.untyped_storage()
+    is_whole = tensor.is_contiguous() and tensor.nbytes == storage.nbytes()
+    if not is_whole or tensor.is_conj() or tensor.is_neg() or storage.data_ptr() in storages:
+        return tensor.clone(memory_format=torch.contiguous_format)
+    storages.add(storage.data_ptr())
+    return tensor
+
+
+class Spilled:
+    """Shards that are seldom needed again: in a nameless file, if the disk takes them."""
+
+    def __init__(self, shards: Sequence[bytes]) -> None:
+        self._sizes, self._kept = list(map(len, shards)), shards
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            self._file = stack.enter_context(tempfile.TemporaryFile())
+            self._file.writelines(shards)
+            self._file.flush()
+            weakref.finalize(self, stack.pop_all().close)
+            self._kept = ()
+
+    def read(self) -> Sequence[bytes]:
+        if self._kept:
+            return self._kept
+        self._file.seek(0)
+        return [self._file.read(size) for size in self._sizes]
 
 
 def bundle(step: int, own_parts: Mapping[int, bytes]) -> bytes:

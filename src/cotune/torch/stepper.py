@@ -141,7 +141,7 @@ class Stepper(Generic[Batch]):
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
-        leads = self._placement and self.rank == 0 and self.workers > 1
+        codes = self._placement and self.workers > 1
         if self._placement:
             cores.use(torch.get_num_threads())
         spec = JobSpec(
@@ -152,7 +152,7 @@ class Stepper(Generic[Batch]):
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
-            costs=rung_costs(gradients.shapes, rungs) if leads else (),
+            costs=rung_costs(gradients.shapes, rungs) if codes else (),
             cores=torch.get_num_threads(),
             target_loss=target_loss,
             family=family,

@@ -89,7 +89,7 @@ class _Trainer:
         self._keepsake: bytes | None = None
         self._order_kept: object = None
         # For a restart before the first checkpoint.
-        self._start: Sequence[bytes] = learner.state.pack()
+        self._start = snapshots.Spilled(learner.state.pack())
 
     @property
     def gradient(self) -> Floats:
@@ -162,7 +162,7 @@ class _Trainer:
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:
-            packed = self._start
+            packed = await asyncio.to_thread(self._start.read)
         else:
             packed = await asyncio.gather(*map(fetch, range(shards)))
         await self._call(lambda: self._load(packed))

@@ -6,20 +6,19 @@ sum of their gradients.
 """
 
 from collections.abc import Callable, Iterable
-from functools import cache
 from math import fsum, sqrt
 from typing import Any
 
 import numpy as np
 
+from cotune.codecs.kernels import fold
+from cotune.codecs.reference import FOLDED
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.core.gradients import Floats
 
 # The estimate's standard deviation is about 1 / sqrt(2 * BUCKETS) of the norm.
-BUCKETS = 1024
-# Each block takes its signs from a random place in a table that stays in the cache.
-BLOCK = 256 * BUCKETS
-BLOCKS_AT_ONCE = 8
+BUCKETS = FOLDED
+VALUES_AT_ONCE = 1 << 21
 
 
 def sketch_length(bits: float) -> int:
@@ -34,28 +33,14 @@ def survey(
 
     Nothing goes through BLAS, and all is added in a fixed order, so that workers agree to the bit.
     """
-    starts, length = range(0, len(values), BLOCK), sketch_length(bits)
-    offsets = np.random.default_rng(step).integers(BLOCK, size=len(starts)) if length else starts
-
-    @np.errstate(invalid="ignore", over="ignore")
-    def survey_blocks(first: int) -> tuple[float, Floats]:
-        energy, buckets = 0.0, np.zeros(length, np.float32)
-        for index in range(first, min(first + BLOCKS_AT_ONCE, len(starts))):
-            block = values[starts[index] : starts[index] + BLOCK]
-            if len(block) % BUCKETS:
-                block = np.pad(block, (0, -len(block) % BUCKETS))
-            rows = block.reshape(-1, BUCKETS)
-            energy += float(np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64))
-            if length:
-                signs = _signs()[offsets[index] :][: len(block)].reshape(rows.shape)
-                buckets += np.einsum("ij,ij->j", rows, signs)
-        return energy, buckets
-
-    energy, sketch = 0.0, np.zeros(length, np.float32)
-    for its_energy, buckets in each(survey_blocks, range(0, len(starts), BLOCKS_AT_ONCE)):
-        with np.errstate(invalid="ignore", over="ignore"):
-            energy, sketch = energy + its_energy, sketch + buckets
-    return sqrt(energy), sketch
+    starts = range(0, len(values), VALUES_AT_ONCE)
+    seeds = np.random.default_rng(step).integers(2**32, size=len(starts)).tolist()
+    sums = np.zeros((len(starts), 2, BUCKETS), np.float32)
+    spans = [values[start : start + VALUES_AT_ONCE] for start in starts]
+    list(each(lambda task: fold(*task), zip(spans, sums, seeds, strict=True)))
+    with np.errstate(invalid="ignore", over="ignore"):
+        squares, sketch = sums.sum(axis=0, dtype=np.float64)
+        return sqrt(squares.sum()), sketch[: sketch_length(bits)].astype(np.float32)
 
 
 def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> float:
@@ -76,8 +61,3 @@ def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> floa
 def _dot(first: Floats, second: Floats) -> float:
     """Not BLAS, as all workers must clip by the same factor."""
     return fsum(np.multiply(first, second, dtype=np.float64))
-
-
-@cache
-def _signs() -> Floats:
-    return np.random.default_rng(0).choice(np.array([-1, 1], np.float32), 2 * BLOCK)

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import ceil
 
 from cotune.codecs.chunks import Chunk
@@ -61,14 +61,16 @@ class _ActedSpine(Spine):
         self.bits, self.payload_bytes = bits, self._cost.spine_bytes
         self._gateways = plan.gateways(plan.pod_of[seat.rank])
 
-    async def sum(self, post: Post, duty: Duty, pod_sum: Floats, out: Floats) -> Sequence[Payload]:
+    async def sum(
+        self, post: Post, duty: Duty, add_up: Callable[[], Floats], out: Floats
+    ) -> Sequence[Payload]:
         rank, cost = self._rank, self._cost
         earliest_end = time.monotonic() + cost.least_s
         await asyncio.sleep(cost.before_s)
         for gateway in self._gateways[1:]:
             post.send(Label(Kind.SIGNAL, rank, gateway), b"")
         # The check vector goes first, or its second hop would wait behind all of the filler.
-        payloads = await super().sum(post, duty, pod_sum, out)
+        payloads = await super().sum(post, duty, add_up, out)
         with post.work.waiting("spine"):
             await self._cross(post)
             for gateway in self._gateways[1:]:
