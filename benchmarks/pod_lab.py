@@ -51,8 +51,8 @@ class Pods:
 
 def main(name, bits, pods, size, seed):
     assert name not in SET_ASIDE
-    workload, emulation.PODS = find(name), pods * size
-    job = emulation.EmulatedJob(workload, Setting(bits, 1), seed)
+    workload = find(name)
+    job = emulation.EmulatedJob(workload, Setting(bits, 1), seed, pods=pods * size)
     job.spine = Pods(job.shapes, bits, pods, size)
     for _ in range(workload.budget or BUDGETS[name]):
         job.step()

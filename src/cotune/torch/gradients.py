@@ -141,5 +141,5 @@ class Gradients:
         return flat, self._views(flat)
 
     def _views(self, flat: Floats) -> list[Tensor]:
-        parts = torch.from_numpy(flat).split([parameter.numel() for parameter in self.parameters])
+        parts = torch.split(torch.from_numpy(flat), [each.numel() for each in self.parameters])
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]

@@ -100,8 +100,8 @@ class _Move:
             self._start = parameter.clone()
             return
         assert parameter.grad is not None
-        if len(rows := _rows_with_zeros(gradient := torch.atleast_1d(parameter.grad))):
-            weights, offsets = torch.atleast_1d(parameter, offset)
+        if len(rows := _rows_with_zeros(gradient := _in_rows(parameter.grad))):
+            weights, offsets = _in_rows(parameter), _in_rows(offset)
             self._idle = rows, gradient[rows] == 0, weights[rows], offsets[rows]
         self._start = offset.copy_(parameter.sub_(offset))
 
@@ -113,12 +113,16 @@ class _Move:
         if self._idle is None:
             return update.mul_(share) if share else None
         rows, idle, old_weights, old_offsets = self._idle
-        weights, offsets = torch.atleast_1d(parameter, update)
+        weights, offsets = _in_rows(parameter), _in_rows(update)
         idle &= offsets[rows] == 0
         offsets.mul_(share)
         for new, old in (weights, old_weights), (offsets, old_offsets):
             new[rows] = torch.where(idle, old, new[rows], out=old)
         return update if share or update.any() else None
+
+
+def _in_rows(values: Tensor) -> Tensor:
+    return values if values.ndim else values[None]
 
 
 def _rows_with_zeros(values: Tensor) -> Tensor:
