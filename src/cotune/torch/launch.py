@@ -13,7 +13,7 @@ from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards
-from cotune.worker.placement import Placement
+from cotune.worker.placement import QUORUM, Placement
 
 # Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
 DERIVED_PORTS = (20_000, 28_999)
@@ -72,7 +72,7 @@ class Launch:
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
 
-    def placement(self, checkpoint_every: float, quorum: float = 0.5) -> Placement | None:
+    def placement(self, checkpoint_every: float, quorum: float = QUORUM) -> Placement | None:
         """None if the job has no ticket, or is switched off."""
         path = ticket_path(self.environment)
         if path is None:

@@ -45,6 +45,7 @@ from cotune.torch.step import Step
 from cotune.torch.support import refuse_unsupported
 from cotune.torch.tuned import Tuned
 from cotune.torch.updates import Goal, StepResult, Updater
+from cotune.worker.placement import QUORUM
 
 _log = logging.getLogger(__name__)
 
@@ -86,7 +87,7 @@ class Stepper(Generic[Batch]):
         state: Mapping[str, Stateful | Generator] | None = None,
         shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
-        quorum: float = 0.5,
+        quorum: float = QUORUM,
         resume: str | Path | None = None,
     ) -> None:
         refuse_unsupported(model, optimizer, scheduler)

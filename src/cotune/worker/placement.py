@@ -6,6 +6,9 @@ from msgspec import Struct
 
 from cotune.core.tickets import Address, Ticket
 
+# The share of its workers with which a job goes on while the others are lost.
+QUORUM = 0.5
+
 
 class Placement(Struct, frozen=True, kw_only=True):
     ticket: Ticket
@@ -23,8 +26,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     checkpoint_every: float = 600.0
     # How long to wait for a worker or a store that does not answer, before the job fails.
     patience: float = 1800.0
-    # The share of the workers with which the job goes on while the others are lost.
-    quorum: float = 0.5
+    quorum: float = QUORUM
 
     @property
     def lead_addresses(self) -> list[Address]:

@@ -12,11 +12,15 @@ from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator import spine
 from cotune.lab.simulator.comparison import POLICIES, run_policy
+from cotune.lab.simulator.crew import DEAD_S, SILENT_S
 from cotune.lab.simulator.simulation import simulate
+from cotune.tuning.fixed import FixedPolicy
+from cotune.tuning.policy import Decision
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_health import REPEAT_LIMIT
 from tests.lab.scenario.samples import background, fault, sample, write
 
+WORKERS = 2
 STEPS = 101
 # One step of the sample job at 32 bits, alone on an idle link.
 STEP_S = 1 + WIRE_OVERHEAD
@@ -26,6 +30,10 @@ def time_to_loss(scenario, policy="untuned"):
     outcome = run_policy(scenario, policy)
     assert not outcome.violations
     return outcome.geomean_s
+
+
+def all_workers(at, do, *duration):
+    return "".join(fault(at, do, f"worker:a:{rank}", *duration) for rank in range(WORKERS))
 
 
 def of_kind(events, kind):
@@ -101,11 +109,21 @@ def test_no_step_waits_for_a_node_outside_the_job(tmp_path, target, do):
 
 
 @pytest.mark.parametrize("rank", [0, 1])
-def test_a_killed_worker_costs_the_work_since_the_checkpoint(tmp_path, rank):
+@pytest.mark.parametrize(("do", "noticed_s"), [("kill", DEAD_S), ("pause", SILENT_S)])
+def test_a_lost_worker_costs_seconds_and_no_step(tmp_path, rank, do, noticed_s):
+    outcome = run_policy(sample(tmp_path, rest=fault(100, do, f"worker:a:{rank}", 30)), "untuned")
+    lost, back = outcome.regroups
+    assert (lost.causes, lost.absent) == (("lost-worker",), (rank,))
+    assert (back.causes, back.absent) == (("rejoined",), ())
+    assert noticed_s < lost.held_up_s < noticed_s + STEP_S + 1
+    assert lost.steps_done_again == back.steps_done_again == 0
+    assert not outcome.violations
+    assert noticed_s < outcome.geomean_s - STEPS * STEP_S < 40
+
+
+def test_losing_all_workers_costs_the_work_since_the_checkpoint(tmp_path):
     job = 'checkpoint = { every = "60 s" }'
-    events = simulate(
-        sample(tmp_path, job=job, rest=fault(100, "kill", f"worker:a:{rank}", 5)), "untuned"
-    )
+    events = simulate(sample(tmp_path, job=job, rest=all_workers(100, "kill", 5)), "untuned")
     saved, entered = (
         of_kind(events, ev.CheckpointAcknowledged),
         of_kind(events, ev.GenerationEntered),
@@ -113,13 +131,35 @@ def test_a_killed_worker_costs_the_work_since_the_checkpoint(tmp_path, rank):
     assert entered[1].after_step == saved[0].step > 0
     outcome = results(events)
     assert (outcome.jobs[0].restarts, outcome.violations) == (1, [])
+    assert outcome.regroups[0].steps_done_again == pytest.approx(
+        100 / STEP_S - saved[0].step, abs=2
+    )
     assert outcome.geomean_s == pytest.approx(115 + (STEPS - saved[0].step) * STEP_S, rel=0.02)
 
 
-def test_a_paused_worker_stalls_its_job_without_a_restart(tmp_path):
-    outcome = run_policy(sample(tmp_path, rest=fault(50, "pause", "worker:a:0", 40)), "untuned")
+def test_a_short_pause_stalls_its_job_without_a_restart(tmp_path):
+    outcome = run_policy(sample(tmp_path, rest=fault(50, "pause", "worker:a:0", 8)), "untuned")
     assert outcome.jobs[0].restarts == 0
-    assert outcome.geomean_s == pytest.approx(40 + STEPS * STEP_S, rel=0.02)
+    assert outcome.geomean_s == pytest.approx(8 + STEPS * STEP_S, rel=0.02)
+
+
+def test_a_trial_is_undone_from_the_workers_copy(tmp_path, monkeypatch):
+    def plan(policy, now, jobs):
+        for name, view in jobs.items():
+            now_at = view.current
+            if view.changeable and view.step >= 20 + 10 * now_at.risky and now_at.version < 3:
+                trial = not now_at.risky
+                yield Decision(name, now_at.setting, now_at.grant, now_at.reason, trial, undo=True)
+
+    monkeypatch.setattr(FixedPolicy, "plan", plan)
+    events = simulate(sample(tmp_path), "untuned")
+    trial = next(
+        e.entry.configuration for e in of_kind(events, ev.EntrySaved) if e.entry.number == 2
+    )
+    outcome = results(events)
+    assert of_kind(events, ev.GenerationEntered)[1].after_step == trial.effective_step - 1
+    assert [each.causes for each in outcome.regroups] == [("undone",)]
+    assert not outcome.violations
 
 
 def test_a_job_waits_to_start_until_a_majority_of_replicas_is_back(tmp_path):
@@ -146,7 +186,7 @@ def test_a_lead_notices_that_every_replica_was_rolled_back(tmp_path):
     [
         ({}, "fixed:1:1", "stood still"),
         ({}, "fixed:0.5:1", "diverged"),
-        ({"rest": fault(9, "kill", "worker:a:1")}, "untuned", "workers never came back"),
+        ({"rest": all_workers(9, "kill")}, "untuned", "workers never came back"),
         ({"rest": fault(0, "kill", "controller:all")}, "untuned", "controller"),
         ({"network": "protect_tenants = true", "rest": background((0, 1))}, "untuned", "tenants"),
         ({"top": 'deadline = "1 min"'}, "untuned", "deadline"),

@@ -11,6 +11,7 @@ from cotune.history.events import Event
 from cotune.history.results.herding import Herding, herding
 from cotune.history.results.links import free_capacity_used, tenants_kept, tenants_kept_worst
 from cotune.history.results.recovery import Failover, Settling, failovers, settling
+from cotune.history.results.regroups import Regroup, regroups
 from cotune.history.results.timeline import JobTimeline, Timeline
 
 __all__ = ["JobResult", "Results", "results"]
@@ -46,6 +47,7 @@ class Results(Struct, frozen=True, kw_only=True):
     herding: Herding
     settling: Settling
     failovers: list[Failover]
+    regroups: list[Regroup]
     repeated_bad_trials: int
     violations: list[Violation]
     # The promises for which the history held any evidence.
@@ -75,6 +77,7 @@ def results(events: Sequence[Event]) -> Results:
         herding=herding(run),
         settling=settling(run),
         failovers=failovers(run),
+        regroups=regroups(events),
         repeated_bad_trials=sum(job.repeated_bad_trials for job in jobs),
         violations=verdict.violations,
         promises_checked=[promise for promise, count in verdict.evidence.items() if count],

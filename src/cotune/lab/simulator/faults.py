@@ -61,8 +61,9 @@ class Faults:
         """Returns what brings the node back. TCP is of no use with even one way cut."""
         if fault.target.job is not None:
             job = self._jobs[fault.target.job]
-            job.fail(node, dies=fault.do not in ("pause", "isolate"))
-            return partial(job.heal, node)
+            dies = fault.do not in ("pause", "isolate")
+            job.fail(node, dies)
+            return partial(job.heal, node, dies)
         if fault.target.kind == "controller":
             self._control.fail(node, {} if fault.do == "wipe" else self._old_disks.get(fault))
             return partial(self._control.heal, node)

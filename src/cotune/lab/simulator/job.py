@@ -4,8 +4,9 @@ import itertools
 import math
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
+from functools import partial
 
-from cotune.core.configuration import Configuration, Grant, Stamp
+from cotune.core.configuration import Configuration, Grant, Position, Stamp
 from cotune.core.entries import Ending, Manifest
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
@@ -14,20 +15,34 @@ from cotune.history import events as ev
 from cotune.lab.scenario.replay import Replay
 from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.control_plane import ControlPlane
+from cotune.lab.simulator.crew import Crew
 from cotune.lab.simulator.gateways import Gateways
 from cotune.lab.simulator.setbacks import Setbacks
 from cotune.lab.simulator.steps import Steps
 from cotune.lab.simulator.storage import Snapshot, Storage
-from cotune.lab.simulator.world import Nodes, World
-from cotune.worker.core.lead import Acknowledged, Alarm, Begin, Cut, Dismissed, Lead, Work
+from cotune.lab.simulator.world import World
+from cotune.worker.core.lead import (
+    PACKING_SPEED,
+    Acknowledged,
+    Alarm,
+    Begin,
+    Cut,
+    Dismissed,
+    Lead,
+    Regroup,
+    Work,
+)
 from cotune.worker.core.round_health import Health
+
+# The roll call, the ledger's write, and the new links.
+REGROUP_S = 0.2
 
 
 class Phase(Enum):
     UNSUBMITTED = auto()
-    # Waiting for every worker to be there.
+    # Waiting for enough workers to be there.
     GATHERING = auto()
-    # Waiting for a generation, and then for its checkpoint.
+    # Waiting for a generation, and then for its state.
     STARTING = auto()
     TRAINING = auto()
     # At its target or given up, though the ledger may not know yet.
@@ -51,9 +66,14 @@ class JobActor:
         self._storage = Storage(world, job, self._gateways)
         self._lead, self._health = self._new_lead()
         self._tokens = itertools.count(1)
-        self._cause: StartCause = "first"
-        self._workers = Nodes(job.workers)
-        self._faults = 0
+        self._why: tuple[StartCause, str] = "first", "the job's lead has started"
+        # Why the generation is to end at its next commit.
+        self._regroup: tuple[StartCause, str] | None = None
+        self._crew = Crew(job.spec())
+        # In the workers' memory, beside the replay's own state.
+        self._live: Position | None = None
+        self._copy: tuple[Position, Snapshot] | None = None
+        self._share = 1.0
         self._restart: Timer | None = None
         self._configuration: Configuration
         self._generation = self._step = self._digest = self._cut_version = 0
@@ -62,7 +82,7 @@ class JobActor:
 
     @property
     def stepping(self) -> bool:
-        return self.phase is Phase.TRAINING and not self._faults
+        return self.phase is Phase.TRAINING and self._crew.is_whole
 
     @property
     def busy(self) -> bool:
@@ -71,8 +91,8 @@ class JobActor:
 
     @property
     def obstacle(self) -> str:
-        if self._faults:
-            return "one of its workers never came back"
+        if not self._crew.is_whole:
+            return "too many of its workers never came back"
         if self.phase is Phase.TRAINING:
             return "other tenants leave it nothing of a link"
         return "the controller or the store never came back"
@@ -84,10 +104,10 @@ class JobActor:
             ev.JobSubmitted(now, job.name, job.workers, job.pods_used, job.target_loss, job.weight)
         )
         self.phase = Phase.GATHERING
-        self._resume(lead_returned=True)
+        self._review(lead_returned=True)
 
     def tick(self) -> None:
-        self._perform(self._lead.tick(self._clock.now, whole=not self._faults))
+        self._perform(self._lead.tick(self._clock.now, whole=self._crew.is_whole))
 
     def connected(self) -> None:
         self._perform(self._lead.connected(self._clock.now))
@@ -96,29 +116,31 @@ class JobActor:
         self._perform(self._lead.receive(self._clock.now, update))
 
     def fail(self, rank: int, dies: bool) -> None:
-        """A worker that dies ends the generation. One that is only silent stalls the round."""
-        if self.stepping:
+        """It stalls the round until it is back, or counts as lost."""
+        crew = self._crew
+        if self.stepping and rank in crew.ranks:
             self._steps.abort()
             why = f"rank {rank} {'was lost' if dies else 'fell silent'}"
             self._record(ev.RoundAborted(self._clock.now, self.job.name, 0, self._stamp(), why))
-        self._faults += 1
-        self._workers.fail(rank)
+        self._clock.at(crew.fail(self._clock.now, rank, dies), self._review)
         if self.phase in (Phase.UNSUBMITTED, Phase.OVER):
             return
-        if rank == 0:
+        if rank == crew.lead:
             self._control.disconnect(self.job.name, exited=dies)
-        if dies:
-            self._end_generation("lost-worker")
-            if rank == 0:
-                self._lead, self._health = self._new_lead()
+        if dies and rank in crew.ranks:
+            self._end_generation("lost-worker", f"rank {rank} was lost")
+        if dies and rank == crew.lead:
+            self._lead, self._health = self._new_lead()
 
-    def heal(self, rank: int) -> None:
-        self._faults -= 1
-        self._workers.heal(rank)
-        if self.stepping:
+    def heal(self, rank: int, died: bool) -> None:
+        if died and self.phase is not Phase.UNSUBMITTED:
+            self._clock.after(self.job.restart, self.heal, rank, False)
+            return
+        stalled = not self.stepping
+        self._crew.heal(rank)
+        if self.stepping and stalled:
             self._steps.redo()
-        if self.phase not in (Phase.UNSUBMITTED, Phase.OVER):
-            self._resume(lead_returned=rank == 0)
+        self._review(lead_returned=rank == self._crew.lead)
 
     def give_up(self, why: str) -> None:
         self._record(ev.Note(self._clock.now, f"Job {self.job.name} cannot finish: {why}."))
@@ -128,21 +150,41 @@ class JobActor:
         self._perform(self._lead.finish(self._clock.now, Ending("failed", why)))
         self._over()
 
-    def _resume(self, lead_returned: bool) -> None:
-        if lead_returned and self._workers.is_up(0):
+    def _review(self, lead_returned: bool = False) -> None:
+        crew, now = self._crew, self._clock.now
+        if self.phase in (Phase.UNSUBMITTED, Phase.OVER):
+            return
+        if lead_returned and crew.lead in crew.present:
             self._control.connect(self.job.name, self)
-        if self.phase is Phase.GATHERING and not self._faults:
-            self.phase = Phase.STARTING
-            now, spec, token = self._clock.now, self.job.spec(), next(self._tokens)
-            self._perform(
-                self._lead.request_generation(now, spec, self._cause, token, self._generation)
-            )
+        if not crew.can_start(now):
+            return
+        if self.phase is not Phase.GATHERING and not crew.is_whole:
+            self._end_generation("lost-worker", "ranks have fallen silent")
+        if self.phase is Phase.GATHERING:
+            self._request_generation()
+        elif crew.present != crew.ranks:
+            self._regroup = self._regroup or ("rejoined", "ranks have joined")
 
-    def _end_generation(self, cause: StartCause) -> None:
+    def _request_generation(self) -> None:
+        crew = self._crew
+        crew.muster()
+        if crew.lead not in crew.ranks:
+            crew.lead, (self._lead, self._health) = min(crew.ranks), self._new_lead()
+            self._control.connect(self.job.name, self)
+        if not crew.holders & crew.ranks:
+            self._live = self._copy = None
+        self.phase, self._regroup = Phase.STARTING, None
+        held = self._live, self._copy[0] if self._copy else None
+        now, spec, token = self._clock.now, self.job.spec(), next(self._tokens)
+        cause, after = self._why[0], self._generation
+        self._perform(self._lead.request_generation(now, spec, cause, token, after, held))
+
+    def _end_generation(self, cause: StartCause, why: str) -> None:
         if self.phase is Phase.TRAINING:
-            self._cause = cause
+            self._why = cause, why
         self.phase = Phase.GATHERING
         self._clock.cancel(self._restart)
+        self._steps.abort()
         self._storage.abandon()
         self._perform(self._lead.end_generation(self._clock.now))
 
@@ -153,6 +195,8 @@ class JobActor:
                     self._control.report(self.job.name, item)
                 case Begin():
                     self._begin(item)
+                case Regroup(cause, why):
+                    self._regroup = cause, why
                 case Cut():
                     self._cut_version = item.version
                     self._obey(item.version, item.grant)
@@ -176,25 +220,46 @@ class JobActor:
         self._generation = configuration.generation
         self._step, self._cut_version = configuration.effective_step, 0
         self._obey(configuration.version, configuration.grant)
-        ready_at = self._clock.now + (0.0 if self._cause == "first" else self.job.restart)
+        if self._generation > 1:
+            regrouped = self.job.name, self._generation, *self._why, self._crew.absent
+            self._record(ev.Regrouped(self._clock.now, *regrouped))
+        if begin.carried is None:
+            self._storage.download(begin.checkpoint, partial(self._enter_generation, None))
+            return
+        goes_on, size = begin.carried == self._live, self.job.checkpoint_bytes
+        state = self._state() if goes_on or not self._copy else self._copy[1]
+        loads = not (goes_on and self._crew.ranks <= self._crew.holders)
+        load_s = loads * (size / self.job.stand_in.worker_link + size / PACKING_SPEED)
+        self._restart = self._clock.after(
+            REGROUP_S + load_s, self._enter_generation, begin.carried, state
+        )
 
-        def downloaded(state: Snapshot) -> None:
-            self._restart = self._clock.at(ready_at, self._enter_generation, state)
+    def _state(self) -> Snapshot:
+        return Snapshot(self.replay.cursor, self._digest, self.replay.credit)
 
-        self._storage.download(begin.checkpoint, downloaded)
-
-    def _enter_generation(self, state: Snapshot) -> None:
-        self.replay.cursor, self._digest = state
-        self._health.begin(self._step - 1)
-        entered = self._configuration.generation, self._step - 1, self._digest
-        self._record(ev.GenerationEntered(self._clock.now, self.job.name, 0, *entered))
+    def _enter_generation(self, carried: Position | None, state: Snapshot) -> None:
+        self.replay.cursor, self._digest, self.replay.credit = state
+        now, name, generation = self._clock.now, self.job.name, self._generation
+        if carried != self._live:
+            self._copy = None
+        self._live, self._crew.holders = (generation, self._step - 1), self._crew.ranks
+        self._health.begin(self._lead.checkpoint_step)
+        origin = carried[0] if carried else 0
+        self._record(ev.GenerationEntered(now, name, 0, *self._live, self._digest, origin))
         spec = self.job.spec()
-        recipe = self._configuration.generation, spec.default, spec.harmless
-        self._record(ev.RecipeDeclared(self._clock.now, self.job.name, *recipe))
+        self._record(ev.RecipeDeclared(now, name, generation, spec.default, spec.harmless))
         self.phase = Phase.TRAINING
-        self._steps.begin(self._configuration.setting)
-        if self._faults:
+        self._begin_step(self._lead.decide(now, self._step - 1, None).orders.copy)
+        if not self._crew.is_whole:
             self._steps.abort()
+
+    def _begin_step(self, copies: bool) -> None:
+        pause_s, setting = 0.0, self._configuration.setting
+        if copies and self._live:
+            self._copy = self._live, self._state()
+            pause_s = self.job.checkpoint_bytes / min(self.job.pod_sizes.values()) / PACKING_SPEED
+        micro_batches, self._share = self._crew.shares(setting.accumulation)
+        self._steps.begin(setting, micro_batches, pause_s)
 
     def _obey(self, version: int, grant: Grant) -> None:
         self._count_bytes()
@@ -218,24 +283,30 @@ class JobActor:
             self._perform(lead.committed(now, measurement))
             self._finish()
             return
-        (following, snapshot_due, _), work = lead.step(now, measurement, self.job.checkpoint_every)
+        (following, snapshot_due, orders), work = lead.step(
+            now, measurement, self.job.checkpoint_every
+        )
         self._perform(work)
         if why := self._health.diverged(measurement, wait=lead.would_repeat_setting):
             self._recover(why)
         elif self._setbacks.hopeless:
             self.give_up(f"its loss has long stood still, now at {current.setting}")
+        elif self._regroup:
+            self._end_generation(*self._regroup)
+            self._review()
         else:
             if snapshot_due:
                 self._upload(self._uploaded)
             if following is not current and following.version >= self._cut_version:
                 self._obey(following.version, following.grant)
             self._step, self._configuration = step + 1, following
-            self._steps.begin(following.setting)
+            self._begin_step(orders.copy)
 
     def _apply(self) -> Measurement:
         now, name, steps = self._clock.now, self.job.name, self._steps
         stamp, setting = self._stamp(), self._configuration.setting
-        self.replay.advance(setting)
+        self.replay.advance(setting, self._share)
+        self._live = stamp.generation, stamp.step
         self._digest = hash((self._digest, stamp.step, stamp.version))
         measurement = Measurement(
             name,
@@ -263,12 +334,11 @@ class JobActor:
         if self._health.hopeless:
             self.give_up(f"{why}, as it had before")
         else:
-            self._end_generation("diverged")
-            self._resume(lead_returned=False)
+            self._end_generation("diverged", why)
+            self._review()
 
     def _upload(self, done: Callable[[Manifest | None], None]) -> None:
-        state = Snapshot(self.replay.cursor, self._digest)
-        self._storage.upload(self._configuration.generation, self._step, state, done)
+        self._storage.upload(self._configuration.generation, self._step, self._state(), done)
 
     def _uploaded(self, manifest: Manifest | None) -> None:
         self._perform(self._lead.uploaded(self._clock.now, manifest))

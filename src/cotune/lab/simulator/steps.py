@@ -42,11 +42,12 @@ class Steps:
         self.attempts = 1
         self.transfers: tuple[Transfer, ...] = ()
 
-    def begin(self, setting: Setting) -> None:
-        self.began, self.attempts = self._clock.now, 1
+    def begin(self, setting: Setting, micro_batches: int, pause_s: float = 0.0) -> None:
+        """`micro_batches` are those of the worker that has most."""
+        self.began, self.attempts = self._clock.now + pause_s, 1
         self.cost = self._cost_of(setting.bits)
         slowest, updates = self._compute_times.slowest_worker, setting.local_steps
-        self.compute_s = sum([slowest(setting.accumulation) for _ in range(updates)])
+        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)])
         self._mean_compute_s = self._micro_batch_s * setting.batches
         if updates > 1:
             self._trained_at = self.began + self.compute_s + updates * self._local_step_s

@@ -19,6 +19,7 @@ STORE_S = 0.5
 class Snapshot(NamedTuple):
     cursor: Cursor = Cursor()
     digest: int = 0
+    credit: float = 0.0
 
 
 class Storage:

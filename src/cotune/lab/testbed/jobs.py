@@ -18,6 +18,7 @@ from cotune.lab.testbed.network import Host
 from cotune.lab.testbed.nodes import Node
 from cotune.lab.testbed.processes import Forks, Process, start_module
 from cotune.lab.testbed.stage import Stage
+from cotune.worker.core.round_roster import TOO_LATE
 
 # Below the kernel's range for outgoing connections, so it is free when a lead restarts.
 _LEAD_PORT = 7000
@@ -82,10 +83,14 @@ class LiveJob:
 
     async def _await_end(self, workers: dict[asyncio.Task[int], Node]) -> None:
         """A worker that fails with no fault to blame fails the job: a restart would hide a bug."""
-        ended, _ = await asyncio.wait(workers, return_when=asyncio.FIRST_COMPLETED)
-        self._running = False
-        if all(task.result() == 0 for task in ended):
+        ended: set[asyncio.Task[int]] = set()
+        while workers and not ended:
+            ended, _ = await asyncio.wait(workers, return_when=asyncio.FIRST_COMPLETED)
+            self._running = False
+            ended -= _drop_latecomers(workers)
+        if workers and all(task.result() == 0 for task in ended):
             ended, _ = await asyncio.wait(workers, timeout=_EXIT_GRACE_S)
+            ended -= _drop_latecomers(workers)
         for task in ended:
             if code := task.result():
                 node, self.failed = workers[task], True
@@ -133,6 +138,15 @@ class LiveJob:
         }
         arguments = workload_command(job, self._stage.scenario.seed)
         return start_module(node.host, arguments, node.log, environment, node.clock_offset)
+
+
+def _drop_latecomers(workers: dict[asyncio.Task[int], Node]) -> set[asyncio.Task[int]]:
+    """The job may end while it does without a worker, which is then turned away."""
+    failed = (task for task in workers if task.done() and task.result())
+    late = {task for task in failed if TOO_LATE.why in workers[task].last_words()}
+    for task in late:
+        del workers[task]
+    return late
 
 
 def workload_command(job: ModelJob, seed: int) -> list[str]:

@@ -37,8 +37,10 @@ from cotune.worker.core.snapshots import Snapshots, first_wait
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
-# While a job is off its owner's setting, a divergence loses no more than this.
-COPY_EVERY_S = 30.0
+# While a job is off its owner's setting, its state is copied this often, against a divergence;
+# or less often, where a worker's part takes over a two-hundredth of that to pack.
+COPY_EVERY_S, _TRAINING_PER_COPYING = 30.0, 200
+PACKING_SPEED, _STATE_PER_GRADIENT = 1e9, 3
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
 UNLIMITED = Grant(ceiling=1e15, floor=1e15)
@@ -231,7 +233,9 @@ class Lead:
             return False
         if before.risky or after.risky:
             return after.risky and (self._lacks_copy or not before.risky)
-        is_due = before.setting == self._spec.default or now - self._copied_at >= COPY_EVERY_S
+        copying_s = _STATE_PER_GRADIENT * self._spec.gradient_bytes / PACKING_SPEED
+        every = _TRAINING_PER_COPYING * copying_s / min(self._spec.pod_sizes.values(), default=1)
+        is_due = now - self._copied_at >= max(COPY_EVERY_S, every)
         return after.setting != self._spec.default and is_due
 
     def hurry(self) -> None:

@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import Literal
 
 TICK_S = 0.6
-_UNANSWERED_PINGS = 4
+UNANSWERED_PINGS = 4
 
 
 class Doubt(IntEnum):
@@ -33,4 +33,4 @@ class Pulse:
         self._quiet = self._quiet + doubt if doubt else 0
         if self._quiet // Doubt.TROUBLE <= pings:
             return None
-        return "silent" if pings >= _UNANSWERED_PINGS else "ping"
+        return "silent" if pings >= UNANSWERED_PINGS else "ping"
