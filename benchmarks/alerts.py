@@ -1,6 +1,6 @@
 """Drives every alert in deploy/alerts.yml to fire, in a real Prometheus, from a real cluster.
 
-    python benchmarks/alerts.py        # about five minutes; needs `prometheus` on PATH
+    python benchmarks/alerts.py        # about three minutes; needs `prometheus` on PATH
 
 The rules' expressions are as shipped, but their waits and windows are shortened. The cluster is on
 loopback, and its jobs are real leads whose steps take no work. Exits 1 if an alert never fires, or
@@ -32,7 +32,7 @@ from cotune.cluster import (
 )
 from cotune.controller.core.work import Freeze
 from cotune.controller.web import VIEWER, viewer_password
-from cotune.core.entries import Manifest
+from cotune.core.entries import Manifest, Shard
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import Report
 from cotune.lab.rigs.cluster import Process
@@ -43,6 +43,7 @@ from tests.controller.rig import LiveJob, free_addresses, until
 RULES = (Path(__file__).parents[1] / "deploy" / "alerts.yml").read_text()
 NAMES = re.findall(r"alert: (\w+)", RULES)
 PATIENCE_S = 120
+NO_SHARD = Shard("none", 1, "0")
 
 
 def hastened(rules):
@@ -146,15 +147,15 @@ scrape_configs:
         """Stops every etcd for less than an election's timeout, again and again."""
         family = [each for node in self.nodes.values() if node.running for each in node.family]
         members = [each for each in family if each.name() == "etcd"]
+        job = await self.launch("saving")
         waiting = asyncio.create_task(self.expect("etcd stalls", "SlowLedger"))
         while not waiting.done():
             for each in members:
                 each.suspend()
-            writing = asyncio.create_task(jobs.operator(self.cluster).command(Freeze(False)))
+            job.do(job.lead.uploaded(time.monotonic(), Manifest(1, job.step, (NO_SHARD,))))
             await asyncio.sleep(0.65)
             for each in members:
                 each.resume()
-            await writing
             await asyncio.sleep(1)
 
     async def stores_go_wrong(self):

@@ -35,7 +35,7 @@ class _Job:
     step: int = 0
     loss: float | None = None
     configuration: Configuration | None = None
-    reached: bool = False
+    ended: bool = False
 
 
 class _Tail:
@@ -71,9 +71,9 @@ class Story:
         return text and f"{max(event.at - self._started, 0):6.1f} s  {text}"
 
     def table(self) -> Table:
-        running = [(name, job) for name, job in self._jobs.items() if not job.reached]
+        running = [(name, job) for name, job in self._jobs.items() if not job.ended]
         title = (
-            f"{len(self._jobs) - len(running)} jobs done and {len(running)} running; "
+            f"{len(self._jobs) - len(running)} jobs ended and {len(running)} running; "
             f"other tenants fill {max(self._loads.values(), default=0):.0%} of the spine"
         )
         table = Table("job", "step", "loss", "target", "setting", title=title, box=None)
@@ -81,7 +81,8 @@ class Story:
         for name, job in running[:_MOST_ROWS]:
             loss = "" if job.loss is None else f"{job.loss:.2f}"
             setting = self._describe(job.configuration) if job.configuration else ""
-            table.add_row(name, str(job.step), loss, f"{job.target_loss:g}", setting)
+            target = "" if job.target_loss is None else f"{job.target_loss:g}"
+            table.add_row(name, str(job.step), loss, target, setting)
         return table
 
     def _follow(self, event: events.AnyEvent) -> str | None:
@@ -95,7 +96,7 @@ class Story:
                 self._jobs[event.job] = _Job(event.target_loss)
                 return f"{event.job} starts, with {event.workers} workers."
             case events.TargetReached() if event.job in self._jobs:
-                self._jobs[event.job].reached = True
+                self._jobs[event.job].ended = True
                 return f"{event.job} reaches its target loss, at step {event.step}."
             case events.EntrySaved():
                 return self._entry(event.entry)
@@ -114,7 +115,9 @@ class Story:
     def _entry(self, entry: Entry) -> str | None:
         configuration = entry.configuration
         if job := self._jobs.get(configuration.job):
-            job.configuration = configuration
+            job.configuration, job.ended = configuration, job.ended or entry.kind == "finish"
+        if (ending := entry.ending) and ending.outcome != "reached":
+            return f"{configuration.job} ends as {ending.outcome}{ending.why and ': '}{ending.why}."
         if entry.kind not in ("generation", "change"):
             return None
         restarts = entry.kind == "generation" and configuration.generation > 1

@@ -127,6 +127,8 @@ class Account(Struct, omit_defaults=True):
     # While it was tuned, and while it was not.
     race: Race = field(default_factory=Race)
     forecast: Race = field(default_factory=Race)
+    # The setting of the last step, and the least progress that had been made before its stay.
+    stay: tuple[Setting, float] | None = None
     # The last step that is counted: when it ended, and how long it would take with no retry.
     position: Position = (0, 0)
     ended_at: float = 0.0
@@ -156,6 +158,8 @@ class Account(Struct, omit_defaults=True):
             seconds = self.step_s
         self.position, self.ended_at, self.step_s = (step.generation, step.step), ended_at, seconds
         self.is_setback = self.is_rest = False
+        if not self.stay or self.stay[0] != step.setting:
+            self.stay = (step.setting, self.race.least_tuned)
         self._add_parts(step, seconds)
         sent = sum([transfer.sent_bytes for transfer in step.transfers])
         updates = step.setting.local_steps if step.updates is None else step.updates
@@ -168,6 +172,11 @@ class Account(Struct, omit_defaults=True):
         if self.quote:
             self._run(self.quote, step, seconds, sent, batches)
         self._settle()
+
+    def stalled(self) -> None:
+        """At worst, the last setting made no progress in all its stay."""
+        if self.stay:
+            self.race.least_tuned = min(self.race.least_tuned, self.stay[1])
 
     def _add_parts(self, step: Measurement, seconds: float) -> None:
         totals = self.totals

@@ -7,9 +7,10 @@ from cotune.controller.core import retention
 from cotune.controller.core.status import fleet_status, job_status
 from cotune.controller.live import Recent
 from cotune.core.accounts import Account, Price, Quote
+from cotune.core.configuration import Reason
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
-from cotune.tuning.policy import Assessment
-from tests.controller.core.world import FAST, SAFE, Wishful, World
+from cotune.tuning.policy import Assessment, Decision
+from tests.controller.core.world import FAST, OPEN, SAFE, Wishful, World
 
 # At FAST a round takes 1 s and needs 1.25 to 2 times the batches. At SAFE: 4 s, or 3 alone.
 OWN, TUNED = Price(SAFE, 4.0, 3.0, 400.0, 1.0, 1.0), Price(FAST, 1.0, 1.0, 100.0, 1.25, 2.0)
@@ -163,3 +164,17 @@ def test_after_a_failover_the_page_keeps_a_jobs_times_and_its_outage(world):
     assert [step.at for step in drawn.steps] == [*range(1, 11), *range(61, 71)]
     assert (drawn.state, drawn.ended, content.duration) == ("finished", 70, 570)
     assert (fault.at, fault.held) == (10, {"job": 50})
+
+
+def test_at_worst_a_setting_that_stalled_made_no_progress(world):
+    job = world.start()
+    world.change(job, FAST)
+    job.step(50)
+    world.settle()
+    assert status_of(world).totals.least_saved_s > 0
+    world.wishes["job"] = Decision("job", SAFE, OPEN, Reason("stalled", "it stalled"))
+    world.tick()
+    world.settle()
+    job.step(3)
+    world.settle()
+    assert job.configuration.setting == SAFE and status_of(world).totals.least_saved_s < -45

@@ -5,7 +5,7 @@ from itertools import accumulate
 from math import inf, isfinite
 
 from cotune.core.accounts import Account, Price, Quote
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Configuration, Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment, Policy
@@ -42,6 +42,12 @@ class Bookkeeper:
         tuned = assessments[0].setting if is_forecast and assessments else setting
         if spec.default in prices and tuned in prices:
             self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
+
+    def moved(self, step: Measurement, newest: Configuration | None) -> None:
+        stay = self.account.stay
+        is_first = newest and stay and step.version == newest.version and step.setting != stay[0]
+        if newest and is_first and newest.reason.code == "stalled":
+            self.account.stalled()
 
     def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
         quote = self.account.quote

@@ -216,6 +216,7 @@ class Job:
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)
+            self.books.moved(measurement, self.newest)
             self.books.account.add(measurement, ended_at)
             self.spoilage.observe(measurement)
             loss = measurement.signals.loss

@@ -1,0 +1,74 @@
+"""What the real tuner says it saved, held against simulated runs, and as an operator sees it."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from cotune.cli.operate_views import show_explanation
+from cotune.controller.core.status import explain, fleet_status
+from cotune.controller.metrics import Metrics
+from cotune.history.report import savings
+from cotune.history.report.formats import duration
+from cotune.history.report.page import render
+from cotune.history.report.runs import content_of
+from cotune.lab.scenario.model import ReplayJob
+from cotune.lab.simulator.simulation import Simulation
+from tests.lab.scenario.samples import background, sample
+
+
+class Run:
+    """A round takes 1 s of compute, and at 32 bits 4 s more to cross."""
+
+    def __init__(self, folder, mode):
+        spec, self.events = ReplayJob.spec, []
+        with mock.patch.object(ReplayJob, "spec", lambda job: replace(spec(job), mode=mode)):
+            scenario = sample(folder, rest=background((0, 0.75)))
+            simulation = Simulation(scenario, "joint", self.events.append)
+            simulation.run()
+        self.controller, self.now = simulation.control.controller, simulation.world.clock.now
+        self.explanation = explain(self.controller, self.now, "a", 0, 10**9, [])
+        self.totals = self.explanation.job.totals
+
+
+@pytest.fixture(scope="module")
+def runs(tmp_path_factory):
+    return [Run(tmp_path_factory.mktemp(mode), mode) for mode in ("full", "observe")]
+
+
+def test_the_claim_and_the_forecast_are_near_the_truth_and_do_not_flatter(runs):
+    tuned, observed = (run.totals for run in runs)
+    saved = observed.seconds - tuned.seconds
+    assert saved > tuned.seconds and tuned.seconds == pytest.approx(runs[0].now, rel=0.02)
+    assert 0 < tuned.least_saved_s <= saved
+    assert saved / 2 < observed.least_forecast_s <= saved
+    assert (tuned.saved_s, observed.forecast_s) == pytest.approx((saved, saved), rel=0.25)
+    assert tuned.saved_bytes == pytest.approx(observed.sent_bytes - tuned.sent_bytes, rel=0.25)
+    assert observed.saved_s == tuned.forecast_s == 0
+
+
+def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(runs, capsys):
+    observed = runs[1]
+    own = next(
+        a for a in observed.explanation.assessments if a.setting == observed.explanation.job.own
+    )
+    assert own.round_s == pytest.approx(observed.explanation.job.step_s, rel=0.1)
+    show_explanation(observed.explanation)
+    lines = capsys.readouterr().out.splitlines()
+    (row,) = [line for line in lines if "in force, own" in line]
+    assert row.startswith("32 bits x1") and duration(own.round_s) in row and "rounds here" in row
+    assert any(line.startswith("Forecast against its own 32 bits x1") for line in lines)
+
+
+def test_the_metrics_and_the_report_give_the_same_account(runs):
+    tuned = runs[0]
+    metrics = Metrics(lambda: fleet_status(tuned.controller, tuned.now), lambda: 0)
+    value, least = metrics.registry.get_sample_value, tuned.totals.least_saved_s
+    assert value("cotune_job_saved_seconds", {"name": "a"}) == least
+    assert value("cotune_fleet_saved_seconds", {"policy": "joint"}) == 2 * least
+    spine_s = value("cotune_job_spent_seconds", {"name": "a", "part": "spine"})
+    assert spine_s == tuned.totals.spine_s > 0
+    content = content_of(tuned.events)
+    assert content.jobs[0].totals == tuned.totals
+    assert savings.saved(tuned.totals) in render(content)
+    assert "forecast: " in render(content_of(runs[1].events))
