@@ -20,7 +20,7 @@ from cotune.controller.requests import FindCheckpoint
 from cotune.core.entries import Manifest
 from cotune.core.tickets import read_ticket
 from cotune.history.check import check
-from cotune.history.events import RoundAborted, StepMeasured
+from cotune.history.events import GenerationEntered, RoundAborted, StepMeasured
 from cotune.history.files import read_history
 from cotune.storage.checkpoints.failures import StoreError
 from cotune.storage.checkpoints.store import Store
@@ -30,9 +30,9 @@ from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import Line, classifier, line_job, plain_pytorch, points, weights
 
 
-def launcher(cotune, folder, job):
+def launcher(cotune, folder, job, workers=2):
     cotune("ticket", job, "--out", folder / "issued")
-    return Launcher(folder, "cotune", ticket=read_ticket(folder / "issued"))
+    return Launcher(folder, "cotune", workers, ticket=read_ticket(folder / "issued"))
 
 
 def resume_export(folder):
@@ -195,3 +195,79 @@ def test_launching_a_finished_job_again_offers_no_step_and_passes_no_data(cotune
         [[], []],
         one_epoch,
     ]
+
+
+class Counts(torch.nn.Module):
+    """Each sample has a weight of its own, which falls by 1 each time that the sample counts."""
+
+    def __init__(self):
+        super().__init__()
+        self.counts = torch.nn.Parameter(torch.zeros(SAMPLES))
+        # Its optimizer has state, which local steps make differ by pod.
+        self.other = torch.nn.Parameter(torch.zeros(SAMPLES))
+
+    def forward(self, numbers):
+        return self.counts[numbers].sum() + (self.other[numbers] - 1).square().sum()
+
+
+def count_samples(folder):
+    os.environ["COTUNE_POD"] = str(int(os.environ["RANK"]) // 2)
+    model = Counts()
+    groups = [{"params": [model.counts]}, {"params": [model.other], "momentum": 0.9, "lr": 0.1}]
+    loader = DataLoader(range(SAMPLES), 2, shuffle=True, collate_fn=list)
+    options = {"max_local_steps": 8, "quorum": 1, "checkpoint_every": 0.3}
+    job = Job(model, torch.optim.SGD(groups, lr=8), loader, **options)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=len(batch))
+        if step.commit().step % 5 == 0 and (folder / "stop").exists():
+            job.stop()
+        time.sleep(0.005)
+    return -model.counts.detach().numpy(), weights(model), job.progress
+
+
+def test_each_sample_counts_once_through_local_steps_switches_and_lost_workers(cotune, tmp_path):
+    four = launcher(cotune, tmp_path, "local", workers=4)
+    workers = [four.start(rank, count_samples, tmp_path) for rank in range(4)]
+
+    def run_at(local_steps):
+        cotune("pin", "local", "--bits", 32, "--accumulation", 1, "--local-steps", local_steps)
+        since = max(m.step for m in measurements(tmp_path))
+        await_steps(tmp_path, lambda m: m.step > since and m.setting.local_steps == local_steps)
+
+    def lose(*ranks):
+        generation = max(m.generation for m in measurements(tmp_path))
+        for rank in ranks:
+            workers[rank].kill()
+        for rank in ranks:
+            workers[rank] = four.start(rank, count_samples, tmp_path)
+        await_steps(tmp_path, lambda m: m.generation > generation)
+
+    try:
+        await_steps(tmp_path, lambda m: True)
+        run_at(4)
+        lose(3)
+        run_at(1)
+        run_at(8)
+        lose(0)
+        run_at(2)
+        lose(0, 1, 2, 3)
+        run_at(1)
+        (tmp_path / "stop").touch()
+        ends = [worker.result() for worker in workers]
+    finally:
+        for worker in workers:
+            worker.kill()
+
+    assert len({each.tobytes() for _, each, _ in ends}) == 1
+    counts, _, progress = ends[0]
+    np.testing.assert_allclose(counts, counts.round(), atol=0.01)
+    assert set(counts.round()) <= {progress.epoch, progress.epoch + 1} and progress.epoch > 3
+    assert counts.round().sum() == progress.samples
+    history = read_history(tmp_path / "history")
+    assert check(history).violations == []
+    # Only the loss of all workers went back past the last round.
+    entered = {e.generation: e.after_step for e in history if isinstance(e, GenerationEntered)}
+    for generation in sorted(entered)[1:-1]:
+        before = [m.step for m in measurements(tmp_path) if m.generation < generation]
+        assert entered[generation] >= max(before)
