@@ -69,6 +69,18 @@ def stopped_by(*ranks):
     return case
 
 
+def ended_by_one(rank, folder):
+    """As a trainer does whose callback stops early."""
+    job, model = line(numbers(1000))
+    seen = SimpleNamespace(results=[])
+    with job.running():
+        while step := job.next_step(ends=lambda: rank == 1 and len(seen.results) == 5):
+            for batch in step:
+                step.backward(model(batch), count=len(batch))
+            seen.results.append(step.commit())
+    return SimpleNamespace(results=seen.results[:5], weights=weights(model))
+
+
 class Stream:
     def __init__(self, numbers):
         self._numbers = numbers
@@ -102,7 +114,7 @@ def resuming(rank, folder):
 
 CASES = {each.__name__: each for each in (epochs, mean_of_gradients, schedule, uneven_streams)}
 CASES |= {"one stops": stopped_by(4), "all stop": stopped_by(*range(WORKERS)), "target": target}
-CASES |= {"exporting": exporting, "resuming": resuming}
+CASES |= {"exporting": exporting, "resuming": resuming, "one ends": ended_by_one}
 
 
 def run_all(ports, folder):

@@ -215,7 +215,7 @@ def count_samples(folder):
     model = Counts()
     groups = [{"params": [model.counts]}, {"params": [model.other], "momentum": 0.9, "lr": 0.1}]
     loader = DataLoader(range(SAMPLES), 2, shuffle=True, collate_fn=list)
-    options = {"max_local_steps": 8, "quorum": 1, "checkpoint_every": 0.3}
+    options = {"min_bits": 32, "max_local_steps": 8, "quorum": 1, "checkpoint_every": 0.3}
     job = Job(model, torch.optim.SGD(groups, lr=8), loader, **options)
     for step in job.steps():
         for batch in step:

@@ -92,7 +92,8 @@ class Learner(Generic[Batch]):
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from its state after step %d", news, progress.step)
-        self.stop_requested = self.claims_target = self.target_claimed = False
+        self.stop_requested, self.target_claimed = bool(progress.stopping), False
+        self.claims_target, progress.stopping = progress.stopping == "reached", ""
         self._step_is_open = False
         self.forget()
 

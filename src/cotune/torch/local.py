@@ -21,14 +21,10 @@ from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 from cotune.torch.changes import Changes, pull_share
 from cotune.torch.learner import NO_BATCH, OTHER_DATA, Learner, Offer
-from cotune.torch.lookahead import is_stock
-from cotune.torch.parcel import Parcel
+from cotune.torch.reunion import Reunion
 from cotune.torch.tally import DIGITS, Tally, digits_agree, spread
 from cotune.torch.updates import StepResult, smooth_loss
 from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending
-
-# Rounds an optimizer's moments, and keeps their signs.
-STATE_BITS = 16.0
 
 
 @dataclass
@@ -64,16 +60,14 @@ class LocalSteps:
 
     def reset(self) -> None:
         """After a restore, which gives all pods the same state."""
-        # The pods' optimizers differ, and maybe their weights too.
-        self.apart = False
+        self._reunion: Reunion | None = None
         self.changes: Changes | None = None
-        self._parcel: Parcel | None = None
         self._settled = True
-        # Some pod has said that the epoch or the job is over, or the weights were not finite.
-        self._closing = False
+        # Some pod has said that the epoch or the job is over.
+        self.closing = False
         # The most micro-batches that a worker has in this epoch; None until all have said.
         self._epoch_batches: float | None = None
-        self._lengths_lie = self._spoiled = False
+        self._lengths_lie = self._spoiled = self._diverged = False
         self._unsent = _News()
         self._signals: list[Signals] = []
         self._bits, self._loss = FULL_BITS, math.nan
@@ -85,16 +79,22 @@ class LocalSteps:
         self._learner.resting = False
 
     @property
+    def apart(self) -> bool:
+        """The pods' optimizers differ, and maybe their weights too."""
+        return self._reunion is not None
+
+    @property
     def arrays(self) -> Buffers:
         """What the whole job sums."""
         return self.changes or self.in_pod
 
     @property
     def stepping(self) -> bool:
-        """The same throughout a pod."""
-        if self._closing or self._learner.state.progress.finished or self._batches_left <= 0:
+        """The same throughout a pod, unlike `progress.finished`, which one rank may set."""
+        learner = self._learner
+        if self.closing or learner.goal.met(learner.state.progress) or self._batches_left <= 0:
             return False
-        return self._setting.local_steps > max(1, len(self._signals)) and self._parcel is None
+        return self._setting.local_steps > max(1, len(self._signals))
 
     @property
     def _batches_left(self) -> float:
@@ -105,14 +105,16 @@ class LocalSteps:
         learner, state = self._learner, self._learner.state
         self._setting, self._seat, self._signals = setting, seat, []
         self._pulled_after = None
+        self._reunion = reunion = self._reunion or Reunion(learner)
         if setting.local_steps == 1 and self._settled:
-            return self._send_optimizer()
-        self._parcel, self._bits = None, setting.bits if setting.local_steps > 1 else self._bits
+            self.changes = None
+            return reunion.send(setting.bits, seat.leads)
+        reunion.parcel, self._bits = None, setting.bits if setting.local_steps > 1 else self._bits
         # What a codec left out of gradients does not belong among changes of the weights.
         self._residual_share = 0.0 if self.changes is None else 1.0
         self.changes = changes = self.changes or Changes(learner.gradients)
         learner.seek()
-        self.apart = state.progress.parted = True
+        state.progress.parted = True
         self._held = state.hold(changes.agreed_weights)
         state.agreed = state.agreed or self._held
         if not self._settled:
@@ -135,7 +137,8 @@ class LocalSteps:
         if commit.crossed:
             self._pull()
         self._loss = result.loss if result.applied else self._loss
-        if not (learner.resting or progress.finished) and self._advance(tally, setting):
+        has_stopped = learner.resting or (tally.stop and not tally.micro_batches)
+        if not has_stopped and self._advance(tally, setting):
             result = replace(result, outcome="applied", loss=self._loss)
         # Empty steps keep this pod's script abreast of those that have yet to hear of the stop.
         learner.resting |= bool(tally.stop)
@@ -143,11 +146,15 @@ class LocalSteps:
         return replace(result, samples_seen=progress.samples_seen)
 
     def merge(self, commit: Commit) -> Applied:
-        if self._parcel:
-            return self._take_optimizer(commit)
-        learner, state = self._learner, self._learner.state
-        assert self.changes
-        news, failed = self._hear(commit.tally), bool(commit.non_finite_ranks)
+        learner, state, failed = self._learner, self._learner.state, bool(commit.non_finite_ranks)
+        # Weights that are not finite stay so, and the lead must hear of it whichever pod has them.
+        self._diverged |= failed
+        if self.changes is None:
+            assert self._reunion
+            if not self._diverged and self._reunion.take(commit):
+                self.reset()
+            return self._applied(finished=False, share=1.0)
+        news = self._hear(commit.tally)
         share = self._residual_share
         if not (self._settled or failed):
             share = self._pull_share if news.stepping else 1.0
@@ -163,26 +170,26 @@ class LocalSteps:
             self.changes.settle()
         learner.target_claimed |= bool(news.reached)
         if learner.goal.stops_at_target and learner.reached_target:
-            learner.target_claimed = self._closing = True
-        self._closing |= bool(news.stop or not news.more or failed)
+            learner.target_claimed = self.closing = True
+        self.closing |= bool(news.stop or not news.more)
+        if news.stop:
+            self._held.progress.stopping = "reached" if learner.target_claimed else "stopped"
         if self._settled:
             self._settle(news, commit.offer)
         else:
             learner.batches.adopt({})
-        finished = self._settled and state.progress.finished
-        signals = Signals(math.nan) if failed else self._mean_signals()
         self._spoiled = bool(news.spoiled or (self._spoiled and not news.samples))
-        return self._applied(signals, finished, share, self._spoiled)
+        return self._applied(self._settled and state.progress.finished, share)
 
     def _pull(self) -> None:
         if self.changes and not self._settled and self._pulled_after is None:
             self._pulled_after = len(self._signals)
             self.changes.pull(self._seat.workers, self._pull_share)
 
-    def _applied(self, signals: Signals, finished: bool, share: float, spoiled: bool) -> Applied:
+    def _applied(self, finished: bool, share: float) -> Applied:
         digest, reached = self._learner.state.digest(), self._learner.reached_target
-        if spoiled:
-            signals = Signals(None)
+        spoiled = self._spoiled or self._diverged
+        signals = Signals(math.nan if self._diverged else None) if spoiled else self._mean_signals()
         return Applied(signals, digest, finished, reached, share, self.apart, spoiled)
 
     def _tell(self) -> Floats:
@@ -194,12 +201,15 @@ class LocalSteps:
         news.stop, news.reached = learner.stop_requested, learner.claims_target
         lengths = np.zeros(learner.workers)
         lengths[learner.rank] = math.inf if batches.per_epoch is None else batches.per_epoch
-        parts = astuple(news), spread(batches.fingerprint), lengths
+        assert self._reunion
+        parts = astuple(news), spread(batches.fingerprint), lengths, self._reunion.fingerprints()
         return np.concatenate(parts, dtype=np.float32)
 
     def _hear(self, tally: Floats) -> _News:
-        count = len(fields(_News))
-        scalars, fingerprints, lengths = np.split(tally, [count, count + 2 * DIGITS])
+        assert self._reunion
+        ends = np.cumsum([len(fields(_News)), 2 * DIGITS, self._learner.workers])
+        scalars, fingerprints, lengths, of_script = np.split(tally, ends)
+        self._reunion.compare(of_script, self._seat.workers)
         if not digits_agree(fingerprints, self._seat.workers):
             raise InputError(OTHER_DATA)
         self._epoch_batches = math.inf if self._lengths_lie else float(lengths.max())
@@ -273,7 +283,7 @@ class LocalSteps:
             if self._epoch_batches == math.inf:
                 self._epoch_batches, self._lengths_lie = None, False
         progress.finished = ended or learner.goal.met(progress)
-        self._closing = False
+        progress.stopping, self.closing = "", False
 
     def _mean_signals(self) -> Signals:
         heard = [each for each in self._signals if each.loss is not None]
@@ -284,24 +294,3 @@ class LocalSteps:
         return msgspec.structs.replace(
             heard[-1], loss=fmean(losses), codec_errors=tuple(errors.items())
         )
-
-    def _send_optimizer(self) -> Sending:
-        learner, self.changes = self._learner, None
-        if self._parcel is None:
-            self._parcel = Parcel(
-                learner.state.optimizer.state_dict() if self._seat.leads else None
-            )
-        offer = self._parcel.fill(learner.gradients.local)
-        # Another maker's optimizer may hold a copy of the weights.
-        rounds = self._setting.bits < FULL_BITS and is_stock(learner.updater.schedule.optimizer)
-        contribution = Contribution(np.empty(0, np.float32), True, 0.0, offer)
-        return Sending(contribution, STATE_BITS if rounds else FULL_BITS, stepping=False)
-
-    def _take_optimizer(self, commit: Commit) -> Applied:
-        assert self._parcel
-        learner, failed = self._learner, bool(commit.non_finite_ranks)
-        if not failed and (saved := self._parcel.take(learner.gradients.total, commit.offer)):
-            learner.state.optimizer.load_state_dict(saved)
-            learner.forget()
-            self.reset()
-        return self._applied(Signals(math.nan if failed else None), False, 1.0, spoiled=False)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from copy import copy, deepcopy
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 import msgspec
 import torch
@@ -53,6 +53,8 @@ class Progress(msgspec.Struct):
     finished: bool = False
     # The job has taken local steps, so what its script keeps of the weights may differ by pod.
     parted: bool = False
+    # Under local steps: the script has called `stop`, in steps that a restart would not repeat.
+    stopping: Literal["", "stopped", "reached"] = ""
 
     @property
     def own_steps(self) -> int:
@@ -131,6 +133,19 @@ class TrainingState:
         for group, options in zip(schedule.optimizer.param_groups, tree["options"], strict=True):
             group.update(options)
         schedule.note_position()
+
+    def pack_script_parts(self) -> dict[str, bytes]:
+        """Each of the script's own parts, or nothing in place of one that is large."""
+        parts = {**self._parts, **self._extra}
+        names = sorted(parts.keys() - RESERVED)
+        packed = {name: snapshots.pack({"copy": parts[name].state_dict()}) for name in names}
+        return {name: its if len(its) <= OWN_EXTRA_BYTES else b"" for name, its in packed.items()}
+
+    def adopt_script_parts(self, packed: Mapping[str, bytes]) -> None:
+        parts, own = {**self._parts, **self._extra}, self.pack_script_parts()
+        for name, its in packed.items():
+            if its and its != own[name]:
+                parts[name].load_state_dict(snapshots.unpack([its])[0]["copy"])
 
     def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
         return snapshots.pack(self._tree(), shard, shards)

@@ -1,3 +1,4 @@
+import math
 import os
 from dataclasses import replace
 
@@ -114,6 +115,50 @@ def test_pods_agree_again_after_local_steps_however_the_setting_changes():
         digests = {pod.learner.state.own_digest() for pod in job.pods}
         assert len(digests) == (4 if job.setting.local_steps > 1 else 1)
         assert len({pod.learner.state.digest() for pod in job.pods}) == 1
+
+
+def local_job(**options):
+    job = EmulatedJob(WORKLOAD, Setting(32.0, 1, 2), seed=0, **options)
+    job.step()
+    return job
+
+
+def test_what_the_script_keeps_is_made_alike_again_if_it_was_alike_at_first():
+    job = local_job()
+    job.pods[1].script.rate.batches += 50
+    job.step()
+    job.setting = Setting(32.0, 1)
+    job.step()
+    assert len({pod.learner.state.digest() for pod in job.pods}) == 1
+
+
+def test_what_the_script_keeps_for_each_rank_is_left_alone():
+    job = EmulatedJob(WORKLOAD, Setting(32.0, 1, 2), seed=0)
+    job.pods[1].script.rate.batches = 50
+    job.step(), job.step()
+    job.setting = Setting(32.0, 1)
+    job.step()
+    assert [pod.script.rate.batches for pod in job.pods] == [3, 53]
+
+
+def test_the_lead_keeps_hearing_of_it_when_another_pod_has_diverged():
+    job = local_job()
+    next(iter(job.pods[1].script.optimizer.state.values()))["exp_avg"].fill_(math.nan)
+    job.step(), job.step()
+    for _ in range(12):
+        job.step()
+        assert math.isnan(job.signals.loss)
+    with job.pods[1].local.changes.agreed_weights():
+        assert all(each.isfinite().all() for each in job.pods[1].script.model.parameters())
+
+
+def test_a_stop_outlives_a_restart_that_does_not_repeat_its_step():
+    job = local_job()
+    job.pods[0].script.job.stop(reached_target=True)
+    job.step(), job.step(), job.step()
+    other = job.pods[1].learner
+    other.restore(other.state.pack())
+    assert (other.state.progress.step, other.stop_requested, other.claims_target) == (2, True, True)
 
 
 def test_a_switch_takes_effect_in_the_next_step_and_both_pods_agree():

@@ -190,9 +190,9 @@ class EmulatedJob:
         return results[0]
 
     def finish(self) -> None:
-        """Ends the job as a trainer may, so that all pods hold the same weights."""
+        """Ends the job at once, so that all pods hold the same weights."""
         for pod in self.pods:
-            pod.learner.state.progress.finished = pod.learner.stop_requested = True
+            pod.local.closing = pod.learner.stop_requested = True
         if self._open:
             self._merge()
         while self.pods[0].local.changes and not self._send():
