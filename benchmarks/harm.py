@@ -120,6 +120,11 @@ def fit(trials: list[Trial]) -> np.ndarray:
     return least_squares(lambda costs: causes @ costs - truth, COSTS, loss="soft_l1", f_scale=0.1).x
 
 
+def usual(trial: Trial, trials: list[Trial]) -> float:
+    """What the other models say of its rung, with no measurement."""
+    return fmean(t.slowdown for t in trials if t.bits == trial.bits and t.model != trial.model)
+
+
 def first_alarm(readings: np.ndarray, level: float) -> float:
     """The step at which the mean reading since the switch first passes `level`."""
     seen = np.cumsum(~np.isnan(readings))
@@ -138,6 +143,7 @@ def summarise(trials: list[Trial], readings: list[np.ndarray]) -> dict:
 
     summary: dict = {"runs": len(trials), "error": rms(lasting - truth)}
     summary["error_of_first_50_steps"] = rms(early - truth)
+    summary["error_of_a_table_by_rung"] = rms(np.array([usual(t, trials) for t in trials]) - truth)
     for low, high in (-math.inf, 0.05), (0.05, 0.2), (0.2, math.inf):
         within = np.flatnonzero((lasting > low) & (lasting <= high))
         summary[f"read {low} to {high}"] = {

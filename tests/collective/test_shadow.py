@@ -1,25 +1,26 @@
 import numpy as np
 import pytest
 
-from cotune.collective.core.shadow import COORDINATES, COSTS, SETTLING_STEPS, Shadow, causes
+from cotune.collective.core.shadow import COORDINATES, COSTS, PATH_STEPS, Reading, Shadow, sample
 
 STEPS = 80
+SIZES = np.geomspace(1e-3, 1, COORDINATES, dtype=np.float32)
 
 
 def gradients(seed=0):
-    """Coordinates differ in size a thousandfold."""
-    noise = np.random.default_rng(seed).standard_normal((STEPS, COORDINATES), np.float32)
-    return noise * np.geomspace(1e-3, 1, COORDINATES, dtype=np.float32)
+    return np.random.default_rng(seed).standard_normal((STEPS, COORDINATES), np.float32) * SIZES
 
 
-def deviations(exact, decoded, scale=1.0):
+def deviations(exact, decoded, clip=1.0):
     shadow = Shadow()
-    return [shadow.deviation(*pair, scale) for pair in zip(exact, decoded, strict=True)]
+    pairs = zip(exact, decoded, strict=True)
+    readings = [shadow.step(2 * sample(one / 2, 1), other, 2, clip) for one, other in pairs]
+    return [reading and reading.deviation for reading in readings]
 
 
 def test_an_exact_sum_has_no_deviation_once_there_are_steps_enough():
     read = deviations(gradients(), gradients())
-    assert read == [None] * (SETTLING_STEPS - 1) + [0.0] * (STEPS - SETTLING_STEPS + 1)
+    assert read == [None] * (PATH_STEPS - 1) + [0.0] * (STEPS - PATH_STEPS + 1)
 
 
 def test_an_error_that_is_repaid_counts_for_far_less_than_one_that_is_not():
@@ -55,6 +56,23 @@ def test_zeros_say_nothing_and_an_overflow_is_passed_over():
     assert (read[20], read[-1]) == (None, 0.0)
 
 
-def test_a_deviation_and_the_lookahead_both_cost_more_where_there_is_little_noise():
-    assert 0 < causes(0.3, 0.05, 0) @ COSTS < causes(0.3, 0.9, 0) @ COSTS / 2
-    assert causes(0.0, 0.05, 1) @ COSTS < 0 < causes(0.0, 0.9, 1) @ COSTS
+@pytest.mark.parametrize("counts", [(8, 8), (1, 5, 0, 26), (1,) * 128])
+@pytest.mark.parametrize("signal", [0.0, 0.3, 0.9])
+def test_the_share_of_signal_is_found_however_the_batch_is_dealt(counts, signal):
+    random, shadow, count = np.random.default_rng(0), Shadow(), sum(counts)
+    for mean in gradients() * np.sqrt(signal / count):
+        noises = random.standard_normal((len(counts), COORDINATES)) * SIZES * np.sqrt(1 - signal)
+        parts = zip(counts, noises, strict=True)
+        summed = sum(sample(each * mean + np.sqrt(each) * noise, each) for each, noise in parts)
+        reading = shadow.step(summed, summed[:COORDINATES], count, 1.0)
+    assert reading.signal == pytest.approx(signal, abs=0.05)
+
+
+def test_one_worker_cannot_tell_noise_from_signal():
+    shadow = Shadow()
+    assert {shadow.step(sample(each, 4), each, 4, 1.0) for each in gradients()} == {None}
+
+
+def test_a_deviation_costs_more_where_there_is_little_noise_and_the_lookahead_gains():
+    noisy, clear = (Reading(0.3, signal).causes(0) @ COSTS for signal in (0.05, 0.9))
+    assert Reading(0, 0.05).causes(1) @ COSTS < 0 < noisy < clear / 2

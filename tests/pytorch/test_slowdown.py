@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import nn
 
-from cotune.collective.core.shadow import SETTLING_STEPS
+from cotune.collective.core.shadow import PATH_STEPS
 from cotune.core.configuration import Setting
 from cotune.lab.workloads import schedules
 from cotune.lab.workloads.emulation import EmulatedJob
@@ -43,7 +43,7 @@ def test_it_tells_a_rung_that_slows_a_job_from_one_that_does_not():
     read, ends = {}, {}
     for bits in 32, 8, 0.03125:
         job = EmulatedJob(WORKLOAD, Setting(bits, 1), seed=0)
-        read[bits] = fmean(reports(job, STEPS)[SETTLING_STEPS:50])
+        read[bits] = fmean(reports(job, STEPS)[PATH_STEPS:50])
         ends[bits] = WORKLOAD.held_out_loss(job.model)
     shorter = EmulatedJob(replace(WORKLOAD, budget=STEPS * 2 // 3), Setting(32, 1), seed=0)
     reports(shorter, STEPS * 2 // 3)
@@ -57,7 +57,7 @@ def test_a_setting_is_not_blamed_for_the_one_before():
     job = EmulatedJob(WORKLOAD, Setting(0.03125, 1), seed=0)
     assert reports(job, 20)[-1] > 0.4
     job.setting = Setting(8, 1)
-    *unsettled, first = reports(job, SETTLING_STEPS)
+    *unsettled, first = reports(job, PATH_STEPS)
     assert set(unsettled) == {None}
     assert 0 < first < 0.02
 
@@ -72,4 +72,4 @@ def test_a_table_that_is_hardly_used_does_not_hide_harm_to_the_rest():
             return self.linear(inputs) + self.table.weight[0] / 100
 
     job = EmulatedJob(replace(WORKLOAD, model=WithTable), Setting(0.03125, 1), seed=0)
-    assert reports(job, 12)[-1] > 0.3
+    assert reports(job, PATH_STEPS)[-1] > 0.3

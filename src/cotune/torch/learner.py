@@ -155,7 +155,7 @@ class Learner(Generic[Batch]):
             fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
             sketch=self._statistics.sketch(count * finite, step),
             norm_sketch=norm_sketch,
-            sample=self.meter.sample(bits),
+            sample=self.meter.sample(bits, count),
             used=self.gradients.used,
         )
         return Contribution(
@@ -228,7 +228,7 @@ class Learner(Generic[Batch]):
             noise_scale=self.state.progress.noise_scale,
             codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
             learning_rate=None if math.isnan(result.lr) else result.lr * result.lr_factor,
-            slowdown=self.meter.read(result, self.state.progress.noise_scale),
+            slowdown=self.meter.read(result),
         )
 
     def _forget_statistics(self) -> None:

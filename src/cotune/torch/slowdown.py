@@ -1,12 +1,11 @@
 """Measures what the present rung costs a job, against exact steps of the same batch."""
 
 import math
-from math import prod
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cotune.collective.core.shadow import COORDINATES, COSTS, Shadow, causes, sample_length
+from cotune.collective.core.shadow import COORDINATES, COSTS, Shadow, sample, sample_length
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.updates import StepResult, Updater
@@ -23,18 +22,18 @@ class SlowdownMeter:
         # Of the last reading.
         self.causes: NDArray[np.float64] | None = None
 
-    def sample(self, bits: float) -> Floats:
+    def sample(self, bits: float, count: float) -> Floats:
         """This worker's part, for the tally."""
-        return self._gradients.local[self._coordinates[: sample_length(bits)]]
+        return sample(self._gradients.local[self._coordinates], count)[: sample_length(bits)]
 
     def compare(self, summed: Floats, count: float) -> Floats:
         """Takes the sum of the samples. Gives the exact sum there, whether or not any were sent."""
-        self._decoded, self._count = self._gradients.total[self._coordinates], count
-        self._exact = summed if len(summed) else self._decoded
-        return self._exact
+        self._summed, self._count = summed, count
+        self._decoded = self._gradients.total[self._coordinates]
+        return summed[:COORDINATES] if len(summed) else self._decoded
 
-    def read(self, result: StepResult, noise_scale: float | None) -> float | None:
-        """As `Signals.slowdown`."""
+    def read(self, result: StepResult) -> float | None:
+        """As `Signals.slowdown`. What local steps cost does not show in any one gradient."""
         setting, self.causes = result.setting, None
         if setting != self._setting:
             self._setting, self._shadow = setting, Shadow()
@@ -42,19 +41,17 @@ class SlowdownMeter:
             return None
         if setting.bits >= FULL_BITS:
             return 0.0
-        excess = result.grad_norm / (self._updater.max_grad_norm or math.inf)
-        scale = 1 / (self._count * max(1.0, excess))
-        deviation = self._shadow.deviation(self._exact, self._decoded, scale)
-        if deviation is None or noise_scale is None:
+        clip = 1 / max(1.0, result.grad_norm / (self._updater.max_grad_norm or math.inf))
+        reading = self._shadow.step(self._summed, self._decoded, self._count, clip)
+        if reading is None:
             return None
-        signal = setting.accumulation / (setting.accumulation + noise_scale)
-        self.causes = causes(deviation, signal, self._updater.lookahead.reach)
+        self.causes = reading.causes(self._updater.lookahead.reach)
         return float(self.causes @ COSTS)
 
 
 def _draw(shapes: Shapes) -> NDArray[np.int64]:
     """Tensors are drawn by the root of their size, or a large table would hide all the others."""
-    random, sizes = np.random.default_rng(0), np.array([prod(shape) for shape in shapes])
+    random, sizes = np.random.default_rng(0), np.array([math.prod(shape) for shape in shapes])
     ends = np.cumsum(np.sqrt(sizes))
     tensors = np.searchsorted(ends, (np.arange(COORDINATES) + 0.5) / COORDINATES * ends[-1])
     return np.sort((np.cumsum(sizes) - sizes)[tensors] + random.integers(sizes[tensors]))

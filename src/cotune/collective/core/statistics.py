@@ -13,7 +13,7 @@ the sum of the workers' sketches stands for the sum of their gradients.
 from math import fsum
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from cotune.core.gradients import Floats
 
@@ -26,6 +26,11 @@ DECAY = 0.97
 WARM_UP_STEPS = 5
 # The estimate never exceeds this many of the current batches, however faint the signal.
 LARGEST_RATIO = 1000.0
+
+
+def noise_of(apart: ArrayLike, together: ArrayLike, workers: float) -> NDArray[np.float64]:
+    """Solves the two equations above, given their left sides."""
+    return np.asarray(np.maximum(0.0, np.subtract(apart, together) / (workers - 1)))
 
 
 class NoiseSketch:
@@ -69,7 +74,7 @@ class NoiseScale:
             return None
         # Not BLAS: the estimate can set a learning rate, so all workers need the same bits.
         together = fsum(buckets * buckets) / count
-        noise = max(0.0, (apart - together) / (workers - 1))
+        noise = float(noise_of(apart, together, workers))
         self._noise = DECAY * self._noise + noise
         self._signal = DECAY * self._signal + (together - noise) / count
         self._steps += 1
