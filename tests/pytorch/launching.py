@@ -1,7 +1,9 @@
 """Runs a training function on several processes, as a launcher would."""
 
+import contextlib
 import multiprocessing
 import os
+import random
 import socket
 import traceback
 
@@ -16,9 +18,11 @@ _context.set_forkserver_preload(["torch._dynamo", "cotune.torch"])
 
 
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """Below the kernel's own range, from which any outgoing connection might take it meanwhile."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 20_000)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
 
 
 def agreed_port():
@@ -33,7 +37,8 @@ class Launcher:
     """engine: `ddp` is the off switch; `cotune` is our exchange, with a pod for each worker."""
 
     def __init__(self, folder, engine, workers=2, ticket=None):
-        self.workers = workers
+        # A cluster has two pods.
+        self.workers, self._pods = workers, 2 if ticket else workers
         path = folder / "ticket.json"
         path.write_bytes(msgspec.json.encode(ticket or Ticket(job="job", key=os.urandom(32))))
         self.environment = {
@@ -47,7 +52,7 @@ class Launcher:
         }
 
     def start(self, rank, train, *arguments):
-        environment = {**self.environment, "RANK": rank, "COTUNE_POD": rank}
+        environment = {**self.environment, "RANK": rank, "COTUNE_POD": rank % self._pods}
         ours, theirs = _context.Pipe(duplex=False)
         process = _context.Process(target=_work, args=(environment, theirs, train, arguments))
         process.start()

@@ -35,7 +35,7 @@ def main(folder):
 
     def die_once(result):
         if job.rank == 1 and not died.exists() and await_checkpoint(result.step):
-            died.touch()
+            died.write_text(str(result.step))
             os.kill(os.getpid(), signal.SIGKILL)
 
     results = train(job, model, die_once)

@@ -53,7 +53,7 @@ def test_32_bits_match_one_process_across_a_torchrun_restart(cotune, cluster_fol
     model = classifier()
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
     first, second = (np.load(tmp_path / f"{rank}.npz") for rank in (0, 1))
-    assert first["first_step"] > 1
+    assert first["first_step"] > int((tmp_path / "died").read_text())
     assert (first["weights"] == second["weights"]).all()
     expected = plain_pytorch(model, optimizer, restarting.EPOCHS)
     np.testing.assert_allclose(first["weights"], expected, atol=1e-4)

@@ -117,8 +117,7 @@ class Learner(Generic[Batch]):
             quotas = share_out(accumulation * self.workers, able)
             shift = Shift(shift.crew, tuple(quotas.get(rank, 0) for rank in range(self.workers)))
         self.updater.share = shift.share(accumulation)
-        self.batches.assign(shift.quotas)
-        self.seek()
+        self.seek(shift)
         self.gradients.begin()
         self.buffers.begin()
         self._step_is_open = True
@@ -246,7 +245,8 @@ class Learner(Generic[Batch]):
         self.batches.adopt(offer.next_opening)
         self.seek()
 
-    def seek(self) -> None:
+    def seek(self, shift: Shift | None = None) -> None:
+        self.batches.assign((shift or self.shift).quotas)
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 

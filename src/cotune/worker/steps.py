@@ -208,6 +208,7 @@ class Generation:
         reached, position = bool(goes_on and goes_on.reached), (stamp.generation, stamp.step)
         self._holdings.live = Held(position, finished=self.finished, reached=reached)
         if sharing and not (verdict.orders.last or self.finished):
+            self._trainer.assign(Shift(self._plan.ranks, verdict.orders.quotas))
             self._digest = await sharing.adopt_start(verdict.offer)
             self._hand_up_keepsake()
         self._context.recorder.record(

@@ -1,0 +1,249 @@
+"""Real training through lost workers and pre-emptions: no step again, and each sample once."""
+
+import json
+import math
+import os
+import signal
+import time
+from collections import defaultdict
+
+import numpy as np
+import pytest
+import torch
+from torch.nn.functional import cross_entropy
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+
+from cotune.history.check import check
+from cotune.history.events import CheckpointAcknowledged, GenerationEntered
+from cotune.history.files import read_history
+from cotune.history.results.regroups import regroups
+from cotune.torch import Job
+from cotune.worker.core import lead
+from tests.pytorch.launching import Launcher
+from tests.pytorch.test_on_cluster import await_steps, launcher
+from tests.pytorch.toys import Line, classifier, points, weights
+
+SAMPLES, EPOCHS = 96, 6
+INPUTS, LABELS = points(SAMPLES).dataset.tensors
+
+
+class Stream(IterableDataset):
+    def __init__(self, rank, workers):
+        self.mine = torch.arange(rank, SAMPLES, workers)
+
+    def __iter__(self):
+        return iter(self.mine[torch.randperm(len(self.mine))].tolist())
+
+
+def loader_of(kind, rank, workers):
+    if kind == "stream":
+        torch.manual_seed(rank)
+        return DataLoader(Stream(rank, workers), 2)
+    if kind == "dealt":
+        return DataLoader(range(SAMPLES), 2, shuffle=True)
+    return DataLoader(range(SAMPLES), 2, sampler=DistributedSampler(range(SAMPLES), workers, rank))
+
+
+def script(folder, kind, options, after_step=None):
+    rank, workers = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+    model = classifier()
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.99)
+    loader = loader_of(kind, rank, workers)
+    job = Job(model, optimizer, loader, epochs=EPOCHS, scheduler=scheduler, **options)
+    for step in job.steps():
+        taken = []
+        for batch in step:
+            taken += batch.tolist()
+            loss = cross_entropy(model(INPUTS[batch]), LABELS[batch], reduction="sum")
+            step.backward(loss, count=len(batch))
+        if (result := step.commit()).applied:
+            with (folder / f"{rank}.notes").open("a") as notes:
+                print(json.dumps([result.step, result.epoch, taken, result.lr_factor]), file=notes)
+            if after_step:
+                after_step(folder, job, model, result.step)
+    return weights(model), scheduler.last_epoch
+
+
+def once(folder, name):
+    is_first = not (folder / name).exists()
+    (folder / name).touch()
+    return is_first
+
+
+class Dies:
+    """After step 8. The others then dawdle from step 20 until the replacement is there."""
+
+    def __init__(self, rank):
+        self.rank = rank
+
+    def __call__(self, folder, job, model, step):
+        if job.rank == self.rank and step == 8 and once(folder, "died"):
+            os.kill(os.getpid(), signal.SIGKILL)
+        if job.rank == self.rank and step > 8:
+            (folder / "back").touch()
+        if step >= 20 and not (folder / "back").exists():
+            time.sleep(0.5)
+
+
+def notes_of(folder):
+    lines = (line for path in folder.glob("*.notes") for line in path.read_text().splitlines())
+    return list(map(json.loads, lines))
+
+
+def assert_each_sample_once(folder):
+    epochs = defaultdict(list)
+    for _, epoch, taken, _ in notes_of(folder):
+        epochs[epoch] += taken
+    assert [sorted(epochs[epoch]) for epoch in range(EPOCHS)] == [list(range(SAMPLES))] * EPOCHS
+
+
+def await_step(folder, step):
+    deadline = time.monotonic() + 90
+    while not any(note[0] >= step for note in notes_of(folder)):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def through_a_loss(launch, folder, kind, options, lost, replaced_at):
+    arguments = folder, kind, options, Dies(lost)
+    workers = [launch.start(rank, script, *arguments) for rank in range(launch.workers)]
+    try:
+        workers[lost].process.join(90)
+        await_step(folder, replaced_at)
+        workers[lost] = launch.start(lost, script, *arguments)
+        results = [worker.result() for worker in workers]
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert all((each == results[0][0]).all() for each, _ in results)
+    history = read_history(folder / "history")
+    assert check(history).violations == []
+    return results[0], regroups(history)
+
+
+@pytest.mark.parametrize(("kind", "lost"), [("dealt", 0), ("strided", 1)])
+def test_a_pinned_job_ends_as_if_no_worker_had_been_lost(tmp_path, kind, lost):
+    options = {"accumulation": 2, "pin": (32, 2)}
+    (tmp_path / "calm").mkdir()
+    calm = Launcher(tmp_path / "calm", "cotune", 3).run(script, tmp_path / "calm", kind, options)
+    launch = Launcher(tmp_path, "cotune", 3)
+    (final, schedule), (gone, back) = through_a_loss(launch, tmp_path, kind, options, lost, 20)
+    assert (gone.absent, back.absent, back.causes) == ((lost,), (), ("rejoined",))
+    assert gone.steps_done_again == back.steps_done_again == 0
+    assert_each_sample_once(tmp_path)
+    np.testing.assert_allclose(final, calm[0][0], atol=1e-4)
+    assert schedule == calm[0][1]
+
+
+def test_a_batch_too_small_to_share_out_shrinks_and_the_schedule_counts_samples(tmp_path):
+    launch = Launcher(tmp_path, "cotune", 3)
+    (_, schedule), _ = through_a_loss(launch, tmp_path, "strided", {}, 2, 20)
+    assert_each_sample_once(tmp_path)
+    assert schedule == EPOCHS * SAMPLES // 6
+    assert {round(note[3], 6) for note in notes_of(tmp_path)} == {1, round(math.sqrt(2 / 3), 6)}
+
+
+def test_a_job_waits_for_a_rank_whose_stream_no_other_can_read_and_loses_no_step(tmp_path):
+    launch = Launcher(tmp_path, "cotune", 3)
+    _, (back,) = through_a_loss(launch, tmp_path, "stream", {}, 0, 8)
+    assert (back.absent, back.steps_done_again) == ((), 0)
+    assert_each_sample_once(tmp_path)
+
+
+def test_under_local_steps_a_lost_worker_costs_no_checkpoint(tmp_path):
+    launch = Launcher(tmp_path, "cotune", 3)
+    (_, schedule), found = through_a_loss(launch, tmp_path, "dealt", {"pin": (32, 1, 2)}, 1, 20)
+    assert [each.absent for each in found] == [(1,), ()]
+    assert all(each.steps_done_again == 0 for each in found)
+    assert schedule == pytest.approx(EPOCHS * SAMPLES // 6, abs=1)
+
+
+def evaluate_for_ever(folder, job, model, step):
+    """Rank 1 has a handler of its own, set in the loop. Rank 0 is busy, and rank 2 in a step."""
+    if job.rank == 1:
+        signal.signal(signal.SIGTERM, lambda *_: (once(folder, "handled"), os._exit(3)))
+    if job.rank == 0 and step == 11:
+        time.sleep(600)
+
+
+def test_a_signal_saves_the_last_step_and_the_job_resumes_at_another_size(cotune, tmp_path):
+    launch = launcher(cotune, tmp_path, "pre-empted", 3)
+    arguments = tmp_path, "strided", {"mode": "rate-only"}
+    workers = [launch.start(rank, script, *arguments, evaluate_for_ever) for rank in range(3)]
+    try:
+        while sum(note[0] == 11 for note in notes_of(tmp_path)) < 3:
+            await_step(tmp_path, 11)
+        for worker, number in zip(workers, ("SIGTERM", "SIGTERM", "SIGINT"), strict=True):
+            os.kill(worker.process.pid, signal.Signals[number])
+        for worker in workers:
+            worker.process.join(60)
+        assert [worker.process.exitcode for worker in workers] == [-signal.SIGTERM, 3, 1]
+    finally:
+        for worker in workers:
+            worker.kill()
+    history = read_history(tmp_path / "history")
+    assert [event.step for event in history if isinstance(event, CheckpointAcknowledged)] == [11]
+    assert (tmp_path / "handled").exists()
+
+    launch.workers = launch.environment["WORLD_SIZE"] = 2
+    launch.run(script, *arguments)
+    assert_each_sample_once(tmp_path)
+    assert check(read_history(tmp_path / "history")).violations == []
+
+
+def stop_on_a_signal(folder):
+    model = Line()
+    job = Job(model, torch.optim.SGD(model.parameters()), [1] * 1000, epochs=1)
+    signal.signal(signal.SIGTERM, lambda *_: job.stop())
+    for step in job.steps():
+        for value in step:
+            step.backward(model(value), count=1)
+        if (result := step.commit()).step == 5 and job.rank == 1 and once(folder, "signalled"):
+            signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.02)
+    return result.step
+
+
+def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
+    first, second = launcher(cotune, tmp_path, "handled").run(stop_on_a_signal, tmp_path)
+    history = read_history(tmp_path / "history")
+    saved = [event.step for event in history if isinstance(event, CheckpointAcknowledged)]
+    assert saved == [first - 1, first] == [second - 1, second]
+
+
+def diverge_once_coded(folder):
+    lead.COPY_EVERY_S = 0.2
+    model = Line(4096)
+    job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=8, epochs=1)
+    coded, spoiled, last = 0, False, 0
+    for step in job.steps():
+        for value in step:
+            step.backward(model(value) * (math.nan if spoiled else 1), count=1)
+        result = step.commit()
+        if spoiled and result.step <= last:
+            spoiled = False
+            job.stop()
+        last = result.step
+        coded += step.setting.bits == 8
+        spoiled |= coded == 40 and result.applied and once(folder, f"spoiled {job.rank}")
+        time.sleep(0.02)
+
+
+def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, tmp_path):
+    launch = launcher(cotune, tmp_path, "diverging")
+    workers = [launch.start(rank, diverge_once_coded, tmp_path) for rank in (0, 1)]
+    try:
+        await_steps(tmp_path, lambda m: True, 1)
+        cotune("pin", "diverging", "--bits", 8, "--accumulation", 1)
+        for worker in workers:
+            worker.result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    history = read_history(tmp_path / "history")
+    (back,) = regroups(history)
+    entered = [event for event in history if isinstance(event, GenerationEntered)]
+    assert back.causes == ("diverged",) and 0 < back.steps_done_again < 40
+    assert [event.carried_from for event in entered] == [0, 0, 1, 1]
+    assert check(history).violations == []

@@ -1,0 +1,44 @@
+import random
+
+import pytest
+
+from cotune.worker.core.quotas import Quotas
+
+
+def timed(quotas, paces, start=0, seconds=6):
+    for now in range(start, start + seconds):
+        quotas.observe(now, enumerate(paces), least_s=0.01)
+    return quotas
+
+
+@pytest.mark.parametrize("workers", [4, 5, 8, 32, 256])
+@pytest.mark.parametrize("accumulation", [1, 2, 3, 4, 8, 32])
+def test_with_one_worker_at_half_speed_most_of_all_workers_speed_is_kept(workers, accumulation):
+    paces = [2.0] + [1.0] * (workers - 1)
+    quotas = timed(Quotas(workers, range(workers), False), paces).of(accumulation)
+    step_s = max(pace * quota for pace, quota in zip(paces, quotas, strict=True))
+    assert sum(quotas) / step_s >= 0.85 * (workers - 0.5)
+    assert sum(quotas) <= workers * accumulation
+
+
+def test_an_absent_ranks_share_is_done_by_the_others_unless_that_is_slow():
+    assert Quotas(4, [0, 2, 3], False).of(3) == (4, 0, 4, 4)
+    assert Quotas(4, [0, 2, 3], False).of(1) == (1, 0, 1, 1)
+    assert Quotas(4, [0, 2, 3], True).of(1) == (2, 0, 1, 1)
+
+
+def test_noise_and_a_passing_hitch_leave_the_shares_equal():
+    quotas, draw = Quotas(16, range(16), False), random.Random(0)
+    for now in range(2000):
+        paces = [draw.lognormvariate(0, 0.15) for _ in range(16)]
+        paces[3] *= 10 if now % 100 < 3 else 1
+        quotas.observe(now, enumerate(paces), least_s=0.01)
+        assert quotas.of(4) == ()
+
+
+def test_a_slow_worker_gets_its_share_back():
+    quotas = timed(Quotas(4, range(4), False), [1, 1, 1, 2])
+    assert quotas.of(4) == (4, 4, 4, 2)
+    assert timed(quotas, [1, 1, 1, 1], 6).of(4) == ()
+    assert timed(quotas, [1, 1, 1, 9], 12).of(4)[3] == 0
+    assert timed(quotas, [1, 1, 1], 200).of(4) == ()
