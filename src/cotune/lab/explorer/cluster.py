@@ -14,7 +14,7 @@ from cotune.controller.core.controller import Controller
 from cotune.controller.core.work import Collect, Send, StepDown, Work
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import Entry, Manifest, Shard
-from cotune.core.jobs import FleetSpec, JobSpec, StartCause
+from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
@@ -44,9 +44,6 @@ class Restless(FixedPolicy):
     def __init__(self, fleet: FleetSpec, random: Random, went_back: Callable[[], None]) -> None:
         super().__init__(fleet, Setting(32, 1))
         self._random, self.went_back = random, went_back
-
-    def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
-        self._specs[spec.name] = spec
 
     def start(
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
