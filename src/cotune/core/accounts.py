@@ -34,8 +34,8 @@ class Totals(Struct, omit_defaults=True):
     sent_bytes: float = 0.0
     # The time for which the policy had a prediction. The rest is taken to have saved nothing.
     priced_s: float = 0.0
-    # Against the owner's setting. The least is for the most harm that the evidence allows, and a
-    # twin that shares its links with none of the fleet's other jobs.
+    # Against the owner's setting. The least is the worse of two cases: the most harm that the
+    # evidence allows, and a twin that shares its links with none of the fleet's other jobs.
     saved_s: float = 0.0
     least_saved_s: float = 0.0
     saved_bytes: float = 0.0
@@ -222,7 +222,7 @@ class Account(Struct, omit_defaults=True):
         totals, race, forecast = self.totals, self.race, self.forecast
         totals.priced_s = race.seconds + forecast.seconds
         totals.saved_s = race.seconds * _gain(race.tuned, race.own) - totals.setbacks_s
-        least = _gain(race.least_tuned, race.most_own)
+        least = min(_gain(race.least_tuned, race.own), _gain(race.tuned, race.most_own))
         totals.least_saved_s = race.seconds * least - totals.setbacks_s
         totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.tuned)
         totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)

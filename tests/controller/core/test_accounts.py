@@ -37,7 +37,7 @@ def test_a_saving_counts_the_extra_batches():
     totals = run(tuned(), range(1, 101))
     assert list(totals.parts.values()) == pytest.approx([40, 10, 10, 10, 20, 10, 0, 0])
     assert totals.saved_s == pytest.approx(80 * 4 - 100)
-    assert totals.least_saved_s == pytest.approx(50 * 3 - 100)
+    assert totals.least_saved_s == pytest.approx(min(50 * 4, 80 * 3) - 100)
     assert (totals.saved_bytes, totals.extra_batches) == pytest.approx((80 * 400 - 10_000, 20))
     assert totals.harm is None and totals.forecast_s == 0
 

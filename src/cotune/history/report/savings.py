@@ -9,8 +9,8 @@ from cotune.history.report.formats import duration, size, worker_time
 ASSUMPTIONS = (
     "Savings are predicted, and count the extra batches that a setting needs. They assume that "
     "the other jobs stay as they were, and that the links go on as they did on average. The lower "
-    "figure takes the most harm that the evidence allows and, for a tuned job, lets the owner's "
-    "setting have the fleet's part of the links to itself."
+    "figure takes the most harm that the evidence allows or, if that is lower still, lets the "
+    "owner's setting have the fleet's part of the links to itself."
 )
 
 
