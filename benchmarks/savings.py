@@ -66,7 +66,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
     options, errors = parser.parse_args(), defaultdict(list)
-    print("seconds: tuned, untuned, with all jobs untuned; then each prediction of their gap")
+    print("seconds: tuned, untuned, with all jobs untuned; their gap: claimed, and forecast")
     with ProcessPoolExecutor(options.processes) as pool:
         for path in options.scenarios:
             everyone = tuple(job.name for job in load(path).jobs)
@@ -76,12 +76,7 @@ def main():
             for name in names:
                 ours, own, all_own = (runs[case][name] for case in ((), (name,), everyone))
                 gap = own.seconds - ours.seconds
-                predictions = {
-                    "claim, low": ours.least_saved_s,
-                    "claim, high": ours.saved_s,
-                    "forecast, low": own.least_forecast_s,
-                    "forecast, high": own.forecast_s,
-                }
+                predictions = {"the claim": ours.saved_s, "the forecast": own.forecast_s}
                 for label, seconds in predictions.items():
                     errors[label].append(seconds / gap - 1)
                 errors["bytes"].append(ours.saved_bytes / (own.sent_bytes - ours.sent_bytes) - 1)

@@ -85,9 +85,18 @@ def test_a_fault_names_the_job_that_it_held_up(tmp_path):
     faults = fault(20, "pause", "worker:a:1", 15) + fault(25, "kill", "controller:leader", 5)
     faults += fault(50, "kill", "worker:b:0", 10)
     content = content_of(simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned"))
-    paused, leader, killed = (each.held for each in content.faults)
-    assert paused == {"a": pytest.approx(15, abs=3)} and leader == {}
-    assert list(killed) == ["b"] and killed["b"] >= 10
+    held = {each.text: each.held for each in content.faults}
+    # A job waits 10 s for a silent worker and none for a dead one, and then goes on without it.
+    assert held["pause worker:a:1"] == {"a": pytest.approx(10, abs=0.5)}
+    assert held["kill worker:b:0"] == {"b": pytest.approx(1.5, abs=0.5)}
+    assert held["kill controller:leader"] == {}
+
+
+def test_a_restart_that_no_harness_caused_is_listed_with_its_cost(report):
+    faults = [each for each in content_of(read_history(report.parent)).faults if each.again]
+    assert faults and all(each.text.startswith("diverged") for each in faults)
+    assert all(each.again == {"a": 55} for each in faults)
+    assert "and 55 steps done again" in report.read_text()
 
 
 WORKERS = (ev.GenerationEntered, ev.RoundApplied, ev.StepMeasured, ev.GrantHeard, ev.RecipeDeclared)

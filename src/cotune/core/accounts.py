@@ -34,14 +34,12 @@ class Totals(Struct, omit_defaults=True):
     sent_bytes: float = 0.0
     # The time for which the policy had a prediction. The rest is taken to have saved nothing.
     priced_s: float = 0.0
-    # Against the owner's setting. The least is the worse of two cases: the most harm that the
+    # Against the owner's setting. The time is the worse of two cases: the most harm that the
     # evidence allows, and a twin that shares its links with none of the fleet's other jobs.
     saved_s: float = 0.0
-    least_saved_s: float = 0.0
     saved_bytes: float = 0.0
     # The same for a job whose setting is not tuned: what the preferred one would have saved.
     forecast_s: float = 0.0
-    least_forecast_s: float = 0.0
     forecast_bytes: float = 0.0
     # A worker's micro-batches, and how many of them the owner's setting would not have needed.
     batches: float = 0.0
@@ -85,7 +83,7 @@ class Race(Struct, array_like=True):
     seconds: float = 0.0
     own: float = 0.0
     tuned: float = 0.0
-    # As in `Totals.least_saved_s`.
+    # In the two cases of `Totals.saved_s`.
     most_own: float = 0.0
     least_tuned: float = 0.0
 
@@ -221,11 +219,9 @@ class Account(Struct, omit_defaults=True):
     def _settle(self) -> None:
         totals, race, forecast = self.totals, self.race, self.forecast
         totals.priced_s = race.seconds + forecast.seconds
-        totals.saved_s = race.seconds * _gain(race.tuned, race.own) - totals.setbacks_s
         least = min(_gain(race.least_tuned, race.own), _gain(race.tuned, race.most_own))
-        totals.least_saved_s = race.seconds * least - totals.setbacks_s
-        totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.tuned)
-        totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
+        totals.saved_s = race.seconds * least - totals.setbacks_s
+        totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
 
     def _restart(self, first_step: int, began_at: float) -> None:
         """Steps that are done again lose their place in every total, and so their savings."""

@@ -12,13 +12,16 @@ from cotune.tuning.planner import Planner
 from cotune.tuning.policy import Assessment
 
 
-def assess(belief: Belief, planner: Planner, only: Sequence[Setting] = ()) -> list[Assessment]:
+def assess(
+    belief: Belief, planner: Planner, only: Sequence[Setting], sender_yield: float
+) -> list[Assessment]:
     """By time, after the planner's choice, which also counts doubt and the cost to other jobs."""
     row, grid = planner.board.row[belief.spec.name], belief.grid
     outlook, costs = planner.board.seats[row].outlook, planner.costs(row)
     round_s = round_times(outlook, planner.congestion.pace[row])
     left_s = outlook.progress_left * np.exp(outlook.log_rounds) * round_s
-    alone_s = round_times(outlook, (planner.board.uses[row] / planner.capacity).max(initial=0.0))
+    free = planner.capacity / min(sender_yield, 1.0)
+    alone_s = round_times(outlook, (planner.board.uses[row] / free).max(initial=0.0))
     best = int(costs.argmin())
     objections, own, shared = dict[Setting, Reason](), Counter[Setting](), Counter[Setting]()
     if only:

@@ -45,6 +45,10 @@ class Network:
         for pod in memory.keys() & self._forecasts.keys():
             self._forecasts[pod].memory = memory[pod]
 
+    @property
+    def sender_yield(self) -> float:
+        return self._yield
+
     def capacity(self, now: float) -> Reals:
         return np.array(
             [

@@ -36,23 +36,27 @@ def tuned():
 def test_a_saving_counts_the_extra_batches():
     totals = run(tuned(), range(1, 101))
     assert list(totals.parts.values()) == pytest.approx([40, 10, 10, 10, 20, 10, 0, 0])
-    assert totals.saved_s == pytest.approx(80 * 4 - 100)
-    assert totals.least_saved_s == pytest.approx(min(50 * 4, 80 * 3) - 100)
+    assert totals.saved_s == pytest.approx(min(50 * 4, 80 * 3) - 100)
     assert (totals.saved_bytes, totals.extra_batches) == pytest.approx((80 * 400 - 10_000, 20))
     assert totals.harm is None and totals.forecast_s == 0
 
 
+def test_where_harm_is_known_the_owners_setting_gets_the_links_to_itself():
+    account = Account(quote=Quote(OWN, TUNED._replace(worst_batches=1.25), is_forecast=False))
+    assert run(account, range(1, 101)).saved_s == pytest.approx(80 * 3 - 100)
+
+
 def test_a_forecast_mirrors_it_and_claims_no_saving():
     totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(1, 81), OWN)
-    assert (totals.forecast_s, totals.least_forecast_s) == pytest.approx((220, 320 - 160))
+    assert totals.forecast_s == pytest.approx(320 - 160)
     assert (totals.forecast_bytes, totals.saved_s) == pytest.approx((22_000, 0))
 
 
 def test_a_busy_spell_is_not_taken_to_last_for_as_long_as_the_slower_twin_would():
     account = tuned()
     run(account, range(1, 51))
-    account.quote = Quote(OWN._replace(round_s=1e9), TUNED, is_forecast=False)
-    assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 80 * 4 - 100)
+    account.quote = Quote(OWN._replace(round_s=1e9, alone_s=1e9), TUNED, is_forecast=False)
+    assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 50 * 4 - 100)
 
 
 def test_harm_is_what_workers_measured():
@@ -71,7 +75,7 @@ def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
     totals = run(account, range(41, 101), generation=2, gap=7)
     assert totals.seconds == pytest.approx(127) and account.holds == ((60, 67),)
     assert totals.parts["setbacks" if is_setback else "faults"] == pytest.approx(27)
-    assert totals.saved_s == pytest.approx(220 - 27 * is_setback)
+    assert totals.saved_s == pytest.approx(100 - 27 * is_setback)
 
 
 def test_a_retried_round_is_a_fault():
@@ -125,9 +129,9 @@ def test_a_forecast_outlasts_failovers_the_job_and_its_archiving(world, monkeypa
     world.settle()
     world.elect()
     fleet = fleet_status(world.controller, world.now)
-    assert fleet.archived == ("job",) and fleet.totals.forecast_s == pytest.approx(2 * 220)
+    assert fleet.archived == ("job",) and fleet.totals.forecast_s == pytest.approx(2 * 160)
     status = status_of(world)
-    assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 220))
+    assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 160))
     assert (status.own, status.advised) == (SAFE, FAST)
 
 
@@ -171,10 +175,11 @@ def test_at_worst_a_setting_that_stalled_made_no_progress(world):
     world.change(job, FAST)
     job.step(50)
     world.settle()
-    assert status_of(world).totals.least_saved_s > 0
+    assert status_of(world).totals.saved_s > 0
     world.wishes["job"] = Decision("job", SAFE, OPEN, Reason("stalled", "it stalled"))
     world.tick()
     world.settle()
     job.step(3)
     world.settle()
-    assert job.configuration.setting == SAFE and status_of(world).totals.least_saved_s < -45
+    # Of its 56 steps, only the 4 at its own setting count. Its twin made 52 / 4 more.
+    assert status_of(world).totals.saved_s == pytest.approx(56 * (4 / (4 + 13) - 1))

@@ -75,6 +75,8 @@ class FaultContent(NamedTuple):
     text: str
     # The seconds for which it held up each job.
     held: Mapping[str, float]
+    # The steps that each had to do again, where that is known.
+    again: Mapping[str, int] = {}
 
 
 class Live(Struct, frozen=True):

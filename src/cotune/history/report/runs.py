@@ -53,8 +53,8 @@ def content_of(events: Sequence[Event]) -> Content:
         jobs=jobs,
         decisions=sorted(decisions, key=attrgetter("at")),
         faults=[
-            FaultContent(at - origin, until and until - origin, text, held)
-            for text, at, until, held in outages(run)
+            FaultContent(at - origin, until and until - origin, text, held, again)
+            for text, at, until, held, again in outages(run, outcome.regroups)
         ],
         violations=[str(violation) for violation in outcome.violations],
         notes=outcome.notes,
@@ -80,7 +80,7 @@ def _gaps(run: Timeline, events: Sequence[Event], is_run: bool) -> Iterator[str]
         yield "It holds nothing from the ledger, so decisions and how jobs ended are not known."
     if names := [job.name for job in run.jobs.values() if _lacks_steps(job)]:
         more = f" and {len(names) - 5} more" if len(names) > 5 else ""
-        yield f"Steps of {', '.join(names[:5])}{more} are missing; is a worker's file?"
+        yield f"Steps of {', '.join(names[:5])}{more} are missing, as when a worker's file is."
 
 
 def _lacks_steps(job: JobTimeline) -> bool:

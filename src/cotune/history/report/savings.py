@@ -1,4 +1,4 @@
-"""An account in words, for the terminal and the page alike. The lower estimate comes first."""
+"""An account in words, for the terminal and the page alike."""
 
 from collections.abc import Callable, Iterator
 
@@ -8,10 +8,11 @@ from cotune.history.report.formats import duration, size, worker_time
 
 ASSUMPTIONS = (
     "Savings are predicted, and count the extra batches that a setting needs. They assume that "
-    "the other jobs stay as they were, and that the links go on as they did on average. The lower "
-    "figure takes the most harm that the evidence allows or, if that is lower still, lets the "
+    "the other jobs stay as they were, and that the links go on as they did on average. Times err "
+    "low: they take the most harm that the evidence allows or, if that saves less, let the "
     "owner's setting have the fleet's part of the links to itself."
 )
+_NOTHING_S = 0.05
 
 
 def time_by_part(totals: Totals) -> str:
@@ -22,11 +23,11 @@ def time_by_part(totals: Totals) -> str:
 
 def saved(totals: Totals, span: Callable[[float], str] = duration) -> str:
     """Brief; empty if nothing was tuned."""
-    return _range(totals.least_saved_s, totals.saved_s, span)
+    return span(totals.saved_s) if abs(totals.saved_s) > _NOTHING_S else ""
 
 
 def forecast(totals: Totals, span: Callable[[float], str] = duration) -> str:
-    return _range(totals.least_forecast_s, totals.forecast_s, span)
+    return span(totals.forecast_s) if abs(totals.forecast_s) > _NOTHING_S else ""
 
 
 def harm(totals: Totals) -> str:
@@ -60,11 +61,3 @@ def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str)
         yield f"The policy made no prediction for {unpriced:.0%} of the time, so claims none of it."
     elif not (saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."
-
-
-def _range(least: float, most: float, span: Callable[[float], str]) -> str:
-    if max(abs(least), abs(most)) < 0.05:
-        return ""
-    low, high = span(least), span(most)
-    unit = high.rpartition(" ")[2]
-    return low if low == high else f"{low.removesuffix(f' {unit}')} to {high}"

@@ -2,9 +2,12 @@
 
 import math
 from collections import defaultdict, deque
+from collections.abc import Iterable
+from operator import attrgetter
 from typing import NamedTuple
 
 from cotune.core.accounts import Account, Hold
+from cotune.history.results.regroups import Regroup
 from cotune.history.results.timeline import JobTimeline, Timeline
 
 _LEAST_HOLD_S = 0.1
@@ -17,6 +20,8 @@ class Outage(NamedTuple):
     until: float | None
     # The seconds for which it held up each job.
     held: dict[str, float]
+    # The steps that each had to do again.
+    again: dict[str, int]
 
 
 def measured_account(job: JobTimeline) -> tuple[Account, list[Hold]]:
@@ -28,20 +33,35 @@ def measured_account(job: JobTimeline) -> tuple[Account, list[Hold]]:
     return account, list(holds)
 
 
-def outages(run: Timeline) -> list[Outage]:
+def outages(run: Timeline, regroups: Iterable[Regroup]) -> list[Outage]:
     found: list[Outage] = []
     unhealed: dict[str, deque[int]] = defaultdict(deque)
     for event in run.faults:
         text = f"{event.do} {event.target}"
         if not event.healed:
             unhealed[text].append(len(found))
-            found.append(Outage(text, event.at, None, {}))
+            found.append(Outage(text, event.at, None, {}, {}))
         elif unhealed[text]:
             index = unhealed[text].popleft()
             found[index] = found[index]._replace(until=event.at)
     for job in run.jobs.values() if found else ():
         _blame(job, [each for each in found if _can_hold(each, job)])
-    return found
+    for each in regroups:
+        ended = each.at + each.held_up_s
+        blamed = [
+            outage
+            for outage in found
+            if each.job in outage.held
+            and outage.at < ended
+            and (outage.until or math.inf) > each.at
+        ]
+        if not blamed:  # No harness caused it.
+            text = ": ".join(filter(None, (", ".join(each.causes) or "a restart", each.why)))
+            found.append(Outage(text, each.at, ended, {each.job: each.held_up_s}, {}))
+        if each.steps_done_again:
+            again = (blamed[0] if blamed else found[-1]).again
+            again[each.job] = again.get(each.job, 0) + each.steps_done_again
+    return sorted(found, key=attrgetter("at"))
 
 
 def _can_hold(outage: Outage, job: JobTimeline) -> bool:
