@@ -4,8 +4,9 @@
     python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
 
 A contender is `alone`, `ddp`, `ddp16` (its fp16 hook) or a rung, which `@FOLDER` takes from
-another version's source. With `--hosts`, run the same command on each machine, with its own
-`--machine`; the first prints. `--tenant` fills part of a spine that you have limited yourself.
+another version's source; `1:8` adds 8 local steps. With `--hosts`, run the same command on each
+machine, with its own `--machine`; the first prints.
+`--tenant` fills part of a spine that you have limited yourself.
 """
 
 import argparse
@@ -67,7 +68,7 @@ def start_rank(options, rank, contender, seed, port, folder):
 
 
 def measure(options, folder):
-    """Contenders take turns. Times and losses are rank 0's, and memory is the largest rank's."""
+    """Contenders take turns. Parts and losses are rank 0's; time and memory, the worst rank's."""
     machines, leads = len(options.hosts), options.machine == 0
     store = TCPStore(options.hosts[0], options.port, machines, leads, timedelta(hours=1))
     if leads:
@@ -85,8 +86,8 @@ def measure(options, folder):
         ranks = [json.loads(store.get(f"{port}/{n}")) for n in range(machines * options.workers)]
         if None in ranks:
             raise SystemExit(f"{contender} failed on rank {ranks.index(None)}")
-        peak_mb = max(each["peak_mb"] for each in ranks)
-        yield {"contender": contender, "seed": seed, **ranks[0], "peak_mb": peak_mb}
+        worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
+        yield {"contender": contender, "seed": seed, **ranks[0], **worst}
     store.set(f"done/{options.machine}", "")
     if leads:
         store.wait([f"done/{machine}" for machine in range(machines)])
