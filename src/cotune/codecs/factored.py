@@ -14,11 +14,12 @@ from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes, Codec, Into
+from cotune.codecs.kernels import energies, unpack
 from cotune.codecs.product import exact_product
 from cotune.codecs.reference import SMALLEST_MEAN, STEPS_PER_MEAN
+from cotune.codecs.thin import WEIGHT_BYTES, levels
 from cotune.core.gradients import Floats
 
-WEIGHT_BYTES = 2
 # Scales forget over about 1 / (1 - SCALE_DECAY) steps.
 SCALE_DECAY = 0.9
 # A row that was never sent counts as having this share of the mean energy.
@@ -48,15 +49,6 @@ class Layout(NamedTuple):
         return WEIGHT_BYTES * self.rank + self.factor_bits * ceil(self.entries / 8)
 
 
-class _Memory(NamedTuple):
-    """What earlier results left behind. The first two hold the rows and then the columns."""
-
-    energies: NDArray[np.float64]
-    scales: Floats
-    # A left factor of the last result, where the next search starts.
-    start: Floats
-
-
 class Factored(Codec):
     """The matrix is `left.T @ right`, so each factor has `rank` rows."""
 
@@ -64,19 +56,23 @@ class Factored(Codec):
 
     def __init__(self, layout: Layout) -> None:
         self._layout, self.size = layout, layout.size
-        rows, columns, rank, _ = layout
-        start = np.zeros((rank, rows), np.float32)
-        self._memory = _Memory(np.zeros(rows + columns), np.ones(rows + columns, np.float32), start)
-        self._next_memory = self._memory
+        # What earlier results left behind: of the rows and then the columns; and where to start.
+        self._energies = np.zeros(layout.rows + layout.columns)
+        self._scales = np.ones(len(self._energies), np.float32)
+        self._last_payload: Bytes | None = None
+        # A payload and the energies of a round that is yet to be applied.
+        self._latest: tuple[Bytes, NDArray[np.float64]] | None = None
 
     @np.errstate(all="ignore")
     def encode(self, values: Floats, seed: int) -> Bytes:
         """Subspace iteration in three passes; the scales go on the far smaller factors."""
         rows, columns, rank, bits = self._layout
         matrix = values.reshape(rows, columns)
-        row_scales, column_scales = self._sides(self._memory.scales)
+        row_scales, column_scales = self._scales[:rows], self._scales[rows:]
         # Without the noise, a start that has lost a direction would never regain it.
-        left = self._memory.start + np.random.default_rng(seed).random((rank, rows), np.float32)
+        left = np.random.default_rng(seed).random((rank, rows), np.float32)
+        if self._last_payload is not None:
+            left += levels(self._last_payload, rank, rows + columns, bits)[:, :rows]
         try:
             right = _orthonormal((left - 0.5) / row_scales @ matrix / column_scales)
             left = _orthonormal(right / column_scales @ matrix.T / row_scales)
@@ -92,40 +88,30 @@ class Factored(Codec):
         return self._pack(weights, np.hstack([left, right]))
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
-        _, factors = self._unpack([payload])
-        exact_product(*self._sides(factors), out, into)
+        exact_product(self._unpack([payload]), self._layout.rows, out, into)
 
     def add_up(self, payloads: Sequence[Bytes], out: Floats) -> None:
-        _, factors = self._unpack(payloads)
-        exact_product(*self._sides(factors), out, Into.REPLACE)
+        exact_product(self._unpack(payloads), self._layout.rows, out, Into.REPLACE)
 
     def follow(self, payloads: Sequence[Bytes]) -> None:
-        if not payloads:
-            self._next_memory = self._memory
-            return
-        levels, factors = self._unpack(payloads)
-        start = levels[: self._layout.rank, : self._layout.rows].copy()
-        self._next_memory = _Memory(*self._followed_scales(factors), start)
-
-    def advance(self) -> None:
-        self._memory = self._next_memory
-
-    def _sides(self, both: Floats) -> tuple[Floats, Floats]:
-        return both[..., : self._layout.rows], both[..., self._layout.rows :]
+        self._latest = None
+        if payloads:
+            latest = np.empty_like(self._energies)
+            energies(self._unpack(payloads), self._layout.rows, latest)
+            self._latest = payloads[0].copy(), latest
 
     @np.errstate(all="ignore")
-    def _followed_scales(self, factors: Floats) -> tuple[NDArray[np.float64], Floats]:
-        """All pods must agree on these to the bit, so nothing here goes through BLAS."""
-        left, right = (np.square(side, dtype=np.float64) for side in self._sides(factors))
-        lengths = left.sum(axis=1, keepdims=True), right.sum(axis=1, keepdims=True)
-        latest = [(left * lengths[1]).sum(axis=0), (right * lengths[0]).sum(axis=0)]
-        energies = SCALE_DECAY * self._memory.energies + np.concatenate(latest)
-        if not energies.any():
-            return energies, self._memory.scales
-        # The root of a row's size. The size itself would let loud rows grow on their own errors.
-        sides = np.split(energies, [self._layout.rows])
-        shares = np.concatenate([side / side.mean() for side in sides])
-        return energies, np.sqrt(np.sqrt(shares + SMALLEST_ENERGY)).astype(np.float32)
+    def advance(self) -> None:
+        """All pods must agree on the scales to the bit, so nothing here goes through BLAS."""
+        if self._latest is None:
+            return
+        (self._last_payload, latest), self._latest = self._latest, None
+        self._energies = SCALE_DECAY * self._energies + latest
+        if self._energies.any():
+            sides = np.split(self._energies, [self._layout.rows])
+            shares = np.concatenate([side / side.mean() for side in sides])
+            # The root of a row's size. The size itself would let loud rows grow on their errors.
+            self._scales = np.sqrt(np.sqrt(shares + SMALLEST_ENERGY)).astype(np.float32)
 
     def _pack(self, weights: NDArray[np.floating], levels: NDArray[np.floating]) -> Bytes:
         bits = self._layout.factor_bits
@@ -133,20 +119,14 @@ class Factored(Codec):
         planes = [np.packbits(codes & 1 << bit) for bit in reversed(range(bits))]
         return np.concatenate([weights.astype(bfloat16).view(np.uint8), *planes])
 
-    @np.errstate(invalid="ignore", over="ignore")
-    def _unpack(self, payloads: Sequence[Bytes]) -> tuple[Floats, Floats]:
-        """The levels and the factors of the payloads' sum, with left and right side by side."""
-        layout = self._layout
-        weights, planes = np.split(np.stack(payloads), [WEIGHT_BYTES * layout.rank], axis=1)
-        planes = planes.reshape(len(payloads), layout.factor_bits, -1).swapaxes(0, 1)
-        codes, *lower_planes = np.unpackbits(planes, axis=2, count=layout.entries)
-        for plane in lower_planes:
-            codes = codes + codes + plane
-        levels = codes.reshape(-1, layout.rows + layout.columns).astype(np.float32)
-        levels -= (2**layout.factor_bits - 1) / 2
-        # Each side takes the root of the weight, as `exact_product` wants the two balanced.
-        roots = np.sqrt(weights.ravel().view(bfloat16).astype(np.float32))
-        return levels, levels * roots[:, None] * self._memory.scales
+    def _unpack(self, payloads: Sequence[Bytes]) -> Floats:
+        """The factors of the payloads' sum, side by side, and then a row of zeros."""
+        rank, bits = self._layout.rank, self._layout.factor_bits
+        factors = np.empty((len(payloads) * rank + 1, len(self._scales)), np.float32)
+        for index, payload in enumerate(payloads):
+            unpack(payload, self._scales, factors[index * rank :][:rank], bits)
+        factors[-1] = 0
+        return factors
 
 
 def _orthonormal(factor: NDArray[np.floating]) -> Floats:

@@ -6,7 +6,11 @@ try:
     from cotune.codecs._native import decode, encode, fold
 except ImportError:
     from cotune.codecs.reference import decode, encode, fold
+try:
+    from cotune.codecs._thin import coarsen, energies, unpack
+except ImportError:
+    from cotune.codecs.thin import coarsen, energies, unpack
 
-__all__ = ["NATIVE", "decode", "encode", "fold"]
+__all__ = ["NATIVE", "coarsen", "decode", "encode", "energies", "fold", "unpack"]
 
 NATIVE = encode is not reference.encode
