@@ -23,7 +23,7 @@ def levels(payload: Bytes, rank: int, width: int, bits: int) -> Floats:
     codes, *lower_planes = np.unpackbits(planes, axis=1, count=rank * width)
     for plane in lower_planes:
         codes = codes + codes + plane
-    return np.subtract(codes.reshape(rank, width), (2**bits - 1) / 2, dtype=np.float32)
+    return np.asarray(codes.reshape(rank, width) - np.float32((2**bits - 1) / 2), np.float32)
 
 
 @np.errstate(all="ignore")
