@@ -33,7 +33,7 @@ def forecast(totals: Totals, span: Callable[[float], str] = duration) -> str:
 def harm(totals: Totals) -> str:
     if totals.harm is None:
         return "not measured"
-    return f"{totals.harm:+.1%} batches, in {totals.measured_batches / totals.batches:.0%} of them"
+    return f"{totals.harm:+.1%} batches, tested on {totals.measured_batches / totals.batches:.0%}"
 
 
 def job_lines(totals: Totals, own: Setting | None, advised: Setting | None) -> Iterator[str]:
@@ -58,6 +58,6 @@ def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str)
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and {less}."
     if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
-        yield f"The policy made no prediction for {unpriced:.0%} of the time, so claims none of it."
+        yield f"No prediction is known for {unpriced:.0%} of the time, so no saving is claimed there."
     elif not (saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."
