@@ -58,6 +58,6 @@ def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str)
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and {less}."
     if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
-        yield f"No prediction is known for {unpriced:.0%} of the time, so no saving is claimed there."
+        yield f"No prediction is known for {unpriced:.0%} of the time, so it claims no saving."
     elif not (saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."
