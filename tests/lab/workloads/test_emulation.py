@@ -123,6 +123,33 @@ def local_job(**options):
     return job
 
 
+class Cast(nn.Module):
+    """Has a layer of another type and memory format, a frozen one, and one that is not used."""
+
+    def __init__(self, kind):
+        super().__init__()
+        self.mix = nn.Conv2d(8, 8, 3, padding=1).to(kind, memory_format=torch.channels_last)
+        self.frozen, self.unused = nn.Linear(128, 128).requires_grad_(False), nn.Linear(2, 2)
+
+    def forward(self, inputs):
+        images = self.frozen(inputs).view(-1, 8, 4, 4).to(self.mix.weight.dtype)
+        return self.mix(images).flatten(1).float()
+
+
+@pytest.mark.parametrize("kind", [torch.bfloat16, torch.float32])
+def test_local_steps_train_weights_of_any_type_and_layout(kind):
+    workload = replace(WORKLOAD, model=lambda: Cast(kind), learning_rate=0.01)
+    job = EmulatedJob(workload, Setting(4.0, 1, 3), seed=0)
+    before = workload.held_out_loss(job.model)
+    for _ in range(12):
+        job.step()
+    assert workload.held_out_loss(job.model) < 0.97 * before
+    job.setting = Setting(4.0, 1)
+    for _ in range(5):
+        job.step()
+    assert len({pod.learner.state.own_digest() for pod in job.pods}) == 1
+
+
 def test_what_the_script_keeps_is_made_alike_again_if_it_was_alike_at_first():
     job = local_job()
     job.pods[1].script.rate.batches += 50
