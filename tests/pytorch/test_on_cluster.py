@@ -133,7 +133,7 @@ def test_no_sample_is_lost_or_repeated_across_switches_and_a_lost_worker(cotune,
             sent[setting] = np.median([step.transfers[0].sent_bytes for step in steps])
         workers[1].kill()
         workers[1] = pair.start(1, note_samples, tmp_path)
-        await_steps(tmp_path, lambda m: m.generation == 2)
+        await_steps(tmp_path, lambda m: m.generation > 1 and len(m.transfers) == 2)
         (tmp_path / "stop").touch()
         survivor, _ = (worker.result() for worker in workers)
     finally:

@@ -1,0 +1,262 @@
+"""What lost, pre-empted and slow workers cost, live. Each command prints one JSON object.
+
+Training runs four workers in two pods, on a cluster of its own on this machine.
+"""
+
+import contextlib
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from statistics import fmean, geometric_mean, median
+
+import numpy as np
+import typer
+
+from cotune.history.check import check
+from cotune.history.events import Fault, GenerationEntered, StepMeasured
+from cotune.history.files import read_history
+from cotune.history.results import results
+from cotune.history.results.regroups import regroups
+
+WORKERS, WORKLOAD, MINUTE_S = 4, "deep-lm", 60
+SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
+app = typer.Typer(help=__doc__)
+
+
+@app.command(hidden=True)
+def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
+    rank = int(os.environ["RANK"])
+    os.environ["COTUNE_POD"] = str(2 * rank // WORKERS)
+    (folder / f"{rank}.pid").write_text(str(os.getpid()))
+    from cotune.lab.workloads.catalogue import find
+    from cotune.lab.workloads.script import Script
+
+    options = {"accumulation": accumulation, "max_accumulation": accumulation, "min_bits": 4}
+    script = Script(find(WORKLOAD), seed, **options)
+
+    for step in script.job.steps():
+        began, before = time.perf_counter(), script.job.progress.samples
+        script.feed(step)
+        if rank == slow_rank:
+            time.sleep(time.perf_counter() - began)
+        script.note(result := step.commit())
+        if rank == 0 and result.applied:
+            with (folder / "samples").open("a") as file:
+                print(time.time(), script.job.progress.samples - before, file=file)
+
+
+class Launch:
+    """Under torchrun, or under a launcher that restarts single ranks."""
+
+    def __init__(self, folder: Path, torchrun: bool, seed: int, options: tuple[int, int]) -> None:
+        self.folder, self._torchrun = folder, torchrun
+        folder.mkdir()
+        cotune(folder.parent, "ticket", folder.name, "--out", folder / "ticket")
+        self._command = [__file__, "worker", "--", folder, seed, *options]
+        self._environment = os.environ | {"OMP_NUM_THREADS": "1"}
+        self._environment |= {"COTUNE_TICKET": str(folder / "ticket")}
+        self._environment |= {"COTUNE_HISTORY": str(folder / "history")}
+        self.processes: list[subprocess.Popen[bytes]] = []
+        for rank in range(1 if torchrun else WORKERS):
+            self.start(rank)
+
+    def start(self, rank: int) -> None:
+        command, place = self._command, {}
+        if self._torchrun:
+            launcher = f"--nproc-per-node={WORKERS} --max-restarts=99 --local-addr=127.0.0.1"
+            launcher += " --rdzv-backend=c10d --rdzv-endpoint=127.0.0.1:0"
+            command = ["-m", "torch.distributed.run", *launcher.split(), *command]
+        else:
+            place = dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE"], str(WORKERS))
+            place["RANK"] = str(rank)
+        with (self.folder / "log").open("a") as log:
+            command = [sys.executable, *map(str, command)]
+            process = subprocess.Popen(command, env=self._environment | place, stderr=log)
+        self.processes.append(process)
+
+    def hit(self, rank: int, number: int) -> float:
+        os.kill(int((self.folder / f"{rank}.pid").read_text()), number)
+        return time.time()
+
+    def events(self) -> list:
+        has_any = any(self.folder.glob("history/*.jsonl"))
+        return read_history(self.folder / "history") if has_any else []
+
+    def steps(self) -> list[StepMeasured]:
+        return [event for event in self.events() if isinstance(event, StepMeasured)]
+
+    def next_step(self, since: float, whole: bool = False) -> float:
+        """Seconds to the end of a step in a generation that began since then."""
+        while time.time() < since + 180:
+            events = self.events()
+            entered = [e for e in events if isinstance(e, GenerationEntered) and e.at > since]
+            ranks = [event.generation for event in entered]
+            new = {each for each in ranks if not whole or ranks.count(each) == WORKERS}
+            for event in events:
+                if isinstance(event, StepMeasured) and event.measurement.generation in new:
+                    return event.at - since
+            time.sleep(0.5)
+        raise TimeoutError((self.folder / "log").read_text()[-3000:])
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.send_signal(signal.SIGCONT)
+            process.terminate()
+        for process in self.processes:
+            process.wait()
+
+
+def cotune(folder: Path, *arguments: object) -> None:
+    command = [sys.executable, "-m", "cotune", *map(str, arguments)]
+    environment = os.environ | {"COTUNE_CLUSTER": str(folder / "cluster")}
+    subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+
+
+@contextlib.contextmanager
+def training(torchrun: bool, seed: int, accumulation: int = 1, slow: int = -1) -> Iterator[Launch]:
+    with tempfile.TemporaryDirectory() as name:
+        cotune(Path(name), "up", "--detach")
+        try:
+            launch = Launch(Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow))
+            with contextlib.closing(launch):
+                launch.next_step(time.time())
+                yield launch
+        finally:
+            cotune(Path(name), "down")
+
+
+def spread(values: list[float]) -> dict[str, float]:
+    return {"n": len(values), "median": round(median(values), 2), "worst": round(max(values), 2)}
+
+
+def costs(events: list) -> dict[str, object]:
+    found = [each for each in regroups(events) if not {"undone", "diverged"} & set(each.causes)]
+    rejoins = [each.held_up_s for each in found if each.causes == ("rejoined",)]
+    return {
+        "steps_done_again": spread([each.steps_done_again for each in found] or [0]),
+        "held_up_for_a_rejoin_s": spread(rejoins) if rejoins else None,
+        "violations": list(map(str, check(events).violations)),
+    }
+
+
+@app.command()
+def faults(torchrun: bool = False, rounds: int = 4, seed: int = 1) -> None:
+    """One fault after another, on each rank in turn: from each to the end of the next step."""
+    numbers = [signal.SIGKILL, signal.SIGTERM, *[signal.SIGSTOP] * (not torchrun)]
+    seconds: dict[str, list[float]] = {number.name: [] for number in numbers}
+    with training(torchrun, seed) as launch:
+        for turn in range(rounds):
+            for number in numbers:
+                time.sleep(1 + random.random())
+                rank, pre_empted = turn % WORKERS, torchrun and number == signal.SIGTERM
+                if pre_empted:
+                    since = time.time()
+                    launch.close()
+                    launch.start(0)
+                else:
+                    since = launch.hit(rank, number)
+                seconds[number.name].append(launch.next_step(since))
+                if number == signal.SIGSTOP:
+                    launch.hit(rank, signal.SIGCONT)
+                elif not torchrun:
+                    launch.start(rank)
+                launch.next_step(since, whole=True)
+        waits = {name: spread(values) for name, values in seconds.items()}
+        print(json.dumps({"to_the_next_step_s": waits} | costs(launch.events())))
+
+
+@app.command()
+def minutely(torchrun: bool = False, minutes: int = 3, back_after: int = 30, seed: int = 1) -> None:
+    """Time to the loss that a calm run has after so many minutes, with a kill in every minute."""
+
+    def curve(launch: Launch) -> tuple[np.ndarray, np.ndarray]:
+        steps = [event for event in launch.steps() if event.measurement.signals.loss]
+        window = min(200, len(steps))
+        losses = [event.measurement.signals.loss for event in steps]
+        times = np.array([event.at - steps[0].at for event in steps[window - 1 :]])
+        return times, np.convolve(losses, np.ones(window) / window, "valid")
+
+    with training(torchrun, seed) as launch:
+        time.sleep(minutes * MINUTE_S)
+        times, losses = curve(launch)
+    target = losses.min()
+    calm_s, draw = times[losses.argmin()], random.Random(seed)
+    with training(torchrun, seed) as launch:
+        began, rank, back_at = time.time(), 0, 0
+        for second in range(1, 2 * minutes * MINUTE_S):
+            time.sleep(max(began + second - time.time(), 0))
+            if second % MINUTE_S == MINUTE_S // 2:
+                launch.hit(rank := draw.randrange(WORKERS), signal.SIGKILL)
+                back_at = 0 if torchrun else second + back_after
+            elif second == back_at:
+                launch.start(rank)
+            if second > calm_s and second % 5 == 0 and curve(launch)[1].min() <= target:
+                break
+        times, losses = curve(launch)
+        reached = times[losses <= target]
+        ratio = round(reached[0] / calm_s, 3) if reached.size else None
+        print(json.dumps({"calm_s": round(calm_s), "ratio": ratio} | costs(launch.events())))
+
+
+@app.command()
+def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
+    """Samples a second with one worker at half speed, over the sum of all workers' own."""
+    rates = []
+    for slow in (-1, WORKERS - 1):
+        with training(False, seed, accumulation, slow) as launch:
+            time.sleep(12 + seconds)
+            at, samples = np.loadtxt(launch.folder / "samples", unpack=True)
+        recent = at > at[-1] - seconds
+        rates.append(samples[recent][1:].sum() / np.ptp(at[recent]))
+    share = rates[1] / (rates[0] * (WORKERS - 0.5) / WORKERS)
+    print(json.dumps({"accumulation": accumulation, "share": round(share, 3)}))
+
+
+@app.command()
+def replay(out: Path, workers: int = 32, kills: bool = True, seed: int = 1) -> None:
+    """Forty replayed jobs on a full spine. Compare `geomean_s` with that of `--no-kills`."""
+    text, draw = SCENARIO.read_text().partition("[[faults]]")[0], random.Random(seed)
+    text = text.replace("../recordings", str(SCENARIO.parents[1] / "recordings"))
+    text = re.sub(r"workers = \d+", f"workers = {workers}", text)
+    for number in range(20 * kills):
+        for name in (f"lm-{number + 1}", f"wide-{number + 1}"):
+            # The first lead, the other pod's gateway, and a worker that is neither.
+            ranks = draw.sample([0, workers // 2, workers - 1], 3)
+            first = 3 * number + draw.randrange(10, 10 + MINUTE_S)
+            for minute in range(12):
+                text += f'[[faults]]\nat = "{first + minute * MINUTE_S} s"\ndo = "kill"\n'
+                text += f'target = "worker:{name}:{ranks[minute % 3]}"\nduration = "20 s"\n'
+    out.mkdir(parents=True)
+    (out / "scenario.toml").write_text(text)
+    command = ["cotune", "run", out / "scenario.toml", "--seed", seed, "--out", out / "run"]
+    subprocess.run([sys.executable, "-m", *map(str, command)], stdout=sys.stderr, check=False)
+    events = read_history(out / "run")
+    outcome, waits = results(events), []
+    for fault in (e for e in events if isinstance(e, Fault) and not e.healed):
+        job = fault.target.split(":")[1]
+        after = (r for r in outcome.regroups if r.job == job and r.at < fault.at + 2)
+        if (regroup := max(after, key=lambda r: r.at, default=None)) and regroup.absent:
+            wait = regroup.at + regroup.held_up_s - fault.at
+            waits += [wait] if wait > 0 else []
+    times = {job.name: job.time_to_loss_s for job in outcome.jobs}
+    steps = [event.measurement.step_s for event in events if isinstance(event, StepMeasured)]
+    summary = {
+        "geomean_s": geometric_mean(times.values()) if all(times.values()) else None,
+        "mean_step_s": round(fmean(steps), 2),
+        "to_the_next_steps_start_s": spread(waits) if waits else None,
+        "notes": outcome.notes[:5],
+        "times": times,
+    }
+    print(json.dumps(summary | costs(events)))
+
+
+if __name__ == "__main__":
+    app()
