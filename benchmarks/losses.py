@@ -227,7 +227,7 @@ def replay(out: Path, workers: int = 32, kills: bool = True, seed: int = 1) -> N
     text = text.replace("../recordings", str(SCENARIO.parents[1] / "recordings"))
     text = re.sub(r"workers = \d+", f"workers = {workers}", text)
     for number in range(20 * kills):
-        for name in (f"lm-{number + 1}", f"wide-{number + 1}"):
+        for name in (f"lm-{number}", f"wide-{number}"):
             # The first lead, the other pod's gateway, and a worker that is neither.
             ranks = draw.sample([0, workers // 2, workers - 1], 3)
             first = 3 * number + draw.randrange(10, 10 + MINUTE_S)
