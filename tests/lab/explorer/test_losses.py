@@ -1,0 +1,89 @@
+"""Lost workers, pre-emptions and undos, one at a time, and what each may cost."""
+
+import pytest
+
+from cotune.history.events import CheckpointAcknowledged, Regrouped, StepMeasured
+from cotune.history.results.regroups import regroups
+from cotune.lab.explorer.cluster import Restless
+from cotune.lab.explorer.schedule import judge
+from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
+
+
+@pytest.mark.parametrize("rank", range(4))
+def test_a_killed_worker_costs_two_seconds_and_no_step_at_any_moment(rank):
+    for moment in range(10):
+        world = calm(steps=60)
+        world.at(3 + moment / 40, world.kill, rank, 5)
+        finish(world)
+        gone, back = regroups(world.events)
+        assert (gone.absent, back.absent) == ((rank,), ())
+        assert gone.steps_done_again == back.steps_done_again == 0
+        assert gone.held_up_s < 2 and back.held_up_s < 0.2
+
+
+@pytest.mark.parametrize("rank", range(4))
+def test_the_others_go_on_without_a_silent_worker_which_then_catches_up(rank):
+    world = calm(steps=150)
+    cut_off(world, rank, 2.1, 15)
+    finish(world)
+    gone, back = regroups(world.events)
+    assert (gone.absent, back.absent, gone.steps_done_again) == ((rank,), (), 0)
+    assert gone.held_up_s < 8
+
+
+@pytest.mark.parametrize(("quorum", "goes_on"), [(0.5, True), (0.75, False)])
+def test_a_job_waits_once_it_is_below_its_quorum_and_still_loses_no_step(quorum, goes_on):
+    world = calm(steps=100)
+    world.quorum = quorum
+    for rank in (0, 2):
+        world.at(3, world.kill, rank, 10)
+    finish(world)
+    assert any(7 < event.at < 13 for event in world.of(StepMeasured)) == goes_on
+    assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+@pytest.mark.parametrize("quorum", [0.01, 0.5])
+@pytest.mark.parametrize("seed", range(5))
+def test_one_half_of_a_job_goes_on_when_the_spine_is_cut(seed, quorum):
+    world = calm(steps=200, seed=seed)
+    world.quorum = quorum
+    world.at(3, world.network.cut, blocks := lambda *ends: {0, 1} & {*ends} and {2, 3} & {*ends})
+    world.at(25, world.network.heal, blocks)
+    finish(world)
+    (half,) = (event for event in world.of(Regrouped) if event.at < 25)
+    assert half.absent in ((0, 1), (2, 3))
+    assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+@pytest.mark.parametrize("killed", [None, 0, 3])
+@pytest.mark.parametrize("elastic", [False, True])
+def test_a_pre_empted_job_saves_its_last_step_within_seconds(killed, elastic):
+    world = calm(steps=60, checkpoint_every=600)
+    world.elastic = elastic
+    if killed is not None:
+        world.at(3, world.kill, killed, 5)
+    for rank in {0, 1, 2, 3} - {killed}:
+        world.at(3.1 + rank / 100, lambda rank=rank: world.ranks[rank].pre_empt())
+    finish(world)
+    saved = world.of(CheckpointAcknowledged)[0]
+    assert saved.at < 6 and saved.step >= 8
+    assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+def test_trials_are_undone_with_no_checkpoint(monkeypatch):
+    monkeypatch.setattr(Restless, "risk", 0.4)
+    monkeypatch.setattr(Restless, "regret", 0.5)
+    world = calm(steps=200, checkpoint_every=600)
+    finish(world)
+    undos = regroups(world.events)
+    assert len(undos) > 3 and all(each.causes == ("undone",) for each in undos)
+    assert all(0 < each.steps_done_again < 30 and each.held_up_s < 0.2 for each in undos)
+    assert [event.step for event in world.of(CheckpointAcknowledged)] == [200]
+
+
+def test_a_slow_worker_is_given_less():
+    world = calm(steps=100)
+    world.slowness[2] = 8
+    assert world.run() and judge(world) == []
+    assert world.ranks[2].model.shift.quotas[2] == 0
+    assert world.loop.time() < 100 * world.step_s * 8 / 2
