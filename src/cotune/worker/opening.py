@@ -38,14 +38,18 @@ class Opening:
             return digest
         self._restoring, self._start = True, start
         count = len(start.sources) + (self._placement.rank in start.keepsakes)
-        return await self._trainer.restore(self._fetch if count else None, count)
+        digest = await self._trainer.restore(self._fetch if count else None, count)
+        self._restoring = False
+        self._holdings.live = carried if carried and carried.shards is None else None
+        if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
+            self._holdings.drop_copy()
+        return digest
 
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
         self.relay.close()
-        if self._restoring or not keeps_copy:
+        if not keeps_copy:
             self._holdings.drop_copy()
-        self._restoring = False
 
     def interrupted(self) -> None:
         if self._restoring and not self._awaited:

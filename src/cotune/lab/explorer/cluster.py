@@ -304,7 +304,7 @@ class Relay(relay.Relay):
         await asyncio.sleep(self._network.delay())
         giver = self._directory[source.relay.port]
         reachable = self._network.is_open(giver._process.node, self._process.node)
-        if not (reachable and giver._process.running and giver._started.is_set()):
+        if not (reachable and giver._process.running):
             raise TimeoutError
         if giver._closed:
             raise ConnectionRefusedError
@@ -314,6 +314,7 @@ class Relay(relay.Relay):
             return await answer
 
     async def _answer(self, shard: int, answer: asyncio.Future[bytes]) -> None:
+        await self._started.wait()
         if not self._closed:
             data = await self.get(shard)
             if not answer.done():

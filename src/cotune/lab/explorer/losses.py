@@ -29,7 +29,8 @@ def _two_sides(world: World) -> list[str]:
 
     A lead that is left behind may still commit the step that all had voted for, but no more.
     """
-    if world.launch:
+    # Where every rank was replaced while some still ran, they too are a second copy of the job.
+    if world.launch or any("another lead has begun" in str(each.error) for each in world.workers):
         return []
     crews = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(crews):
