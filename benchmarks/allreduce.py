@@ -47,16 +47,17 @@ def shapes_of(megabytes):
     return ((width, width), (width,)) * layers + ((rest // width, width), (rest % width,))
 
 
-def gradient_of(scale, values):
+def gradient_of(scale, values, zeros):
     """Whole numbers, so the sum is exact in any order."""
     pattern = np.random.default_rng(0).integers(-99, 99, min(values, PATTERN_VALUES))
+    pattern[pattern == 0] = 0 if zeros else 99
     return np.resize(pattern.astype(np.float32) * scale, values)
 
 
 class Worker:
-    def __init__(self, rank, shapes):
+    def __init__(self, rank, shapes, zeros):
         self.rank, self.shapes = rank, shapes
-        self.gradient = gradient_of(rank + 1, sum(int(np.prod(shape)) for shape in shapes))
+        self.gradient = gradient_of(rank + 1, sum(int(np.prod(shape)) for shape in shapes), zeros)
         self.result = np.ones_like(self.gradient)
 
     def on_message(self, peer, message):
@@ -148,7 +149,7 @@ class Case:
 
         if self.hosts:
             self.hosts[self.pod_of[rank]].namespace.move_in()
-        worker = Worker(rank, self.shapes)
+        worker = Worker(rank, self.shapes, self.options.zeros)
         timings = asyncio.run(rounds())
         peak_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
         digest = xxh3_64_intdigest(worker.result)
@@ -191,6 +192,7 @@ def main():
     add("--link", type=float, help="emulate a spine of this many Mb/s; by default, loopback")
     add("--load", type=float, default=0.0, help="other tenants' share of it")
     add("--protect", action="store_true", help="give other tenants strict priority")
+    add("--zeros", action="store_true", help="scatter zeros over 0.5%% of the gradient")
     add("--rounds", type=int, default=15)
     add("--json", action="store_true")
     options = parser.parse_args()

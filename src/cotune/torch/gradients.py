@@ -29,8 +29,8 @@ class Gradients:
         self.parameters = [parameter for _, parameter in named]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
         size = sum(parameter.numel() for parameter in self.parameters)
-        self._memory = Scratch(size), Scratch(size)
-        self.local, self.total = (memory.values for memory in self._memory)
+        self._total_memory = Scratch(size)
+        self.local, self.total = np.zeros(size, np.float32), self._total_memory.values
         self._local_views, self._total_views = map(self._views, (self.local, self.total))
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
@@ -53,8 +53,8 @@ class Gradients:
             raise CotuneError("the trained parameters changed; make a new Job after (un)freezing")
         for parameter in self.parameters:
             parameter.grad = None
-        for memory in self._memory:
-            memory.release()  # The activations are about to need it.
+        # The activations are about to need it. Releasing `local` too made a step 4% longer.
+        self._total_memory.release()
         self.used[:] = 0
         self._in_step = True
 
@@ -137,7 +137,7 @@ class Gradients:
         return {p for group in groups for p in group["params"] if p.requires_grad}
 
     def allocate(self) -> tuple[Floats, list[Tensor]]:
-        flat = Scratch(len(self.local)).values
+        flat = np.zeros(len(self.local), np.float32)
         return flat, self._views(flat)
 
     def _views(self, flat: Floats) -> list[Tensor]:
