@@ -39,14 +39,14 @@ class Member:
 
 
 class Crew(list):
-    def begin(self, stamp, bits):
-        attempts = [member.exchange.begin(stamp, bits) for member in self]
+    def begin(self, stamp, bits, **way):
+        attempts = [member.exchange.begin(stamp, bits, **way) for member in self]
         for member, attempt in zip(self, attempts, strict=True):
             attempt.ready(len(member.shapes))
         return attempts
 
-    async def round(self, step, bits=32.0, attempt=0):
-        attempts = self.begin(Stamp(1, step, attempt, 1), bits)
+    async def round(self, step, bits=32.0, attempt=0, **way):
+        attempts = self.begin(Stamp(1, step, attempt, 1), bits, **way)
         reports = await asyncio.gather(*(each.finished() for each in attempts))
         for member in self:
             member.exchange.commit()

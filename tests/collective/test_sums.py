@@ -188,3 +188,27 @@ def test_a_skipped_round_with_other_zeros_leaves_no_trace_on_any_worker(bits):
 
     skipped = asyncio.run(results(True))
     assert len(skipped) == 1 and skipped == asyncio.run(results(False))
+
+
+@pytest.mark.parametrize("pod_of", [[0, 0, 1, 1, 1], [2, 0, 1] * 2], ids=["two", "three"])
+@pytest.mark.parametrize("bits", [2.0, 0.25])
+def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
+    async def run():
+        async with crew(pod_of, SHAPES) as members:
+            sent = 0
+            for step, plain in enumerate([False, True, True, False, True, False], 1):
+                await members.round(step, bits, plain=plain)
+                assert len({member.result.tobytes() for member in members}) == 1
+                sent += members[0].result
+            for member in members:
+                spine = member.exchange._spine
+                for chunk, number, *_ in member.exchange._seat.duties:
+                    coder = spine.stages[number].across
+                    for sender in coder.own, coder.merged:
+                        if sender.residual is not None:
+                            sent[chunk.start : chunk.stop] += sender.residual
+            owed = 6 * members.plain_sum()
+            # Only the rounding of the coded rounds' partial sums is missing.
+            assert np.linalg.norm(sent - owed) < 0.03 * np.linalg.norm(owed)
+
+    asyncio.run(run())

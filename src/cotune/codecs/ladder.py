@@ -16,13 +16,13 @@ def coder(
 ) -> Coder:
     """One pod's coder for one chunk. Give each chunk its own `seed`, such as its start.
 
-    Between neighbouring low-rank rungs it takes over the residual of the coder that it replaces,
-    which holds several steps' worth of gradient. A much finer rung would send all that at once.
+    At the same rung, or a neighbouring low-rank one, it takes over the residual of the coder that
+    it replaces, which holds several steps' gradient. A much finer rung would send that at once.
     """
     new = SummingCoder(bits, shapes, pod_index, seed)
     if isinstance(replacing, SummingCoder):
         lower, higher = sorted((bits, replacing.bits))
-        if higher < 1 and higher <= 2 * lower:
+        if higher == lower or (higher < 1 and higher <= 2 * lower):
             new.take_residuals(replacing)
     return new
 

@@ -15,18 +15,26 @@ from cotune.core.gradients import Floats
 class Stages:
     """Partial sums climb a pod's tree, its owner codes their sum, and all decode the same payloads.
 
+    In a `plain` pod, and at 32 bits, only the owner decodes, and what moves inside is exact.
     As with a `Coder`, state changes only in `commit`. Make one call at a time.
     """
 
     def __init__(
-        self, bits: float, chunk: Chunk, pod_index: int, rank: int, before: "Stages | None" = None
+        self,
+        bits: float,
+        chunk: Chunk,
+        pod_index: int,
+        rank: int,
+        before: "Stages | None" = None,
+        plain: bool = False,
     ) -> None:
         shapes, replaced = chunk.shapes, before.across if before else None
-        self.is_exact = bits >= FULL_BITS
-        self._up = SummingCoder(ladder.partial_bits(bits), shapes, rank, ~chunk.start)
+        self.is_plain = plain or bits >= FULL_BITS
+        partial_bits = FULL_BITS if plain else ladder.partial_bits(bits)
+        self._up = SummingCoder(partial_bits, shapes, rank, ~chunk.start)
         # Only the owner encodes with it, and so only the owner's has a residual.
         self.across: Coder = ladder.coder(bits, shapes, pod_index, chunk.start, replaced)
-        self._down = ladder.coder(bits, shapes, pod_index) if self.is_exact else self.across
+        self._down = ladder.coder(FULL_BITS, shapes, pod_index) if self.is_plain else self.across
         self._coders = self._up, self.across, self._down
 
     def begin(self) -> None:
@@ -41,7 +49,7 @@ class Stages:
         return self._up.encode(values, step)
 
     def summed(self, payloads: Sequence[Payload], out: Floats, step: int) -> Payload:
-        """Exact payloads are as large as their sum, so the owner hands that down instead."""
+        """What the owner hands down a plain pod."""
         self.across.finish(payloads, out)
         return self.result(out, step)
 

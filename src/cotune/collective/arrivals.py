@@ -51,7 +51,7 @@ class Arrivals:
         if ruling is Ruling.ACCEPT and label.kind is Kind.RESULT and self.attempt:
             chunk = self._chunks[label.chunk]
             out = self.attempt.result[chunk.start : chunk.stop]
-            if self.attempt.is_exact and out.nbytes == size:
+            if self.attempt.is_plain and out.nbytes == size:
                 return out.data.cast("B")
         return self.memory.take(size)
 

@@ -28,7 +28,7 @@ class TreeAttempt:
         self.stamp, self.post = stamp, Post(seat, stamp)
         self._seat, self._spine, self._alike = seat, spine, alike
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
-        self.is_exact = spine.is_exact
+        self.is_plain = spine.is_plain
         self._loop = asyncio.get_running_loop()
         self._tasks: list[asyncio.Task[None]] = []
         self._left = len(seat.duties)
@@ -104,7 +104,7 @@ class TreeAttempt:
         own = self._gradient[duty.chunk.start : duty.chunk.stop]
         if not duty.children:
             return lambda: own
-        if stages.is_exact and duty.parent is None and len(seat.plan.pods) > 1:
+        if self._spine.is_exact and duty.parent is None and len(seat.plan.pods) > 1:
             # This sum is its own payload, and may still be leaving when the result is written.
             out = np.frombuffer(seat.memory.take(out.nbytes), np.float32)
         if self._alike:

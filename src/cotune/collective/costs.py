@@ -44,7 +44,7 @@ def _time_round(stages: Stages, values: Floats, out: Floats) -> tuple[float, flo
     stages.across.finish(payloads, out)
     owned = time.thread_time()
     stages.begin()
-    if not stages.is_exact:
+    if not stages.is_plain:
         stages.finish(payloads, out)
     decoding_s = time.thread_time() - owned
     return summed - began + decoding_s, max(0.0, owned - summed - decoding_s)

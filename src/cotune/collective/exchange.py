@@ -36,6 +36,7 @@ class TreeExchange:
         # Set by `join` on gateways; no other worker may send over the spine.
         self.pacer: Pacer | None = None
         self._spine: Spine | None = None
+        self._plain = False
         self._expected = RoundBytes(0)
 
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
@@ -69,9 +70,12 @@ class TreeExchange:
     def send(self, peer: int, message: bytes) -> None:
         self._mesh.links[peer].send_message(message)
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> TreeAttempt:
+    def begin(
+        self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False
+    ) -> TreeAttempt:
         self.abort()
-        if self._spine is None or bits != self._spine.bits:
+        if self._spine is None or (bits, plain) != (self._spine.bits, self._plain):
+            self._plain = plain
             self._spine = self._spine_at(bits)
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0
@@ -112,4 +116,4 @@ class TreeExchange:
         return plan.peers(self._rank)
 
     def _spine_at(self, bits: float) -> Spine:
-        return Spine(self._seat, bits, self._spine)
+        return Spine(self._seat, bits, self._spine, self._plain)

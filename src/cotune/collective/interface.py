@@ -90,10 +90,11 @@ class Exchange(Protocol):
     def send(self, peer: int, message: bytes) -> None:
         """Send a small message ahead of all data. It is dropped if the link is down."""
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> Attempt:
+    def begin(self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False) -> Attempt:
         """Call it before the gradient is ready, as this worker may have to relay.
 
         `alike` says that all workers of a pod hold the same gradient, so they need not send it.
+        `plain`, which all workers must say together, has pods move fp32 whatever the rung.
         """
 
     def commit(self) -> None:

@@ -15,7 +15,9 @@ from cotune.core.labels import Kind, Label
 class Spine:
     """Lasts for as long as the rung does, and holds its codecs' state."""
 
-    def __init__(self, seat: Seat, bits: float, before: "Spine | None") -> None:
+    def __init__(
+        self, seat: Seat, bits: float, before: "Spine | None", plain: bool = False
+    ) -> None:
         self.bits = bits
         plan, rank = seat.plan, seat.rank
         # Over this pod's link, in one round.
@@ -23,12 +25,14 @@ class Spine:
         if len(plan.pod_of) == 1:
             bits = FULL_BITS
         self.is_exact = bits >= FULL_BITS
+        # Inside a pod, partial sums and the result move in fp32.
+        self.is_plain = self.is_exact or (plain and len(plan.pods) > 1)
         # How many payloads make a chunk's result.
-        self.payloads = 2 if len(plan.pods) == 2 and not self.is_exact else 1
+        self.payloads = 2 if len(plan.pods) == 2 and not self.is_plain else 1
         pod_index = list(plan.pods).index(plan.pod_of[rank])
         replaced = before.stages if before else {}
         self.stages: dict[int, Stages] = {
-            number: Stages(bits, chunk, pod_index, rank, replaced.get(number))
+            number: Stages(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
             for chunk, number, *_ in seat.duties
         }
         # Of the chunks that this worker owns. They hold its residuals.
@@ -48,7 +52,7 @@ class Spine:
         payload = await code(duty.chunk, lambda: stages.across.encode(add_up(), step))
         with post.work.waiting("spine"):
             payloads = await self._swap(post, duty, payload)
-        if self.is_exact:
+        if self.is_plain:
             return [await code(duty.chunk, stages.summed, payloads, out, step)]
         return payloads
 

@@ -21,6 +21,7 @@ from cotune.worker.core.handover import Inventory
 from cotune.worker.core.measuring import measure
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.parts import parts_of
+from cotune.worker.core.pod_choice import PodChoice
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round import Sequel
@@ -94,6 +95,7 @@ class JobLead:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._uploads = Uploads(generation, self._trainer.shards)
         self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch)
+        self._pod_choice = PodChoice(self._spec, [self._pods[rank] for rank in crew])
         self._vote: Ready | None = None
         self._setback = Setback(())
         self._cut: Cut | None = None
@@ -173,7 +175,8 @@ class JobLead:
         return sequel
 
     def _orders(self, now: float, sequel: Sequel) -> Orders:
-        orders = replace(sequel.orders, last=self._stopping)
+        plain = self._pod_choice.order(sequel.configuration.setting)
+        orders = replace(sequel.orders, last=self._stopping, plain=plain)
         if not self._trainer.elastic:
             return orders
         quotas = self._quotas.of(sequel.configuration.setting.accumulation)
@@ -196,6 +199,7 @@ class JobLead:
         if stepped:
             measurement = stepped.measured(measurement, applied)
         self._recorder.measured(measurement)
+        self._pod_choice.observe(setting, parts)
         self._perform(self._lead.committed(self._clock(), measurement))
         self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.batches / 10)
         if not self._roster.running:
@@ -287,8 +291,8 @@ class JobLead:
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if muster.saving and step <= self._lead.checkpoint_step:
             return self._release(step)
-        self._enter(generation, step, muster.crew)
         self._pods, self._saving, carried = muster.pods, muster.saving, muster.carried(begin)
+        self._enter(generation, step, muster.crew)
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:

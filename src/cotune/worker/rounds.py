@@ -105,9 +105,9 @@ class Rounds:
         self._perform(self._round.ready(vote))
         return await self._verdict
 
-    def begin(self, bits: float, alike: bool = False) -> None:
-        self._bits, self._alike, self._final_tensors = bits, alike, 0
-        self._attempt = self.exchange.begin(self.stamp, bits, alike)
+    def begin(self, bits: float, alike: bool = False, plain: bool = False) -> None:
+        self._bits, self._way, self._final_tensors = bits, (alike, plain), 0
+        self._attempt = self.exchange.begin(self.stamp, bits, alike, plain)
 
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
@@ -240,7 +240,7 @@ class Rounds:
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()
-        self._attempt = self.exchange.begin(self.stamp, self._bits, self._alike)
+        self._attempt = self.exchange.begin(self.stamp, self._bits, *self._way)
         self._attempt.ready(self._final_tensors)
         if self._ballot:
             self._start_voter()

@@ -138,7 +138,7 @@ class Generation:
             self._hand_up_keepsake()
             apply = self._local.trainer.merge
         else:
-            (verdict, foreign_stamps), busy_s = await self._sum_gradients(shift, orders.timed)
+            (verdict, foreign_stamps), busy_s = await self._sum_gradients(shift, orders)
 
         commit = as_commit(verdict, sorted(self._plan.ranks))
         async with self._applying:
@@ -165,14 +165,14 @@ class Generation:
             self._lead.applied(configuration.setting, step_s, step_s - busy_s, applied, stepped)
         return verdict
 
-    async def _sum_gradients(self, shift: Shift, timed: bool) -> tuple[Settled, float]:
+    async def _sum_gradients(self, shift: Shift, orders: Orders) -> tuple[Settled, float]:
         """Also returns the time spent on micro-batches and on waiting for the verdict."""
         rounds, configuration = self._rounds, self._rounds.configuration
-        rounds.begin(configuration.setting.bits)
+        rounds.begin(configuration.setting.bits, plain=orders.plain)
         own = await self._trainer.accumulate(rounds.stamp.step, configuration, rounds.ready)
         contributed = self._clock()
         quota = shift.quota(self._placement.rank, configuration.setting.accumulation)
-        if timed and quota:
+        if orders.timed and quota:
             own = replace(own, pace=own.compute_s / quota)
         self._hand_up_keepsake()
         settled = await rounds.settle(own, self._digest)

@@ -107,8 +107,8 @@ def mixed_rounds() -> Iterator[None]:
     def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
 
-    def exact(seat: Seat, _: float, before: Spine | None) -> Spine:
-        return Spine(seat, FULL_BITS, before)
+    def exact(seat: Seat, _: float, before: Spine | None, plain: bool) -> Spine:
+        return Spine(seat, FULL_BITS, before, plain)
 
     with (
         mock.patch("cotune.worker.rounds.Round", BlindLateSwitch),

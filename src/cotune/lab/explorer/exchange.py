@@ -141,7 +141,7 @@ class Exchange:
         if link := self._links.get(peer):
             link.send(self, "hear", self.rank, message)
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> Attempt:
+    def begin(self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False) -> Attempt:
         self._attempt = Attempt(self, stamp, bits)
         self._unsent = {}
         for frame in self.inbox.begin(stamp):

@@ -59,6 +59,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     # For the next step: micro-batches by rank, unless all do the same; and whether it is timed.
     quotas: tuple[int, ...] = ()
     timed: bool = False
+    # Pods move fp32 in it, whatever its rung.
+    plain: bool = False
 
 
 class Committed(Message, frozen=True):
