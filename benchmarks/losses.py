@@ -26,7 +26,7 @@ from cotune.history.files import read_history
 from cotune.history.results import results
 from cotune.history.results.regroups import regroups
 
-WORKERS, WORKLOAD, MINUTE_S = 4, "deep-lm", 60
+WORKERS, WORKLOAD, MINUTE_S, NOBODY = 4, "deep-lm", 60, -1
 SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
 app = typer.Typer(help=__doc__)
 
@@ -40,6 +40,8 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
     from cotune.lab.workloads.script import Script
 
     options = {"accumulation": accumulation, "max_accumulation": accumulation, "min_bits": 4}
+    if slow_rank != NOBODY:  # So that both runs of a comparison have one setting.
+        options |= {"min_bits": 32, "max_local_steps": 1}
     script = Script(find(WORKLOAD), seed, **options)
 
     for step in script.job.steps():
@@ -47,10 +49,12 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
         script.feed(step)
         if rank == slow_rank:
             time.sleep(time.perf_counter() - began)
+        own_s = time.perf_counter() - began
         script.note(result := step.commit())
-        if rank == 0 and result.applied:
-            with (folder / "samples").open("a") as file:
-                print(time.time(), script.job.progress.samples - before, file=file)
+        with (folder / f"{rank}.samples").open("a") as file:
+            print(
+                time.time(), script.job.progress.samples - before, step._samples, own_s, file=file
+            )
 
 
 class Launch:
@@ -121,7 +125,9 @@ def cotune(folder: Path, *arguments: object) -> None:
 
 
 @contextlib.contextmanager
-def training(torchrun: bool, seed: int, accumulation: int = 1, slow: int = -1) -> Iterator[Launch]:
+def training(
+    torchrun: bool, seed: int, accumulation: int = 1, slow: int = NOBODY
+) -> Iterator[Launch]:
     with tempfile.TemporaryDirectory() as name:
         cotune(Path(name), "up", "--detach")
         try:
@@ -208,16 +214,19 @@ def minutely(torchrun: bool = False, minutes: int = 3, back_after: int = 30, see
 
 @app.command()
 def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
-    """Samples a second with one worker at half speed, over the sum of all workers' own."""
-    rates = []
-    for slow in (-1, WORKERS - 1):
+    """Samples a second, with no worker at half speed and with one.
+
+    Each is also given over the sum of the workers' own, which count their micro-batches alone.
+    """
+    for slow in (WORKERS, WORKERS - 1):
         with training(False, seed, accumulation, slow) as launch:
             time.sleep(12 + seconds)
-            at, samples = np.loadtxt(launch.folder / "samples", unpack=True)
-        recent = at > at[-1] - seconds
-        rates.append(samples[recent][1:].sum() / np.ptp(at[recent]))
-    share = rates[1] / (rates[0] * (WORKERS - 0.5) / WORKERS)
-    print(json.dumps({"accumulation": accumulation, "share": round(share, 3)}))
+            logs = [np.loadtxt(launch.folder / f"{rank}.samples") for rank in range(WORKERS)]
+        own = sum(np.divide(*log[log[:, 2] > 0][1:, 2:].sum(axis=0)) for log in logs)
+        at, samples = logs[0][logs[0][:, 0] > logs[0][-1, 0] - seconds][:, :2].T
+        rate = samples[1:].sum() / np.ptp(at)
+        figures = {"samples_a_second": round(rate, 1), "over_own": round(rate / own, 3)}
+        print(json.dumps({"accumulation": accumulation, "slow": slow < WORKERS} | figures))
 
 
 @app.command()

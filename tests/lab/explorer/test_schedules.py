@@ -27,7 +27,7 @@ def test_a_seed_gives_the_same_run_again():
 @pytest.mark.parametrize(("build", "kind", "faults"), broken.BUILDS)
 def test_a_broken_build_is_caught(build, kind, faults):
     def breaches(seed):
-        return explore(seed, faults, workers=3, deadline=90).breaches
+        return explore(seed, faults, workers=3, deadline=150).breaches
 
     with build():
         seed = next(

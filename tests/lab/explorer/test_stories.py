@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from cotune.controller.core.lease import EXIT_GRACE_S
 from cotune.core.configuration import Grant
 from cotune.history.events import (
     CheckpointAcknowledged,
@@ -178,9 +179,10 @@ def test_a_job_whose_end_no_controller_acknowledged_fails():
 @pytest.mark.parametrize("gap", [5, 9])
 def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(gap):
     world = calm(steps=1000, checkpoint_every=10.0)
+    period = gap + EXIT_GRACE_S  # For which a launch waits, in case the one before still runs.
     for fault in range(1, 7):
-        world.at(fault * gap, kill_all, world, 0.2)
-    world.run(deadline=6 * gap + 3)
+        world.at(fault * period, kill_all, world, 0.2)
+    world.run(deadline=6 * period + 3)
     assert entered(world)[-1] * world.step_s >= 6 * gap / 10
 
 
@@ -195,7 +197,11 @@ def test_uploads_that_are_never_acknowledged_do_not_pile_up():
     assert max(map(len, held)) == 1
 
 
-def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing():
+def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing(
+    monkeypatch,
+):
+    # Under a lower ceiling than the link's capacity, the second copy would wait for the first.
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e8, 1e5))
     world = calm(steps=60, checkpoint_every=0.5)
 
     def relaunch():
