@@ -50,7 +50,7 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
         if rank == slow_rank:
             time.sleep(time.perf_counter() - began)
         own_s = time.perf_counter() - began
-        script.note(result := step.commit())
+        script.note(step.commit())
         with (folder / f"{rank}.samples").open("a") as file:
             print(
                 time.time(), script.job.progress.samples - before, step._samples, own_s, file=file
