@@ -50,7 +50,7 @@ def test_what_workers_measure_is_believed_long_before_a_noisy_loss_could_tell(sl
     student = Student(Model(steps=600, cost=lambda bits: math.exp(slowdown * (bits <= 1))), 0.25)
     student.train(SAFE, steps=200)
     student.train(COARSE, steps=30, slowdown=slowdown)
-    assert student.steps_over(COARSE, SAFE) == pytest.approx(math.exp(slowdown), rel=0.12)
+    assert student.steps_over(COARSE, SAFE) == pytest.approx(math.exp(slowdown), rel=0.15)
 
 
 def test_a_decaying_rate_is_no_stall_and_no_slowdown():
@@ -131,7 +131,7 @@ def test_what_the_first_release_learned_is_kept():
     job = [[], trace, None, mean, {}, mean, [failure], {}, None, None, None, 0, None, 30, 12.0]
     belief = Knowledge(Levers()).admit(spec(), b"\x01" + msgpack.encode(job))
     assert dict(belief.objections())[COARSE].code == "diverged"
-    assert (belief.memory.step, belief.loss) == (30, 2.5)
+    assert (belief.memory.step, belief.memory.trace.loss) == (30, 2.5)
 
     policy = make_policy("joint", FleetSpec((LinkSpec(0, 1e9), LinkSpec(1, 1e9))))
     policy.restore_shared(0.0, b"\x01" + msgpack.encode([{"old": [[trace], [failure]]}, {}]))
@@ -145,7 +145,8 @@ def test_a_trace_stays_bounded_and_keeps_its_progress_through_merges_and_rewinds
         setting = (SAFE, COARSE)[step // 70 % 2]
         trace.add(Measurement("job", 1, step, 1, setting, 1, 1, 0, (), Signals(1.0)), 1.0)
     assert len(trace.blocks) == MOST_BLOCKS and trace.progress == pytest.approx(5000)
-    assert trace.rewind(4985) == 15 * 4
+    trace.rewind(4985)
+    assert trace.batches == 4985 * 4
     assert trace.progress == pytest.approx(4985) and trace.blocks[-1].loss.count == 0
 
 

@@ -1,11 +1,12 @@
 """No harm by default: a script's own options, under the real controller and lead."""
 
+import math
 import random
 from collections import Counter
 
 import pytest
 import torch
-from torch.optim.lr_scheduler import CosineAnnealingLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, LinearLR
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import LONGEST_TRIAL_S
@@ -39,7 +40,7 @@ def declared(pods=TWO_PODS, scheduler=False, **options):
 class Run:
     """A job under `joint`, whose gradient is so noisy that a larger batch always looks good."""
 
-    def __init__(self, spec, crossing_s, bad_share=0.0, seed=0):
+    def __init__(self, spec, crossing_s, bad_share=0.0, seed=0, slowdown=None):
         self.capacity = GRADIENT_BYTES / crossing_s
         fleet = FleetSpec(tuple(LinkSpec(pod, self.capacity) for pod in (0, 1)))
         self.world = World(fleet, make_policy=lambda: make_policy("joint", fleet))
@@ -48,6 +49,7 @@ class Run:
         self.job.request()
         self.world.settle()
         self.health = Health(spec.default.accumulation)
+        self.slowdown = slowdown
         self.bad_share, self.random = bad_share, random.Random(seed)
         self.steps, self.batches, self.snapshots = [], 0, 0
 
@@ -72,15 +74,21 @@ class Run:
         sent = round(GRADIENT_BYTES * bits / 32) * (len(spec.pod_sizes) > 1)
         compute_s, busy_s = MICRO_BATCH_S * accumulation, sent / self.capacity
         bad = any(self.random.random() < self.bad_share for _ in range(2 * accumulation))
-        self.batches += accumulation * (not bad)
+        slowdown = self.slowdown and self.slowdown * (bits < 4)
+        self.batches += accumulation * (not bad) * math.exp(-(slowdown or 0))
         loss = max(1 + 40 / (100 + self.batches) ** 0.5, floor) + self.random.gauss(0, 0.002)
-        signals = Signals(None) if bad else Signals(loss, 500.0)
+        signals = Signals(None) if bad else Signals(loss, 500.0, slowdown=slowdown)
         where = spec.name, ran.generation, self.job.step_number, ran.version, ran.setting
         transfers = (Transfer(0, sent, busy_s),) if sent else ()
         return Measurement(*where, compute_s + busy_s, compute_s, 0, transfers, signals, bad)
 
 
-FINITE = [{"scheduler": True}, {"lr": lambda seen: 0.1}, {"epochs": 50}, {"max_samples": 10**6}]
+FINITE = [
+    {"scheduler": True},
+    {"lr": lambda seen: 0.1 / (1 + seen)},
+    {"epochs": 50},
+    {"max_samples": 10**6},
+]
 
 
 @pytest.mark.parametrize("target", [None, 1.1])
@@ -125,9 +133,14 @@ def test_a_loss_that_levels_off_under_the_owners_schedule_changes_nothing():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed):
-    clean = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S).train(100)
+    clean = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S).train(100)
     assert max(each.accumulation for each in clean) >= 16
-    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S, bad_share=0.02, seed=seed)
+    run = Run(
+        declared(target_loss=1.01, min_bits=4, max_local_steps=1),
+        CONGESTED_S,
+        bad_share=0.02,
+        seed=seed,
+    )
     run.train(400)
     taken = Counter()
     for step in run.steps:
@@ -136,7 +149,7 @@ def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed
 
 
 def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
-    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S)
+    run = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S)
     assert run.train(60)[-1].accumulation >= 16
     run.bad_share = 1.0
     with pytest.raises(AssertionError, match="training diverged"):
@@ -145,9 +158,42 @@ def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_calle
 
 
 def test_the_tuner_asks_for_no_checkpoint():
-    run = Run(declared(target_loss=1.01, min_bits=4), CONGESTED_S)
+    run = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S)
     run.train(200)
     assert run.world.now > 300 and not run.snapshots
+
+
+def warm_up(step):
+    return min(1.0, (step + 1) / 50)
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "decays"),
+    [
+        (lambda optimizer: LambdaLR(optimizer, warm_up), False),
+        (lambda optimizer: LinearLR(optimizer, 0.1), False),
+        (lambda optimizer: LinearLR(optimizer, 1.0, 0.1), True),
+        (lambda optimizer: LambdaLR(optimizer, lambda step: warm_up(step) * (step < 10**6)), True),
+        (lambda optimizer: LambdaLR(optimizer, lambda step: [1.0, 1.0][step]), True),
+        (lambda optimizer: CosineAnnealingLR(optimizer, 100), True),
+    ],
+)
+def test_a_warm_up_alone_is_no_finite_schedule(scheduler, decays):
+    model = Line((2, 2))
+    optimizer = torch.optim.AdamW(model.parameters())
+    job = Job(model, optimizer, [0], scheduler=scheduler(optimizer), target_loss=1.0)
+    assert job._spec.finite == job._spec.decays == decays
+
+
+def test_a_finite_schedule_earns_low_rungs_only_as_far_as_workers_measure_no_harm():
+    def lossy_share(slowdown):
+        run = Run(declared(scheduler=True, epochs=6), CONGESTED_S, slowdown=slowdown)
+        settings = run.train(600)
+        assert {each.batches for each in settings} == {1}
+        assert run.steps[-1].signals.loss < 1.02 * (1 + 40 / 700**0.5)
+        return sum(each.bits < 4 for each in settings) / len(settings)
+
+    assert lossy_share(-0.15) > 2 * lossy_share(0.7) > 0
 
 
 def test_a_job_tells_how_long_its_schedule_is():

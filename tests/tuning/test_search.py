@@ -89,6 +89,19 @@ def test_a_trap_is_left_for_good(tmp_path, trap, faults):
         assert sum(step.measurement.step_s for step in steps) < 120
 
 
+def test_a_trial_that_blows_the_loss_up_is_undone_and_not_made_again():
+    bench, undone = Bench(spec()), []
+    for step in range(200):
+        is_bad = step > 6 and bench.views["job"].current.setting.bits < 4
+        signals = {"job": Signals(9.0 if is_bad else 1 + 20 / (5 + step), 8.0)}
+        for each in bench.step(signals.get, seconds_a_bit=1.0):
+            assert each.setting not in undone
+            if each.undo:
+                undone.append(bench.before["job"].setting)
+                bench.policy.start(step, "job", "undone", 2, bench.views)
+    assert undone and all(setting.bits < 4 for setting in undone)
+
+
 def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
     model = Model(steps=20, diverges=lambda setting: 0.2 if setting.bits <= 2 else math.inf)
     first = {"gradient": "20 GB", "max_accumulation": 2, "family": "toy"}
@@ -112,17 +125,22 @@ class Bench:
             configuration = Configuration(each.name, 1, 1, 1, opening.setting, opening.grant, None)
             self.views[each.name] = JobView(each, configuration)
 
-    def step(self, signals):
+    def step(self, signals, seconds_a_bit=0.0):
         for name, view in self.views.items():
             view.step, setting = view.step + 1, view.current.setting
-            compute_s, transfers = 0.3 * setting.accumulation, (Transfer(0, 10**8, 0.1),)
-            times = compute_s + 0.1, compute_s, 0.0
+            busy_s = 0.1 + seconds_a_bit * setting.bits
+            compute_s, transfers = (
+                0.3 * setting.accumulation,
+                (Transfer(0, int(busy_s * 1e9), busy_s),),
+            )
+            times = compute_s + busy_s, compute_s, 0.0
             step = Measurement(name, 1, view.step, 1, setting, *times, transfers, signals(name))
             self.policy.observe_step(view.step, step)
         decisions = self.policy.plan(view.step, self.views)
+        self.before = {name: view.current for name, view in self.views.items()}
         for each in decisions:
             self.views[each.job].current = Configuration(
-                each.job, 1, 1, 1, each.setting, each.grant, None
+                each.job, 1, 1, 1, each.setting, each.grant, None, each.risky
             )
         return decisions
 

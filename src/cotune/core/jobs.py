@@ -41,6 +41,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     harmless: tuple[Setting, ...] = ()
     # The job may end, or its learning rate run down, before it reaches a target.
     finite: bool = False
+    # Its learning rate may run down.
+    decays: bool = False
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None
     gradient_bytes: int

@@ -25,6 +25,7 @@ class Signals(Struct, frozen=True, array_like=True):
     noise_scale: float | None = None
     # (bits, squared error over the gradient's squared norm), for the rungs probed in this step.
     codec_errors: tuple[tuple[float, float], ...] = ()
+    # By the schedule, without the factor for the batch.
     learning_rate: float | None = None
     # As the workers measure it: the logarithm of the batches that this setting needs for some
     # progress, over those that exact steps at the same accumulation would need.

@@ -226,7 +226,7 @@ class Learner(Generic[Batch]):
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
             codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
-            learning_rate=None if math.isnan(result.lr) else result.lr * result.lr_factor,
+            learning_rate=None if math.isnan(result.lr) else result.lr,
             slowdown=self.meter.read(result),
         )
 

@@ -4,8 +4,6 @@ import math
 from dataclasses import dataclass
 from typing import Any, get_args
 
-from torch.optim import Optimizer
-
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
@@ -91,13 +89,6 @@ class Limits:
                 "max_global_batch needs a loader with a batch_size; use max_accumulation"
             )
         return min(largest, self.max_global_batch // self.global_micro_batch)
-
-
-def is_finite(optimizer: Optimizer, target_loss: float | None, *schedules: object) -> bool:
-    """With no target, the script ends the job by a count of its own."""
-    # Any scheduler leaves this key, also one that the script steps by itself.
-    scheduled = any("initial_lr" in group for group in optimizer.param_groups)
-    return target_loss is None or scheduled or any(each is not None for each in schedules)
 
 
 def require_positive(kind: type[int] | type[float], **options: object) -> None:

@@ -30,11 +30,12 @@ from cotune.torch import snapshots
 from cotune.torch.buffers import Buffers
 from cotune.torch.data import Batch, Batches
 from cotune.torch.engine import Engine
+from cotune.torch.foresight import may_decay
 from cotune.torch.generators import Generator
 from cotune.torch.gradients import Gradients
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.limits import Limits, is_finite, require_mode, require_positive
+from cotune.torch.limits import Limits, require_mode, require_positive
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.plain import Alone, OnDDP
@@ -109,7 +110,9 @@ class Stepper(Generic[Batch]):
             getattr(loader, "batch_sampler", None), "batch_size", None
         )
         global_micro_batch = batch_size and batch_size * self.workers
-        finite = is_finite(optimizer, target_loss, scheduler, lr, epochs, max_samples, max_steps)
+        decays = may_decay(optimizer, scheduler, lr if callable(lr) else None)
+        # With no target, the script ends the job by a count of its own.
+        finite = decays or target_loss is None or bool(epochs or max_samples or max_steps)
         batch_limits = max_accumulation, max_global_batch, global_micro_batch
         limits = Limits(accumulation, pin, min_bits, *batch_limits, max_local_steps)
         offered = limits.offered()
@@ -150,6 +153,7 @@ class Stepper(Generic[Batch]):
             offered=offered,
             default=limits.default,
             finite=finite,
+            decays=decays,
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),

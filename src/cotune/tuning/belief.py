@@ -9,15 +9,16 @@ import numpy as np
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
+from cotune.tuning.allowance import affordable, is_finite
 from cotune.tuning.arrays import Grid, Mask, Reals, knobs
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.fit import estimate
-from cotune.tuning.memory import JobMemory, Observer
+from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory, Observer, Trial
 from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.slowdown import Points
-from cotune.tuning.stalls import find_stall, lowest_falling
+from cotune.tuning.stalls import Losses, lowest_falling
 from cotune.tuning.timing import Timing
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
@@ -27,8 +28,16 @@ LEAST_GAIN = 0.015
 _FAILURE_COST, _RULED_OUT = 0.3, 0.8
 # The harm still possible is this many deviations above the harm expected.
 _DEVIATIONS = 1.5
-# A finite schedule may end this share above its loss: half of what the promise allows.
-_TOLERANCE = 0.01
+_CAUTION = 1.0
+# Bars a setting more firmly than any failure.
+_UNAFFORDABLE = 100
+_COST_CAP = 0.1
+_UNSEEN = 0.2
+# A job that waits for its loss to fall moves only for this much gain.
+_INERTIA = 0.5
+# For this long after a trial begins, no checkpoint is published and the job can be taken back.
+_RISKY_S = 60.0
+_HASTE, _SETTLING = 0.2, 3
 # Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
 
@@ -49,6 +58,9 @@ class Belief:
         # What the last outlook took in: the family's failures and fits, and the job's own rounds.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
         self._checked_at = 0
+        # The settings of a stretch in which the loss seems to have stood still.
+        self._flat: set[Setting] = set()
+        memory.trace.pods = max(len(spec.pod_sizes), 1)
         family.join(spec.name, spec.recipe, memory.trace)
         family.heritage.timings.setdefault(spec.recipe, memory.timing)
         for failure in memory.failures:
@@ -66,11 +78,6 @@ class Belief:
         """Its own; until it has one, a relative's."""
         own = self.memory.timing
         return own if own.is_measured else self.family.heritage.timings.get(self.spec.recipe, own)
-
-    @property
-    def loss(self) -> float:
-        blocks = reversed(self.memory.trace.blocks)
-        return next((block.loss.value for block in blocks if block.loss.count), math.inf)
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
@@ -93,34 +100,52 @@ class Belief:
 
     def check_for_stall(self) -> None:
         memory, trace = self.memory, self.memory.trace
-        if abs(memory.step - self._checked_at) < 2 + memory.step / 30:
+        if abs(memory.step - self._checked_at) < 2 + (0 if memory.trial else memory.step / 30):
             return
         self._checked_at = memory.step
+        if (
+            memory.setting
+            and self.spec.needs_evidence(memory.setting)
+            and self._losses().has_blown_up()
+        ):
+            if not any(each.setting == memory.setting for each in memory.failures):
+                self._fail(
+                    memory.setting,
+                    "diverged",
+                    min(b.loss.value for b in trace.blocks if b.loss.count),
+                )
+            return
         if memory.setting == self.spec.default and (
             self.spec.finite or self.spec.target_loss is None
         ):
             return  # The owner's own run may well level off.
-        if stall := find_stall(
-            trace, self.spec.target_loss, self.family.fit.roughness if self.family.fit else 1
-        ):
-            flat = trace.blocks[stall.onset :]
+        roughness = self.family.fit.roughness if self.family.fit else 0.0
+        stall = self._losses().find_stall(self.spec.target_loss, roughness)
+        spent = Counter[Setting]()
+        for block in trace.blocks[stall.onset :] if stall else ():
+            spent[block.setting] += block.batches
+        self._unseen += spent.keys() != self._flat
+        self._flat = set(spent)
+        last_failed = max((each.step for each in memory.failures), default=0)
+        if stall and stall.is_sure and abs(memory.step - last_failed) > 2 * FEWEST_ROUNDS:
             # Those rounds made no progress, so the fit must not take them for the curve's end.
             del trace.blocks[stall.onset :]
             trace.revise([])
-            spent = Counter[Setting]()
-            for block in flat:
-                spent[block.setting] += block.batches
             for setting, batches in spent.items():
-                if batches * 4 >= spent.total() or setting == memory.setting:
+                if batches * 4 >= spent.total():
                     self._fail(setting, "stalled", stall.loss)
 
     def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         memory, failure = self.memory, None
         if cause == "diverged" and (culprit := memory.first_skipped or memory.setting or given):
-            failure = self._fail(culprit, "diverged", self.loss)
-        elif (trial := memory.trial) and (trial.begun or trial.setting == given):
-            failure = self._fail(trial.setting, "interrupted", self.loss)
+            failure = self._fail(culprit, "diverged", memory.trace.loss)
+        elif (
+            cause == "lost-worker"
+            and (trial := memory.trial)
+            and (trial.begun or trial.setting == given)
+        ):
+            failure = self._fail(trial.setting, "interrupted", memory.trace.loss)
         self._observer.rewind(step)
         self._alarms = -1
         return failure
@@ -137,36 +162,62 @@ class Belief:
         self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
 
         chance, progress_left = family.suspicion_of(grid), self._progress_left()
-        unproven, longest_stay = self._evidence_needed(progress_left)
+        reach = np.maximum(self._harmless_reach, family.heritage.tried or -np.inf)
+        failed = {failure.setting for failure in self.memory.failures}
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         compute_s = self.timing.compute_s(grid.accumulation)[self.default]
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,
-            reluctance=doubt**2
+            reluctance=_CAUTION * doubt**2
             + LEAST_GAIN * self._departures
-            + _FAILURE_COST * chance / (1.05 - chance),
+            + _FAILURE_COST * chance / (1 + _COST_CAP - chance),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
             recipe=self.default,
             recipe_compute_s=float(compute_s),
-            ruled_out=self._ruled_out(chance),
-            unproven=unproven,
-            longest_stay=longest_stay,
+            ruled_out=self._ruled_out(chance) + _UNAFFORDABLE * ~self._affordable(progress_left),
+            unproven=self._can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
+            may_try=np.array([each not in failed for each in grid.settings]),
             progress=progress,
             progress_left=progress_left,
         )
+
+    def begin_trial(self, trial: Trial) -> None:
+        memory = self.memory
+        memory.trial = trial
+        # Trials in a row must not hold checkpoints back, so a pause comes between two risky spells.
+        if self.spec.needs_evidence(trial.setting) and memory.risky_s < -_RISKY_S:
+            memory.risky_s = _RISKY_S
+
+    def has_diverged(self, setting: Setting) -> bool:
+        return any(
+            (each.setting, each.kind) == (setting, "diverged") for each in self.memory.failures
+        )
+
+    def inertia(self) -> float:
+        """The further gain that any move must show, while the last has yet to show its effect."""
+        trace = self.memory.trace
+        rounds = sum(block.rounds for block in trace.stay)
+        is_opening = len(trace.stay) == len(trace.blocks)
+        haste = _HASTE * math.exp(-rounds / (_SETTLING + self.memory.step / 30)) * (not is_opening)
+        return max(haste, _INERTIA * min(self._losses().awaited_steps() / 10, 1.0))
 
     def objections(self) -> Iterator[tuple[Setting, Reason]]:
         """Why each setting that is ruled out is so."""
         failures = [*self.family.heritage.failures, *self.memory.failures]
         direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
+        chance = self.family.suspicion_of(self.grid)
         names = " and ".join(sorted(map(str, direct)))
-        for index in np.flatnonzero(self._ruled_out(self.family.suspicion_of(self.grid))):
+        for index in np.flatnonzero(self._ruled_out(chance) + (chance > _RULED_OUT)):
             setting = self.grid.settings[index]
             related = Reason("suspect", f"{setting} may share the fault of {names}")
             yield setting, direct.get(setting, related)
+
+    def _losses(self) -> Losses:
+        stalls = [each.loss for each in self.memory.failures if each.kind == "stalled"]
+        return Losses(self.memory.trace, stalls)
 
     def _points_ahead(self) -> Points:
         """A choice lasts a while, so it is made for a phase a little ahead."""
@@ -174,13 +225,19 @@ class Belief:
         errors = np.array([trace.codec_error(bits) for bits in grid.rungs.tolist()])
         phase, noise_scale = phase_of(trace.progress) + RIPPLE_PHASE, self.memory.noise_scale.value
         return Points(
-            grid.knobs, self._codes, each * phase, each * noise_scale, errors[grid.rung_of]
+            grid.knobs,
+            self._codes,
+            each * phase,
+            each * noise_scale,
+            errors[grid.rung_of],
+            each * trace.pods,
         )
 
     def _ruled_out(self, chance: Reals) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
         memory, index = self.memory, self.grid.index
-        bars = np.where(chance > _RULED_OUT, chance, 0.0)
+        bars = np.zeros(len(chance))
+        bars[[index[each] for each in self._flat & index.keys() - {memory.setting}]] = 1.0
         if stalls := [
             each.loss for each in self.family.heritage.failures if each.kind == "stalled"
         ]:
@@ -191,57 +248,32 @@ class Belief:
                 if is_unseen and block.loss.value < max(stalls) and block.setting in index:
                     at = index[block.setting]
                     bars[at] = max(
-                        bars[at], chance[at] * (block.setting != memory.setting) > 1 - _RULED_OUT
+                        bars[at], chance[at] * (block.setting != memory.setting) > _UNSEEN
                     )
         for age, failure in enumerate(memory.failures):
             if failure.kind != "interrupted" and failure.setting in index:
                 bars[index[failure.setting]] = 2 + age
         return bars
 
-    def _evidence_needed(self, progress_left: float) -> tuple[Mask, Reals]:
-        """Which settings may be run only on trial, and for how much progress at most."""
-        grid, memory, fit = self.grid, self.memory, self.family.fit
-        reach = np.maximum(self._harmless_reach, self.family.heritage.tried or -np.inf)
-        unproven = self._can_hurt & (grid.knobs > reach + 1e-9).any(axis=1)
-        longest = np.full(len(grid), np.inf)
-        if self.spec.finite:
-            # Lost progress is not made up, but shows in the final loss. So it has a budget.
-            slope = (
-                fit.curves.slope(self.spec.recipe, phase_of(memory.trace.progress))
-                if fit
-                else math.nan
-            )
-            usual = (memory.first_loss - self.loss) / phase_of(memory.trace.progress)
-            allowed = _TOLERANCE * abs(self.loss) / max(slope, usual, 1e-30)
-            budget = min(allowed, 10 * _TOLERANCE) * (memory.trace.progress + progress_left)
-            harm = -np.expm1(-np.maximum(self.worst_slowdown, 1e-9)) * self._can_hurt
-            spent = sum(
-                harm[grid.index[block.setting]] * block.batches
-                for block in memory.trace.blocks
-                if block.setting in grid.index
-            )
-            left = max(budget - spent, 0.0) if math.isfinite(budget) else 0.0
-            # The loss alone cannot show so small a harm, and workers do not measure a batch's.
-            is_measured = any(block.slowdown.count for block in memory.trace.blocks)
-            can_show = is_measured & (grid.accumulation == self.spec.default.accumulation)
-            longest = np.where(self._can_hurt, can_show * left / (harm + 1e-9), np.inf)
-        for failure in memory.failures:
-            if failure.setting in grid.index:
-                longest[grid.index[failure.setting]] = 0.0
-        return unproven, longest
+    def _affordable(self, progress_left: float) -> Mask:
+        spec, memory, fit = self.spec, self.memory, self.family.fit
+        if not is_finite(spec, memory, progress_left):
+            return np.ones(len(self.grid), dtype=bool)
+        slope = fit.curves.slope(spec.recipe, phase_of(memory.trace.progress)) if fit else math.nan
+        return affordable(spec, self.grid, memory, self.worst_slowdown, slope, progress_left)
 
     def _progress_left(self) -> float:
         """By the schedule, or the curve; failing those, as much again, or a few hundred steps."""
         spec, memory, fit = self.spec, self.memory, self.family.fit
         made = memory.trace.progress + PROGRESS_OFFSET
         left = math.nan
-        if fit and spec.target_loss is not None and math.isfinite(self.loss):
+        if fit and spec.target_loss is not None and math.isfinite(memory.trace.loss):
             final = fit.curves.phase_reaching(
-                spec.recipe, math.log(made), self.loss, spec.target_loss
+                spec.recipe, math.log(made), memory.trace.loss, spec.target_loss
             )
             left = min(math.exp(min(final, 30.0)) - made, max(5 * made, _USUAL_PROGRESS * 4))
         if spec.length:
-            left = np.fmin(left, spec.length * spec.default.accumulation - memory.batches)
+            left = np.fmin(left, spec.length * spec.default.accumulation - memory.trace.batches)
         if math.isnan(left):
             left = max(made, _USUAL_PROGRESS)
         return max(left, LEAST_GAIN * made)

@@ -1,6 +1,6 @@
 """The whole fleet as arrays of jobs by settings, so that a planning pass is a few operations."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -29,6 +29,7 @@ class Seat:
     uses: Reals
     off_limits: Mask
     outlook: Outlook
+    inertia: Callable[[], float]
     momentum: Momentum = field(default_factory=Momentum)
 
     def barred(self) -> Reals:
@@ -44,9 +45,7 @@ class Seat:
 
     def lack_of_evidence(self) -> Reals:
         """Does not hold for a trial. Without one, the time saved must outweigh any likely harm."""
-        outlook = self.outlook
-        is_too_long = outlook.longest_stay < outlook.progress_left
-        return RULED_OUT * is_too_long + outlook.unproven * outlook.doubt
+        return np.asarray(self.outlook.unproven * self.outlook.doubt)
 
 
 def round_times(outlook: Outlook, pace: float) -> Reals:
@@ -104,9 +103,9 @@ class Board:
         return np.asarray(table[np.arange(len(self.seats)), self.choice])
 
     def congestion(self, capacity: Reals) -> queueing.Congestion:
-        pace = self.uses / np.minimum(capacity, self.ceiling[:, None])
+        pace = self.uses / capacity
         own_s, hidden_s, sent = map(self.chosen, (self.own_s, self.hidden_s, self.sent_bytes))
-        demand = queueing.Demand(own_s, hidden_s, sent, self.value, pace, self.floor)
+        demand = queueing.Demand(own_s, hidden_s, sent, self.value, pace, self.floor, self.ceiling)
         congestion = queueing.solve(demand, self.shares)
         self.shares = congestion.shares
         return congestion

@@ -31,9 +31,7 @@ class Momentum:
         holds = (self._at >= news_at) | (now - news_at > _REACTION_S)
         undoes = (grid.knobs - grid.knobs[present]) * self._ways < 0
         undoing = undoes @ (holds * np.exp((self._at - now) / _REVERSAL_S))
-        # A move is given time to show its effect before the next.
-        haste = math.exp((self._at.max() - now) / _REACTION_S) * (self._at.max() >= news_at)
-        return np.asarray(_REVERSAL_GAIN * (undoing + haste / 2))
+        return np.asarray(_REVERSAL_GAIN * undoing)
 
 
 class MoveBudget:

@@ -19,10 +19,11 @@ from cotune.tuning.observations import History, Observations
 from cotune.tuning.slowdown import BATCHING, Parts, Points, Prior, expected
 from cotune.tuning.trace import PROGRESS_OFFSET
 
-# Progress ripples by one of these shares, from that of a made-up curve to that of one noisy run.
-_ROUGHNESSES = 0.03 * 2.0 ** np.arange(5)
-# Workers' own measurement of a slowdown is off by this much for good, and twice that each time.
-SIGNAL_BIAS = 0.08
+# Progress ripples by a share between that of a made-up curve and that of one which says nothing.
+_SMOOTHEST, _ROUGHEST = 0.03, 2.0
+# Workers' own measurement of a slowdown is off for good by this much, and this share of itself;
+# it forgets over about this many steps. journal/measuring-harm.md has the measurements.
+SIGNAL_BIAS, _SIGNAL_SHARE, _SIGNAL_STEPS = 0.06, 0.5, 16
 # Two points whose mean stands for a whole block's.
 _GAUSS_POINTS = 0.5 + np.array([[-1], [1]]) / math.sqrt(12)
 
@@ -50,15 +51,15 @@ class Fit:
         self._prior = prior = Prior(seen.points)
         self._covariance = prior.covariance(prior)
         self.curves: Curves = Curves(seen, before.curves if before else None)
-        self.roughness: float = before.roughness if before else float(np.median(_ROUGHNESSES))
+        self.roughness: float = before.roughness if before else math.sqrt(_SMOOTHEST * _ROUGHEST)
         # Floats round, so even a loss with no noise is not exact.
         self._noise = seen.loss_variance + (1e-4 * self.curves.scales[seen.recipe]) ** 2
         self._strays = np.ones(len(seen.loss))
         parts = before.condition(prior)[0] if before else prior.parts()
         for remaining in reversed(range(2 if before else 6)):
             linear = self._linearise(parts)
-            if not remaining:
-                self.roughness = _likeliest_roughness(linear)
+            if not remaining or (not before and remaining < 4):
+                self.roughness = _likeliest_roughness(linear, self.roughness)
             parts = self._solve(linear, parts)
         made = seen.batches * np.exp(-expected(parts, seen.points)[0].sum(axis=0))
         for job, (_, trace) in enumerate(histories):
@@ -86,7 +87,7 @@ class Fit:
         by_cell = -falls[has_loss]
 
         # Workers measure all of a slowdown but the batch's part.
-        told = np.flatnonzero(seen.slowdown_count)
+        told = np.flatnonzero(seen.slowdown_count * seen.is_lossy)
         is_told = np.arange(len(values)) != BATCHING
         losses, reports = slice(len(by_cell)), slice(len(by_cell), None)
         by_part = np.tile(np.vstack([by_slowdown, np.eye(len(made))[told]]), (len(values), 1, 1))
@@ -101,8 +102,10 @@ class Fit:
             by_cell @ curves.bends @ by_cell.T + self._levels()
         )
         smooth[losses, losses] += np.diag((self._noise * self._strays)[has_loss])
-        chance = np.diag(4 / seen.slowdown_count[told])
-        smooth[reports, reports] += SIGNAL_BIAS**2 * (seen.same_stay[np.ix_(told, told)] + chance)
+        bias = np.hypot(SIGNAL_BIAS, _SIGNAL_SHARE * seen.slowdown[told])
+        shared = seen.same_recipe * (1 + 1.0 * seen.same_setting) / 2
+        chance = np.diag(_SIGNAL_STEPS / seen.slowdown_count[told]) / 4
+        smooth[reports, reports] += np.outer(bias, bias) * (shared[np.ix_(told, told)] + chance)
         rough = np.zeros_like(smooth)
         rough[losses, losses] = (
             by_slowdown @ seen.ripples @ by_slowdown.T
@@ -157,12 +160,15 @@ def estimate(points: Points, references: Points, fit: Fit | None) -> tuple[Reals
     return values.sum(axis=0)[first.stop :], np.sqrt(np.maximum(variance[:, first.stop :], 0.0))
 
 
-def _likeliest_roughness(linear: _Linear) -> float:
-    """The mean of its logarithm, under a prior that favours the middle."""
-    logs, scores = np.log(_ROUGHNESSES), []
-    for roughness in _ROUGHNESSES:
+def _likeliest_roughness(linear: _Linear, last: float) -> float:
+    """The mean of its logarithm, over the last estimate and one on either side."""
+    tried = np.clip(last * np.array([0.5, 1.0, 3.0]), _SMOOTHEST, _ROUGHEST)
+    logs, scores = np.log(tried), []
+    for roughness in tried:
         lower = np.linalg.cholesky(linear.smooth + roughness**2 * linear.rough)
         surprise = solve_triangular(lower, linear.residual, lower=True, check_finite=False)
         scores.append(-surprise @ surprise / 2 - np.log(np.diag(lower)).sum())
-    weights = np.exp(np.array(scores) - max(scores) - (logs - np.median(logs)) ** 2)
+    weights = np.exp(
+        np.array(scores) - max(scores) - (logs - np.log(_SMOOTHEST * _ROUGHEST) / 2) ** 2 / 2
+    )
     return math.exp(weights @ logs / weights.sum())

@@ -51,7 +51,8 @@ def _trace(trace: list[Any]) -> list[Any]:
         ]
         for setting, last, steps, loss, losses, noise, _, _ in old
     ]
-    return [blocks, origin, origin + sum(block[3] for block in blocks), variance]
+    batches = round(origin) + sum(block[3] for block in blocks)
+    return [blocks, origin, float(batches), batches, variance]
 
 
 def _failures(failures: list[Any]) -> list[Any]:

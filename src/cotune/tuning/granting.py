@@ -5,7 +5,7 @@ waiting costs most for each byte goes first.
 """
 
 import math
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Grant, Reason
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
+from cotune.tuning.belief import Belief
 from cotune.tuning.damping import MoveBudget
 from cotune.tuning.grants import EqualGrants, is_stale
 from cotune.tuning.planner import Planner
@@ -34,22 +35,29 @@ class Granter:
         planner: Planner,
         jobs: Mapping[str, JobView],
         moves: Mapping[str, Reason],
-        held_back: Container[str],
+        beliefs: Mapping[str, Belief],
     ) -> Iterator[Decision]:
         board, regrants = planner.board, 0
         ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked)
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
-            view = jobs.get(seat.name)
-            if not view or not view.changeable or seat.name in held_back:
+            view, belief = jobs.get(seat.name), beliefs[seat.name]
+            # A version that is pending when a job diverges carries its setting into the restart.
+            if not view or not view.changeable or belief.memory.first_skipped:
                 continue
-            grant, reason = view.current.grant, moves.get(seat.name)
+            held, setting = view.current, view.pinned or board.setting(row)
+            grant, reason = held.grant, moves.get(seat.name)
+            risky = belief.memory.risky_s > 0 and view.spec.needs_evidence(setting)
+            if reason is None and held.risky and not risky:
+                reason = Reason("kept", f"{held.setting} has done no harm on trial")
             if view.spec.mode != "observe" and (reason or regrants < _MOST_REGRANTS):
                 grant = _regrant(planner.budget, row, grant, self.shares.of(view.spec), priority)
-            if reason is None and grant is not view.current.grant:
-                reason, regrants = _explain(view.current.grant, grant), regrants + 1
+            if reason is None and grant is not held.grant:
+                reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
-                setting = view.pinned or board.setting(row)
-                yield Decision(seat.name, setting, grant, reason, warrant="evidence")
+                undo = held.risky and belief.has_diverged(held.setting)
+                yield Decision(
+                    seat.name, setting, grant, reason, risky and not undo, "evidence", undo
+                )
 
 
 def priorities(value: Reals, sent_bytes: Reals) -> Reals:

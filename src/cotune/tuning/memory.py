@@ -12,6 +12,9 @@ from cotune.tuning.failures import Failure
 from cotune.tuning.timing import Timing
 from cotune.tuning.trace import LARGEST, Mean, Trace
 
+# A change takes two rounds to land, and shows nothing in fewer than this.
+FEWEST_ROUNDS = 6
+
 
 class Trial(Struct, array_like=True):
     setting: Setting
@@ -31,10 +34,10 @@ class JobMemory(Struct, array_like=True):
     first_skipped: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
-    # A worker's micro-batches so far.
-    batches: int = 0
     # The loss that the job began with.
     first_loss: float = math.nan
+    # For how much longer its steps can be undone.
+    risky_s: float = -math.inf
 
 
 class Observer:
@@ -49,7 +52,7 @@ class Observer:
             self._recent_losses.clear()
         memory.setting, memory.step = setting, step.step
         memory.trained_s += step.step_s
-        memory.batches += setting.batches
+        memory.risky_s -= step.step_s
         if step.skipped or not abs(signals.loss or 0.0) < LARGEST:
             memory.first_skipped = memory.first_skipped or setting
             return False
@@ -77,6 +80,6 @@ class Observer:
 
     def rewind(self, step: int) -> None:
         memory = self._memory
-        memory.batches -= memory.trace.rewind(step)
-        memory.step = step
+        memory.trace.rewind(step)
+        memory.step, memory.risky_s = step, -math.inf
         memory.setting = memory.first_skipped = memory.trial = None

@@ -74,7 +74,9 @@ class Network:
         seconds = self._fleet.control_interval
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
         self._observe_floors(traffic)
-        links = np.c_[implied_capacity(uses, share, rate), share @ uses, share @ blame].tolist()
+        links = np.c_[
+            implied_capacity(uses, share, rate * (share > 0)), share @ uses, share @ blame
+        ].tolist()
         log_yield = total = 0.0
         for forecast, (capacity, busy, weight) in zip(self._forecasts.values(), links, strict=True):
             if math.isnan(capacity):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cotune.core.jobs import HARMLESS_BITS
 from cotune.tuning.arrays import Reals, knobs
 from cotune.tuning.slowdown import WARM_UP_PHASE, Points
 from cotune.tuning.trace import Block, Trace
@@ -39,6 +40,7 @@ class Observations:
             (np.concatenate([each[:-1] for each in edges]) + self.end_phase) / 2,
             column(lambda _, block: abs(block.noise_scale.value)),
             column(lambda trace, block: trace.codec_error(block.setting.bits)),
+            column(lambda trace, _: trace.pods),
         )
 
         # A step moves along the curve as far as its rate allows, and a falling rate also lowers the
@@ -57,11 +59,16 @@ class Observations:
         self.has_loss = ~np.isnan(self.loss)
         samples = column(lambda _, block: block.setting.batches * block.loss.count)
         self.loss_variance = column(lambda trace, _: trace.loss_variance) / np.maximum(samples, 1)
+        # A loss above the job's best shows no progress, however far above it is.
+        margin = 2 * np.sqrt(self.loss_variance)
+        ceilings = np.where(self.earlier * self.has_loss, self.loss + margin, np.inf).min(axis=1)
+        self.loss = np.minimum(self.loss, ceilings + margin)
         self.slowdown = column(lambda _, block: block.slowdown.value)
+        self.is_lossy = column(lambda _, block: block.setting.bits <= HARMLESS_BITS)
         self.slowdown_count = column(lambda _, block: block.slowdown.count)
 
         same_setting = self.points.code[:, None] == self.points.code
-        self.same_job, self.same_stay = same_job, same_job & same_setting
+        self.same_job, self.same_setting = same_job, same_setting
         self.same_recipe = self.recipe[:, None] == self.recipe
         # A recipe ripples alike under one setting, each job a little by itself, and warm-up most.
         phase = self.points.phase

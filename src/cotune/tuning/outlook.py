@@ -26,7 +26,6 @@ class Outlook(NamedTuple):
     ruled_out: Reals
     # Can hurt, and goes beyond anything that the family has been through a trial of.
     unproven: Mask
-    # The most progress that may be made there, lest the harm show in the final loss.
-    longest_stay: Reals
+    may_try: Mask
     progress: float
     progress_left: float

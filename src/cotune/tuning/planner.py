@@ -88,6 +88,8 @@ class Planner:
         net = extra + unproven - unproven[present]
         net += LEAST_GAIN + seat.momentum.resistance(now, seat.grid, present, news_at)
         new = int(net.argmin())
+        if net[new] < 0:
+            net += seat.inertia()
         if net[new] >= 0 or not self.move(row, new, urgent=bool(net[new] < -np.log(1.5))):
             return None
         old = seat.grid.settings[present]

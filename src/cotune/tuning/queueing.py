@@ -30,6 +30,7 @@ class Demand(NamedTuple):
     # Jobs by links: seconds a byte when alone on the link; 0 on links that the job does not use.
     pace: Reals
     floor: Reals
+    ceiling: Reals | float = np.inf
 
 
 class Congestion(NamedTuple):
@@ -40,7 +41,7 @@ class Congestion(NamedTuple):
     # For each job: the cost to the others of each byte a second that it sends.
     price: Reals
     round_s: Reals
-    # Jobs by links: how far each link is what the job waits for. Rows sum to 1, or to 0.
+    # Jobs by links: how far each link is what the job waits for. Rows sum to at most 1.
     blame: Reals
 
 
@@ -58,7 +59,9 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
         # Near 1 while the link sets the job's pace, and near 0 once its floor does.
         yielding = 1 / (1 + _eighth_power(paces * demand.floor[:, None]))
         paces *= np.sqrt(np.sqrt(np.sqrt(yielding)))
-        pace = paces.max(axis=1, initial=0.0)
+        # Under a ceiling that binds, the job sends for longer but takes no more of the link.
+        link_pace = paces.max(axis=1, initial=0.0)
+        pace = np.maximum(link_pace, (link_pace > 0) / demand.ceiling)
         crossing_s = pace * demand.sent_bytes
         round_s = round_time(demand.own_s, demand.hidden_s, crossing_s)
         updated = paces * (demand.sent_bytes / round_s)[:, None]
@@ -75,7 +78,7 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
         shares = np.minimum(np.maximum(shares, 0.0), 1.0)
         if (np.abs(change) < _TOLERANCE * (1 + total)).all():
             break
-    blame /= blame.sum(axis=1, keepdims=True) + _TINY
+    blame *= (link_pace / (pace + _TINY))[:, None] / (blame.sum(axis=1, keepdims=True) + _TINY)
     harm = blame * yielding * (demand.value * exposed)[:, None] * (1 - follows) / stretch
     # A job's own part is left out of each sum: it weighs its own waiting directly.
     link_price = (harm.sum(axis=0) - harm) / (give + follows)

@@ -10,7 +10,7 @@ from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
 from cotune.tuning.assessing import assess
-from cotune.tuning.belief import Belief
+from cotune.tuning.belief import LEAST_GAIN, Belief
 from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, is_free, round_times
 from cotune.tuning.granting import Granter
 from cotune.tuning.grants import spine_pods
@@ -44,7 +44,7 @@ class SearchPolicy:
         belief = self._knowledge.admit(spec, memory)
         uses = np.isin(self._network.pods, spine_pods(spec)).astype(float)
         off_limits = self._levers.off_limits(belief.grid)
-        seat = Seat(spec.name, belief.grid, uses, off_limits, self._outlook(belief))
+        seat = Seat(spec.name, belief.grid, uses, off_limits, self._outlook(belief), belief.inertia)
         self._seats[spec.name], self._is_reseated = seat, True
         self._granter.shares.add(spec)
 
@@ -93,14 +93,10 @@ class SearchPolicy:
             seat, index = board.seats[move.row], board.choice[move.row]
             moves[seat.name] = self._explain(board, move)
             if seat.outlook.unproven[index]:
-                self._beliefs[seat.name].memory.trial = shortest_trial(
-                    seat.grid, seat.outlook, index
-                )
+                self._beliefs[seat.name].begin_trial(shortest_trial(seat.grid, seat.outlook, index))
         idle = [name for name in renewed if name in tunable and name not in moves]
         moves.update(self._begin_trials(planner, idle))
-        # A version that is pending when a job diverges carries its setting into the restart.
-        diverging = {name for name, each in self._beliefs.items() if each.memory.first_skipped}
-        return list(self._granter.decisions(planner, jobs, moves, diverging))
+        return list(self._granter.decisions(planner, jobs, moves, self._beliefs))
 
     def job_memory(self, job: str) -> bytes:
         return encode(self._beliefs[job].memory)
@@ -208,6 +204,8 @@ class SearchPolicy:
         planner = Planner(board, self._capacity(now), self._levers.prices, np.array(restarting))
         rows = [(b.spec.weight, b.memory.trained_s, *b.memory.timing.traffic) for b in beliefs]
         weights, trained_s, share, rate = np.array(rows).T
+        # A job that its ceiling holds back shows nothing of how full the link is.
+        share *= rate < 0.8 * board.ceiling * share
         traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
@@ -220,7 +218,10 @@ class SearchPolicy:
                 row, index = planner.board.row[name], belief.grid.index[trial.setting]
                 extra, outlook = planner.extra_costs(row), self._seats[name].outlook
                 best = int((extra + self._seats[name].lack_of_evidence()).argmin())
-                if extra[index] - extra[best] > 3 * max(outlook.doubt[[index, best]]) + 0.1:
+                if (
+                    extra[index] - extra[best]
+                    > 3 * max(outlook.doubt[[index, best]]) + 0.1 + belief.inertia()
+                ):
                     belief.memory.trial = None
                 elif index != planner.board.choice[row] and planner.move(row, index):
                     yield name, _trying(trial.setting)
@@ -232,8 +233,7 @@ class SearchPolicy:
             belief, row = beliefs[name], board.row[name]
             relatives = [beliefs[each] for each in belief.family.histories if each != name]
             trials = [each.memory.trial for each in relatives if each.memory.trial]
-            is_fresh = sum(b.rounds for b in belief.memory.trace.blocks[-1:]) < 2
-            if is_fresh or belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
+            if belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
                 continue
             outlook, extra = self._seats[name].outlook, planner.extra_costs(row)
             if trying > TRYING_SHARE * len(beliefs) or not self._levers.trials:
@@ -242,8 +242,10 @@ class SearchPolicy:
             extra[board.choice[row]] = RULED_OUT
             left = sum(self._seats[each.spec.name].outlook.progress_left for each in relatives)
             trial = best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
-            if trial and planner.move(row, belief.grid.index[trial.setting]):
-                belief.memory.trial, trying = trial, trying + 1
+            is_settled = trial and belief.inertia() < 3 * LEAST_GAIN
+            if trial and is_settled and planner.move(row, belief.grid.index[trial.setting]):
+                belief.begin_trial(trial)
+                trying += 1
                 yield name, _trying(trial.setting)
 
     def _explain(self, board: Board, move: Move) -> Reason:

@@ -22,14 +22,15 @@ from cotune.tuning.arrays import ACCUMULATION, BITS, LOCAL_STEPS, Reals
 CODING, DRIFTING, BATCHING, LUCK = range(4)
 
 # A rung's usual penalty is this share of a power of the least error that its bits allow, and grows
-# as a power of the batches in a round. Local steps cost this share times the root of their number.
-_CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.35
+# as a power of the batches in a round. Local steps cost this share times the root of their number
+# and of that of the other pods.
+_CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.25
 _DRIFTING_SHARE = 0.03
 # Models differ by this much in the logarithm of a penalty, or of the critical batch.
 SPREAD = 1.3
-# The critical batch is this many times the root of the progress, or, to within this much in its
-# logarithm, this many times the reported noise scale.
-_BATCH_PER_ROOT, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 0.3, 0.8, 2.0
+# The critical batch is this after 100 batches, and grows as this power of the progress; or, to
+# within this much in its logarithm, it is this many times the reported noise scale.
+_USUAL_BATCH, _BATCH_POWER, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 5.0, 0.6, 0.8, 2.0
 # A setting is this much better or worse than its parts say, for the whole run.
 _LUCK = 0.05
 # Half of what is measured lasts. The rest fades over this much phase, or this much of a knob.
@@ -51,6 +52,7 @@ class Points(NamedTuple):
     # NaN where none was reported.
     noise_scale: Reals
     codec_error: Reals
+    pods: Reals
 
 
 class Parts(NamedTuple):
@@ -75,7 +77,7 @@ class Prior:
         self.mean = np.array(
             [
                 np.log(_CODING_SHARE * error**_ERROR_POWER) + _ROUND_POWER * self._round,
-                np.log(_DRIFTING_SHARE * np.sqrt(np.expm1(local_steps)) + 1e-9),
+                np.log(_DRIFTING_SHARE * np.sqrt(np.expm1(local_steps) * (points.pods - 1)) + 1e-9),
                 -log_batch,
                 np.zeros_like(bits),
             ]
@@ -130,7 +132,7 @@ def expected(parts: Parts, points: Points) -> tuple[Reals, Reals]:
 
 def _critical_batch(points: Points) -> tuple[Reals, Reals]:
     """Its logarithm, and the doubt about that. A surprising signal counts for less."""
-    usual = np.log(_BATCH_PER_ROOT) + points.phase / 2
+    usual = np.log(_USUAL_BATCH) + _BATCH_POWER * (points.phase - np.log(100))
     surprise = np.log1p(_BATCH_PER_NOISE * points.noise_scale) - usual
     trust = SPREAD**2 / (SPREAD**2 + _SIGNAL_SPREAD**2 + surprise**2 / 4)
     trust, surprise = np.nan_to_num(trust), np.nan_to_num(surprise)

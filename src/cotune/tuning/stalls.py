@@ -3,6 +3,7 @@
 The fit finds a setting that is slow. One that stops dead looks to it like the end of the curve.
 """
 
+from collections.abc import Sequence
 from itertools import groupby
 from typing import NamedTuple
 
@@ -24,42 +25,80 @@ class Stall(NamedTuple):
     # The first block that made no progress.
     onset: int
     loss: float
+    # False while it is only more likely than not.
+    is_sure: bool
 
 
-def find_stall(trace: Trace, target: float | None, roughness: float) -> Stall | None:
-    rows = [
-        (index, b.loss.value, b.batches * b.loss.count / b.rounds, b.rounds * b.setting.local_steps)
-        for index, b in enumerate(trace.blocks)
-        if b.loss.count
-    ]
-    # Under a decaying rate, progress slows by design.
-    is_cooling = rows and trace.blocks[-1].learning_rate.value < trace.highest_rate / 2
-    if len(rows) < 4 or is_cooling or not trace.loss_variance:
-        return None
-    index, loss, samples, steps = np.array(rows).T
-    edges = np.array(trace.edges())
-    phase = ((edges[1:] + edges[:-1]) / 2)[index.astype(np.intp)]
-    noise = trace.loss_variance / samples
+class Losses:
+    """A trace's blocks that have a loss. Each earlier stall at about that loss adds to patience."""
 
-    # Each row is one candidate for the onset.
-    order = np.arange(len(loss))
-    after = order >= order[:, None]
-    before = ~after & (phase >= phase[np.maximum(order - 2, 0), None] - _LOOK_BACK)
-    fall, spread = _line(phase, loss, before / noise)
-    slope = np.maximum(fall - 2 * np.sqrt(spread), 0.0) / spread
-    if target is not None:  # The owner thinks it within reach.
-        is_warm = steps.cumsum() > WARM_UP_STEPS
-        slope = np.maximum(slope, is_warm * (loss - target) / (2 * phase))
-    healthy = _HEALTHY_SHARE * slope
-    fall, spread = _line(phase, loss, after / (noise + (BLOCK_PHASE / 4 * slope[:, None]) ** 2))
-    log_odds = healthy * (healthy * spread / 2 - fall)
-    is_flat = fall < healthy * spread / 4
-    is_long = (after @ steps > WARM_UP_STEPS / 10) & (steps.sum() > WARM_UP_STEPS / 2)
-    is_long &= after @ samples > roughness * samples.sum()
-    onset = int(np.where(is_flat & is_long, log_odds, 0.0).argmax())
-    if not (is_flat[onset] and is_long[onset] and log_odds[onset] > _LOG_ODDS):
-        return None
-    return Stall(int(index[onset]), float(np.average(loss[onset:], weights=samples[onset:])))
+    def __init__(self, trace: Trace, stalled_at: Sequence[float]) -> None:
+        self._trace, edges = trace, trace.edges()
+        rows = [
+            (
+                at,
+                sum(edges[at : at + 2]) / 2,
+                b.loss.value,
+                b.setting.batches * b.loss.count,
+                b.steps,
+            )
+            for at, b in enumerate(trace.blocks)
+            if b.loss.count
+        ]
+        self._index, self._phase, self._loss, self._samples, self._steps = (
+            np.array(rows).reshape(-1, 5).T
+        )
+        self._noise = trace.loss_variance / self._samples + 1e-30
+        self._margin = 2 * np.sqrt(self._noise) + np.abs(self._loss) / 200
+        self._best = (self._loss + self._margin).min(initial=np.inf)
+        self._patience = (
+            1 + sum(loss < self._best + abs(self._best) / 20 for loss in stalled_at) / 2
+        )
+
+    def awaited_steps(self) -> int:
+        """For how long the job has waited, at its present setting, for a loss that has yet to fall
+        or is above its best. A switch would begin that wait again. 0 if waiting is no use."""
+        if len(self._loss) < 2:
+            return 0
+        steps, lowest = sum(block.steps for block in self._trace.stay), self._loss - self._margin
+        if lowest[0] < self._best:
+            return steps * (steps < 1.5 * WARM_UP_STEPS * self._patience)
+        is_patient = steps < max(WARM_UP_STEPS, self._steps.sum()) / 4 * self._patience
+        return steps * bool(is_patient and lowest[-1] > self._best)
+
+    def has_blown_up(self) -> bool:
+        """Whether the loss has given back half of a clear fall, under the present setting."""
+        lowest = self._loss - self._margin
+        fall = lowest[0] - self._best if len(lowest) else 0.0
+        is_up = lowest[-len(self._trace.stay) - 1 :] > self._best + fall / 2
+        return bool(fall > abs(self._best) / 10 and is_up[-1] and not is_up[0])
+
+    def find_stall(self, target: float | None, roughness: float) -> Stall | None:
+        phase, loss, steps, samples = self._phase, self._loss, self._steps, self._samples
+        # Under a decaying rate, progress slows by design.
+        if steps.sum() < WARM_UP_STEPS / 2 or self._trace.is_cooling or self.awaited_steps():
+            return None
+        # Each row is one candidate for the onset.
+        order = np.arange(len(loss))
+        after = order >= order[:, None]
+        before = ~after & (phase >= phase[np.maximum(order - 2, 0), None] - _LOOK_BACK)
+        fall, spread = _line(phase, loss, before / self._noise)
+        slope = np.maximum(fall - 2 * np.sqrt(spread), 0.0) / spread
+        if target is not None:  # The owner thinks it within reach.
+            slope = np.maximum(
+                slope, (steps.cumsum() > WARM_UP_STEPS) * (loss - target) / (2 * phase)
+            )
+        healthy, ripple = _HEALTHY_SHARE * slope, BLOCK_PHASE / 4 * slope[:, None]
+        fall, spread = _line(phase, loss, after / (self._noise + ripple**2))
+        is_long = after @ steps > WARM_UP_STEPS / 10 * self._patience
+        is_long &= after @ samples > min(roughness, 0.3) * samples.sum()
+        log_odds = healthy * (healthy * spread / 2 - fall) * (fall < healthy * spread / 4)
+        is_sure = is_long & (log_odds > _LOG_ODDS)
+        if not log_odds.max(initial=0.0) > 0.5:
+            return None
+        onset = int(np.where(is_sure | ~is_sure.any(), log_odds, 0.0).argmax())
+        level = min(np.average(loss[onset:], weights=samples[onset:]), self._best)
+        return Stall(int(self._index[onset]), float(level), bool(is_sure[onset]))
 
 
 def lowest_falling(trace: Trace) -> dict[Setting, float]:

@@ -104,6 +104,13 @@ class Timing(Struct, array_like=True):
         own_s = np.maximum(round_s - hidden_s, 0.0)
         return Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
 
+    def round_s(self, grid: Grid, spec: JobSpec) -> Reals:
+        """Were bytes to cross as fast as they lately have."""
+        own_s, hidden_s, sent_bytes = self.predict(grid, spec)
+        _, busy_s, sent = self.latest
+        pace = busy_s.value / sent.value if sent.value > 0 else 0.0
+        return np.asarray(own_s + np.maximum(hidden_s, pace * sent_bytes))
+
     def compute_s(self, accumulation: Reals) -> Reals:
         each_s = _between(self.micro_batch_s, accumulation, 1.0)
         return np.asarray(accumulation * np.maximum(each_s, 1e-6))

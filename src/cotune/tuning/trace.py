@@ -5,7 +5,7 @@ curves are close to straight in its logarithm, the *phase*, so that is the axis 
 """
 
 import math
-from itertools import accumulate
+from itertools import accumulate, takewhile
 
 from msgspec import Struct
 
@@ -57,6 +57,10 @@ class Block(Struct, array_like=True):
     def batches(self) -> int:
         return self.rounds * self.setting.batches
 
+    @property
+    def steps(self) -> int:
+        return self.rounds * self.setting.local_steps
+
     def absorb(self, later: "Block") -> None:
         self.last_step = later.last_step
         self.rounds += later.rounds
@@ -75,22 +79,44 @@ class Trace(Struct, array_like=True):
     # Progress made before the first block that is still kept.
     origin: float = 0.0
     progress: float = 0.0
+    # A worker's micro-batches so far.
+    batches: int = 0
     # Of the loss that one micro-batch a worker reports.
     loss_variance: float = 0.0
     highest_rate: float = 0.0
     # By rung.
     codec_errors: dict[float, Mean] = {}
+    pods: int = 2
+
+    @property
+    def loss(self) -> float:
+        """The latest; infinite before any."""
+        return next(
+            (each.loss.value for each in reversed(self.blocks) if each.loss.count), math.inf
+        )
+
+    @property
+    def stay(self) -> list[Block]:
+        """The blocks since the last switch."""
+        return list(
+            takewhile(lambda each: each.setting == self.blocks[-1].setting, self.blocks[::-1])
+        )
+
+    @property
+    def is_cooling(self) -> bool:
+        """Whether the learning rate has left its peak."""
+        return bool(self.blocks) and self.blocks[-1].learning_rate.value < 0.9 * self.highest_rate
 
     def add(self, step: Measurement, progress: float) -> bool:
         """Take in a round that made about this much progress. Returns whether it began a block."""
         blocks, signals = self.blocks, step.signals
         last = blocks[-1] if blocks else None
         if not self.progress:  # It may have been resumed from an export.
-            self.origin = self.progress = (step.step - 1.0) * step.setting.accumulation
+            self.origin = self.progress = self.batches = (step.step - 1) * step.setting.accumulation
         is_new = (
             last is None
             or last.setting != step.setting
-            or (last.progress > BLOCK_PHASE * (self.progress + PROGRESS_OFFSET) and last.rounds > 1)
+            or (last.batches > BLOCK_PHASE * (self.batches + PROGRESS_OFFSET) and last.rounds > 1)
         )
         if is_new:
             if len(blocks) >= MOST_BLOCKS:
@@ -101,6 +127,7 @@ class Trace(Struct, array_like=True):
         block.rounds += 1
         block.progress += progress
         self.progress += progress
+        self.batches += step.setting.batches
         values = signals.loss, signals.noise_scale, signals.learning_rate, signals.slowdown
         for mean, value in zip(block.means, values, strict=True):
             if value is not None and abs(value) < LARGEST:
@@ -123,9 +150,9 @@ class Trace(Struct, array_like=True):
         made = accumulate((block.progress for block in self.blocks), initial=self.origin)
         return [phase_of(each) for each in made]
 
-    def rewind(self, step: int) -> int:
-        """Forget what came after `step`, as the job has gone back to it. Returns its batches."""
-        before = sum(block.batches for block in self.blocks)
+    def rewind(self, step: int) -> None:
+        """Forget what came after `step`, as the job has gone back to it."""
+        self.batches -= sum(block.batches for block in self.blocks)
         while self.blocks and (block := self.blocks[-1]).last_step > step:
             kept = block.rounds - (block.last_step - step)
             if kept <= 0:
@@ -137,7 +164,7 @@ class Trace(Struct, array_like=True):
         if step == 0:
             self.origin = 0.0
         self.revise([])
-        return before - sum(block.batches for block in self.blocks)
+        self.batches += sum(block.batches for block in self.blocks)
 
     def _shorten(self) -> None:
         """Merge the pair that is narrowest for its age; failing that, drop the oldest block."""

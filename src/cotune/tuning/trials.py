@@ -8,14 +8,13 @@ from scipy.special import ndtr
 from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.belief import LEAST_GAIN, Belief
 from cotune.tuning.fit import SIGNAL_BIAS
-from cotune.tuning.memory import Trial
+from cotune.tuning.memory import FEWEST_ROUNDS, Trial
 from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
-# A trial adds one of these shares to the job's progress, in no fewer rounds than this.
+# A trial adds one of these shares to the job's progress.
 _LENGTHS = np.array([[0.1], [0.25], [0.6]])
-_FEWEST_ROUNDS = 6
 # This share of the fleet, and of a family, may be on trial at once; the rest are the controls.
 TRYING_SHARE = 0.25
 # Answers go out of date, and load changes what is best, so this share of their worth is had.
@@ -24,7 +23,7 @@ _ANSWER_USED = 0.3
 
 def shortest_trial(grid: Grid, outlook: Outlook, index: int) -> Trial:
     rounds = _LENGTHS.min() * outlook.progress * math.exp(outlook.log_rounds[index])
-    return Trial(grid.settings[index], max(math.ceil(rounds), _FEWEST_ROUNDS))
+    return Trial(grid.settings[index], max(math.ceil(rounds), FEWEST_ROUNDS))
 
 
 def best_trial(belief: Belief, outlook: Outlook, extra: Reals, others_left: float) -> Trial | None:
@@ -37,7 +36,7 @@ def best_trial(belief: Belief, outlook: Outlook, extra: Reals, others_left: floa
     if fit is None or not slope > 0:
         return None
     made, progress_a_round = outlook.progress + PROGRESS_OFFSET, np.exp(-outlook.log_rounds)
-    rounds = np.ceil(np.maximum(_LENGTHS * made / progress_a_round, _FEWEST_ROUNDS))
+    rounds = np.ceil(np.maximum(_LENGTHS * made / progress_a_round, FEWEST_ROUNDS))
     length = rounds * progress_a_round
     width = np.log1p(length / made)
 
@@ -47,7 +46,10 @@ def best_trial(belief: Belief, outlook: Outlook, extra: Reals, others_left: floa
     noise = 2 * np.sqrt(trace.loss_variance / (rounds * grid.batches)) / (slope * width)
     error = alone * np.hypot(ripple, noise)
     if any(block.slowdown.count for block in trace.blocks):
-        error = np.minimum(error, np.hypot(SIGNAL_BIAS, 2 * SIGNAL_BIAS / np.sqrt(rounds)))
+        is_told = (grid.local_steps == 1) & (
+            grid.accumulation == trace.blocks[-1].setting.accumulation
+        )
+        error = np.where(is_told, np.minimum(error, 2 * SIGNAL_BIAS), error)
 
     # How far the trial is expected to move the estimate, and the gain when it moves far enough.
     doubt = outlook.doubt + 1e-9
@@ -63,7 +65,7 @@ def best_trial(belief: Belief, outlook: Outlook, extra: Reals, others_left: floa
         others_left / 2, 30 * made
     )
     worth = gain * users - np.expm1(extra) * length
-    worth[length > np.minimum(outlook.longest_stay, outlook.progress_left / 2)] = 0.0
+    worth[(length > outlook.progress_left / 2) | ~outlook.may_try] = 0.0
     which, best = np.unravel_index(worth.argmax(), worth.shape)
     if worth[which, best] < LEAST_GAIN * min(made + outlook.progress_left, 8 * made):
         return None

@@ -44,7 +44,6 @@ class _Recording:
             doubt=0 * timed.doubt,
             reluctance=0 * timed.reluctance,
             unproven=timed.unproven & False,
-            longest_stay=timed.longest_stay + np.inf,
             ruled_out=fails * 1.0,
             recipe_compute_s=0.0,
             progress=progress,

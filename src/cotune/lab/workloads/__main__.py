@@ -24,6 +24,8 @@ from cotune.lab.workloads.workload import Workload
 
 def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> dict[str, Any] | None:
     """`options` go to the `Job`. Returns what happened, on rank 0."""
+    if workload.budget and workload.schedule(1.0) < workload.schedule(0.5):
+        options.setdefault("max_samples", workload.budget * workload.batch_size)
     script = Script(workload, seed, **options)
     job, model = script.job, script.model
     judge, settings, outcome = Judge(workload), Counter[str](), None
