@@ -28,16 +28,14 @@ LEAST_GAIN = 0.015
 _FAILURE_COST, _RULED_OUT = 0.3, 0.8
 # The harm still possible is this many deviations above the harm expected.
 _DEVIATIONS = 1.5
-_CAUTION = 1.0
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
-_COST_CAP = 0.1
-_UNSEEN = 0.2
 # A job that waits for its loss to fall moves only for this much gain.
 _INERTIA = 0.5
 # For this long after a trial begins, no checkpoint is published and the job can be taken back.
 _RISKY_S = 60.0
-_HASTE, _SETTLING = 0.2, 3
+# So does one that has only just moved, though less so with each round.
+_HASTE = 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
 
@@ -169,9 +167,9 @@ class Belief:
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,
-            reluctance=_CAUTION * doubt**2
+            reluctance=doubt**2
             + LEAST_GAIN * self._departures
-            + _FAILURE_COST * chance / (1 + _COST_CAP - chance),
+            + self._losses().patience * _FAILURE_COST * chance / (1.1 - chance),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
@@ -201,7 +199,11 @@ class Belief:
         trace = self.memory.trace
         rounds = sum(block.rounds for block in trace.stay)
         is_opening = len(trace.stay) == len(trace.blocks)
-        haste = _HASTE * math.exp(-rounds / (_SETTLING + self.memory.step / 30)) * (not is_opening)
+        haste = (
+            _HASTE
+            * math.exp(-rounds / (FEWEST_ROUNDS / 2 + self.memory.step / 30))
+            * (not is_opening)
+        )
         return max(haste, _INERTIA * min(self._losses().awaited_steps() / 10, 1.0))
 
     def objections(self) -> Iterator[tuple[Setting, Reason]]:
@@ -244,11 +246,11 @@ class Belief:
             # It may have stalled unnoticed in a setting that it left before any fall showed.
             falling = lowest_falling(memory.trace)
             for block in memory.trace.blocks:
-                is_unseen = falling.get(block.setting, math.inf) > block.loss.value
+                is_unseen = falling.get(block.setting, math.inf) > max(stalls)
                 if is_unseen and block.loss.value < max(stalls) and block.setting in index:
                     at = index[block.setting]
                     bars[at] = max(
-                        bars[at], chance[at] * (block.setting != memory.setting) > _UNSEEN
+                        bars[at], chance[at] * (block.setting != memory.setting) > 1 - _RULED_OUT
                     )
         for age, failure in enumerate(memory.failures):
             if failure.kind != "interrupted" and failure.setting in index:

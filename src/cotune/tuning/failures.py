@@ -80,6 +80,6 @@ def _causes(settings: tuple[Setting, ...]) -> tuple[Mask, Reals]:
         options = np.vstack([np.ones(len(settings), bool), beyond])
         masks = (masks[:, None] & options).reshape(-1, len(settings))
         prior = np.outer(prior, np.r_[1.0, weights]).ravel()
-    prior[0] = _COINCIDENCE
+    prior[0] = _COINCIDENCE / 5
     alone = np.full(len(settings), 2 * _COINCIDENCE / len(settings))
     return np.vstack([masks, np.eye(len(settings), dtype=bool)]), np.r_[prior, alone]

@@ -27,7 +27,7 @@ CODING, DRIFTING, BATCHING, LUCK = range(4)
 _CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.25
 _DRIFTING_SHARE = 0.03
 # Models differ by this much in the logarithm of a penalty, or of the critical batch.
-SPREAD = 1.3
+SPREAD = 1.15
 # The critical batch is this after 100 batches, and grows as this power of the progress; or, to
 # within this much in its logarithm, it is this many times the reported noise scale.
 _USUAL_BATCH, _BATCH_POWER, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 5.0, 0.6, 0.8, 2.0

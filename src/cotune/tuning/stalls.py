@@ -14,7 +14,7 @@ from cotune.tuning.arrays import Reals
 from cotune.tuning.trace import BLOCK_PHASE, Trace
 
 # A healthy loss keeps at least this share of the slope that it had over this much phase before.
-_HEALTHY_SHARE, _LOOK_BACK = 0.45, 0.7
+_HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7
 # No slope must beat that one by these log odds.
 _LOG_ODDS = 4.0
 # Runs often sit still in warm-up, which is over by this step, and rest for a tenth as long later.
@@ -51,9 +51,7 @@ class Losses:
         self._noise = trace.loss_variance / self._samples + 1e-30
         self._margin = 2 * np.sqrt(self._noise) + np.abs(self._loss) / 200
         self._best = (self._loss + self._margin).min(initial=np.inf)
-        self._patience = (
-            1 + sum(loss < self._best + abs(self._best) / 20 for loss in stalled_at) / 2
-        )
+        self.patience = 1 + sum(loss < self._best + abs(self._best) / 20 for loss in stalled_at) / 2
 
     def awaited_steps(self) -> int:
         """For how long the job has waited, at its present setting, for a loss that has yet to fall
@@ -62,8 +60,8 @@ class Losses:
             return 0
         steps, lowest = sum(block.steps for block in self._trace.stay), self._loss - self._margin
         if lowest[0] < self._best:
-            return steps * (steps < 1.5 * WARM_UP_STEPS * self._patience)
-        is_patient = steps < max(WARM_UP_STEPS, self._steps.sum()) / 4 * self._patience
+            return steps * (steps < 1.5 * WARM_UP_STEPS * self.patience)
+        is_patient = steps < max(WARM_UP_STEPS, self._steps.sum()) / 4 * self.patience
         return steps * bool(is_patient and lowest[-1] > self._best)
 
     def has_blown_up(self) -> bool:
@@ -90,7 +88,7 @@ class Losses:
             )
         healthy, ripple = _HEALTHY_SHARE * slope, BLOCK_PHASE / 4 * slope[:, None]
         fall, spread = _line(phase, loss, after / (self._noise + ripple**2))
-        is_long = after @ steps > WARM_UP_STEPS / 10 * self._patience
+        is_long = after @ steps > WARM_UP_STEPS / 10 * self.patience
         is_long &= after @ samples > min(roughness, 0.3) * samples.sum()
         log_odds = healthy * (healthy * spread / 2 - fall) * (fall < healthy * spread / 4)
         is_sure = is_long & (log_odds > _LOG_ODDS)
@@ -102,7 +100,7 @@ class Losses:
 
 
 def lowest_falling(trace: Trace) -> dict[Setting, float]:
-    """For each setting under which the loss was seen to fall clearly: the lowest such loss."""
+    """For each setting under which the loss was seen to fall: the lowest that it fell from."""
     lowest, edges = {}, trace.edges()
     for setting, stay in groupby(enumerate(trace.blocks), lambda each: each[1].setting):
         rows = [(edges[i] + edges[i + 1], b.loss.value, b.batches) for i, b in stay if b.loss.count]
@@ -111,7 +109,7 @@ def lowest_falling(trace: Trace) -> dict[Setting, float]:
             tails = np.triu(np.tile(batches / (trace.loss_variance + 1e-30), (len(rows), 1)))
             fall, spread = _line(phase, loss, tails)
             if (falling := np.flatnonzero(fall > np.sqrt(2 * _LOG_ODDS * spread))).size:
-                lowest[setting] = float(np.average(loss, weights=tails[falling[-1]]))
+                lowest[setting] = float(loss[falling[-1]])
     return lowest
 
 

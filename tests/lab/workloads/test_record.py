@@ -69,7 +69,7 @@ def test_local_steps_are_recorded_and_a_decay_is_replaced_by_its_mean_rate(recor
     together, apart = read_recording(tmp_path / "r.csv").runs
     assert apart.setting == Setting(8, 2, 4) and apart.lowest_loss < 0.1
     assert together.steps[-1] > 20 and 0 < result["loss_noise"] < 0.1
-    assert together.learning_rates[1:] == pytest.approx([0.5**0.5] * (len(together.steps) - 1))
+    assert together.learning_rates[1:] == pytest.approx([0.5] * (len(together.steps) - 1))
 
 
 def test_a_run_that_diverges_is_recorded_as_such(record, tmp_path):
