@@ -322,7 +322,8 @@ class Tuned:
 
     def _save(self) -> None:
         # The same signal may end the loader's processes, and PyTorch would raise here for that.
-        on_child = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        if callable(on_child := signal.getsignal(signal.SIGCHLD)):
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         try:
             with self._serving():
                 request, self._unserved = self._unserved or self._requests.get(), None
@@ -333,7 +334,8 @@ class Tuned:
                         self._unserved = request
                     request = _Released() if isinstance(request, _Ended) else self._requests.get()
         finally:
-            signal.signal(signal.SIGCHLD, on_child)
+            if callable(on_child):
+                signal.signal(signal.SIGCHLD, on_child)
 
     def _let_go(self) -> None:
         """Returns only if the script's own handler does, and then training goes on."""

@@ -236,6 +236,8 @@ class JobLead:
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
         roster = self._roster
+        if roster.running and self._placement.ticket.controllers and not self._uplink.connected:
+            return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
             return self._request_generation()

@@ -5,6 +5,7 @@ import pytest
 from cotune.history.events import CheckpointAcknowledged, Regrouped, StepMeasured
 from cotune.history.results.regroups import regroups
 from cotune.lab.explorer.cluster import Restless
+from cotune.lab.explorer.network import CONTROLLER
 from cotune.lab.explorer.schedule import judge
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 
@@ -68,6 +69,15 @@ def test_a_pre_empted_job_saves_its_last_step_within_seconds(killed, elastic):
     saved = world.of(CheckpointAcknowledged)[0]
     assert saved.at < 6 and saved.step >= 8
     assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+def test_a_replacement_stalls_no_step_while_the_controller_is_away():
+    world = calm(steps=150)
+    world.at(2, world.kill, 3, 6)
+    cut_off(world, CONTROLLER, 6, 12)
+    finish(world)
+    _, back = regroups(world.events)
+    assert back.at > 18 and back.held_up_s < 0.2
 
 
 def test_trials_are_undone_with_no_checkpoint(monkeypatch):

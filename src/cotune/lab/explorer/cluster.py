@@ -192,6 +192,12 @@ class Uplink:
         self._leader: Replica | None = None
         self._last_report: Report | None = None
 
+    @property
+    def connected(self) -> bool:
+        is_open, ends = self._cluster.network.is_open, (self._process.node, CONTROLLER)
+        is_up = self._leader is not None and self._leader.process.alive
+        return is_up and is_open(*ends) and is_open(*reversed(ends))
+
     async def run(self) -> None:
         self._cluster.uplinks.append(self)
         self._process.on_death.append(self._hang_up)
