@@ -88,6 +88,17 @@ def rank_1_at(at):
     return lambda event: event.rank == 1 and event.at == at
 
 
+def in_pods(*local, setting=None):
+    """One round of local steps, by as many ranks."""
+    stamp, setting = Stamp(1, 1, 0, 1), setting or Setting(32, 1, 4)
+    return [ev.RoundApplied(1, "job", r, stamp, setting, 9, local=it) for r, it in enumerate(local)]
+
+
+def test_pods_may_differ_from_each_other_after_local_steps():
+    events = in_pods(ev.InPod(0, 4, 1), ev.InPod(0, 4, 1), ev.InPod(1, 3, 2))
+    assert judge(events).violations == []
+
+
 SPOILED = {
     "no-harm": [
         ("neither evidence", edit(ev.RecipeDeclared, lambda e: True, harmless=())),
@@ -99,6 +110,11 @@ SPOILED = {
         ("weights differ", edit(ev.RoundApplied, rank_1_at(4), digest=7)),
         ("skipped", edit(ev.RoundApplied, rank_1_at(4), skipped=True)),
         ("merged", edit(ev.RoundApplied, rank_1_at(4), foreign_stamps=(Stamp(1, 4, 0, 1),))),
+        ("in the same pod", in_pods(ev.InPod(0, 4, 1), ev.InPod(1, 4, 2), ev.InPod(1, 4, 3))),
+        ("in the same pod", in_pods(ev.InPod(0, 4, 1), ev.InPod(0, 3, 1))),
+        ("took 5 local steps", in_pods(ev.InPod(0, 5, 1))),
+        ("took 1 local steps", in_pods(ev.InPod(0, 1, 1), setting=SETTINGS[1])),
+        ("a round of local steps", in_pods(ev.InPod(0, 4, 1), None)),
         ("straight after", without(ev.RoundApplied, rank_1_at(2))),
     ],
     "saved-first": [

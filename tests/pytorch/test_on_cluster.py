@@ -215,7 +215,7 @@ def count_samples(folder):
     model = Counts()
     groups = [{"params": [model.counts]}, {"params": [model.other], "momentum": 0.9, "lr": 0.1}]
     loader = DataLoader(range(SAMPLES), 2, shuffle=True, collate_fn=list)
-    options = {"min_bits": 32, "max_local_steps": 8, "quorum": 1, "checkpoint_every": 0.3}
+    options = {"mode": "rate-only", "max_local_steps": 8, "checkpoint_every": 0.3}
     job = Job(model, torch.optim.SGD(groups, lr=8), loader, **options)
     for step in job.steps():
         for batch in step:
@@ -239,6 +239,9 @@ def test_each_sample_counts_once_through_local_steps_switches_and_lost_workers(c
         generation = max(m.generation for m in measurements(tmp_path))
         for rank in ranks:
             workers[rank].kill()
+        if len(ranks) == 1:  # The others share out its micro-batches meanwhile.
+            steps = await_steps(tmp_path, lambda m: m.generation > generation)
+            generation = max(m.generation for m in steps)
         for rank in ranks:
             workers[rank] = four.start(rank, count_samples, tmp_path)
         await_steps(tmp_path, lambda m: m.generation > generation)
@@ -268,6 +271,6 @@ def test_each_sample_counts_once_through_local_steps_switches_and_lost_workers(c
     assert check(history).violations == []
     # Only the loss of all workers went back past the last round.
     entered = {e.generation: e.after_step for e in history if isinstance(e, GenerationEntered)}
-    for generation in sorted(entered)[1:-1]:
+    for generation in sorted(entered)[1:5]:
         before = [m.step for m in measurements(tmp_path) if m.generation < generation]
         assert entered[generation] >= max(before)

@@ -11,6 +11,9 @@ import torch
 
 from cotune.torch.gradients import Gradients
 
+# A pod that was given no micro-batch must still be able to tell what it sent.
+_LEAST_FACTOR = 2.0**-20
+
 
 def pull_share(lateness: float) -> float:
     """For a mean that arrives after this share of a round's steps.
@@ -28,14 +31,18 @@ class Changes:
         self._weights = gradients.parameters
         # The same in every pod, to the bit.
         self._agreed = [weight.detach().clone() for weight in self._weights]
-        self.shapes = gradients.shapes
+        self.shapes, self._factor = gradients.shapes, 1.0
         self.gradient, self._sent = gradients.allocate()
         self.result, self._summed = gradients.allocate()
 
     @torch.no_grad()
-    def send(self) -> None:
+    def send(self, factor: float) -> None:
+        """`factor` is how much each of this pod's workers counts in the mean."""
+        self._factor = max(factor, _LEAST_FACTOR)
         for weight, agreed, sent in zip(self._weights, self._agreed, self._sent, strict=True):
             torch.sub(weight, agreed, out=sent)
+            if factor != 1:
+                sent.mul_(self._factor)
 
     @torch.no_grad()
     def pull(self, workers: int, share: float) -> None:
@@ -44,7 +51,8 @@ class Changes:
         The rest stays in the weights to be sent again, and so does what the codec left out of it.
         """
         for weight, sent, summed in zip(self._weights, self._sent, self._summed, strict=True):
-            weight.sub_(sent.sub_(summed, alpha=1 / workers), alpha=share)
+            sent.sub_(summed, alpha=self._factor / workers)
+            weight.sub_(sent, alpha=share / self._factor)
 
     @torch.no_grad()
     def agree(self, workers: int) -> None:

@@ -71,6 +71,8 @@ class LocalSteps:
         self._unsent = _News()
         self._signals: list[Signals] = []
         self._bits, self._loss = FULL_BITS, math.nan
+        # Of the job's micro-batches, in the steps since the last `send`.
+        self._pod_share = 1.0
         # The same in all pods, or their changes would not all count alike.
         self._pull_share = pull_share(lateness=1.0)
         # After how many of this round's steps the pod took up the mean; the same of the last.
@@ -118,7 +120,8 @@ class LocalSteps:
         self._held = state.hold(changes.agreed_weights)
         state.agreed = state.agreed or self._held
         if not self._settled:
-            changes.send()
+            changes.send(round(self._pod_share * seat.workers / len(seat.ranks), 9))
+        self._pod_share = learner.shift.part_of(seat.ranks, setting.accumulation)
         offer = self._offer() if seat.leads and not self.stepping else None
         contribution = Contribution(self._tell(), True, 0.0, offer)
         bits = None if self._settled else self._bits
@@ -229,7 +232,7 @@ class LocalSteps:
     def _advance(self, tally: Tally, setting: Setting) -> bool:
         """Takes the other pods to have done as much as this one, until `_true_up` knows better."""
         learner, progress, left = self._learner, self._learner.state.progress, self._batches_left
-        scale = self._seat.workers / len(self._seat.ranks)
+        scale = 1 / (self._pod_share or 1)
         accumulation = setting.accumulation * learner.updater.share
         whole = replace(tally, count=scale * tally.count, samples=scale * tally.samples)
         if left < math.inf:

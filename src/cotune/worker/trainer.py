@@ -1,6 +1,6 @@
 """What the step loop asks of whatever trains."""
 
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -38,6 +38,11 @@ class Shift(Struct, frozen=True):
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
+
+    def part_of(self, ranks: Iterable[int], accumulation: int) -> float:
+        """These ranks' share of a step's micro-batches."""
+        whole = sum(self.quota(rank, accumulation) for rank in self.crew)
+        return sum(self.quota(rank, accumulation) for rank in ranks) / whole
 
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""
