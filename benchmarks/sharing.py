@@ -49,9 +49,8 @@ class Gateway:
 
     def __init__(self, ticket, rank, host, size):
         self.gradient, self.result = np.ones(1, np.float32), np.zeros(1, np.float32)
-        stand_in = StandIn(size, worker_link=inf, codec_speed=inf)
         self.trouble = asyncio.Event()
-        self.exchange = StandInExchange(stand_in, ticket, rank, host, self, self)
+        self.exchange = StandInExchange(StandIn(size), ticket, rank, host, self, self)
 
     def on_message(self, peer, message):
         pass

@@ -1,13 +1,7 @@
-from collections import Counter
-
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.codecs.chunks import split
-from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import MAX_GROUP, Plan
-from cotune.lab.costs import StandIn, round_cost
 
 LARGE = 1_500_000_000
 layouts = st.lists(st.integers(1, 70), min_size=1, max_size=5).flatmap(
@@ -50,21 +44,3 @@ def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
         assert plan.share(rank) or all(pod_of[peer] == pod_of[rank] for peer in peers[rank])
     for pod in plan.pods.values():
         assert sum(plan.share(rank) or 0 for rank in pod.ranks) == 1
-
-
-@pytest.mark.parametrize("pod_size", [16, 40, 128])
-def test_the_cost_of_a_round_is_what_the_plan_really_moves(pod_size):
-    chunks = split(((1 << 18,),) * 1560)
-    size = 4 * chunks[-1].stop
-    plan, sent = Plan([0] * pod_size + [1] * pod_size, size), Counter()
-    for rank in range(pod_size):
-        for duty in assign(plan, rank, chunks):
-            sent[rank] += len(duty.children) + (duty.parent is not None)
-    for chunk in range(len(chunks)):
-        for rank, target in plan.owners(chunk), plan.owners(chunk)[::-1]:
-            while rank != target:
-                sent[rank] += 1
-                rank = plan.next_hop(rank, target, chunk)
-    moving_s = max(sent.values()) * size / len(chunks) / 1e9
-    cost = round_cost(StandIn(size, 1e9, 1e9), 32.0, [pod_size] * 2)
-    assert cost.least_s - cost.before_s - cost.after_s == pytest.approx(moving_s, rel=0.03)

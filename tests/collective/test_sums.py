@@ -7,6 +7,7 @@ from cotune.collective.core import plan
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind
 from cotune.lab.costs import StandIn, round_cost
+from cotune.lab.hardware import Hardware
 from cotune.transport.mesh import Link
 from tests.collective.crew import crew
 
@@ -98,7 +99,7 @@ def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
 
 @pytest.mark.parametrize("pod_of", LAYOUTS.values(), ids=LAYOUTS)
 def test_a_stand_in_sums_exactly_and_sends_the_modelled_bytes(pod_of):
-    stand_in = StandIn(gradient_bytes=4_000_000, worker_link=1e8, codec_speed=1e9)
+    stand_in = StandIn(4_000_000, Hardware(link=1e8, encoding=1e9, decoding=1e9))
     cost = round_cost(stand_in, 8.0, [pod_of.count(pod) for pod in set(pod_of)])
 
     async def run():

@@ -13,10 +13,10 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
 from cotune.worker.context import Context
-from cotune.worker.core.handover import sources
+from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
 from cotune.worker.relay import Relay
-from cotune.worker.shards import download_weight, uploaders
+from cotune.worker.shards import download_weight
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 

@@ -1,33 +1,66 @@
-"""What a round of the collective costs, for replay workers and the simulator."""
+"""What a job's rounds, updates and checkpoints cost, for replay workers and the simulator.
 
-from collections.abc import Collection
+Each cost is a count of bytes or arithmetic over a speed of the hardware. `benchmarks/costs.py`
+holds them against the real exchange.
+"""
+
+from collections.abc import Collection, Mapping
+from functools import cache
+from math import ceil
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from cotune.collective.core.plan import MAX_GATEWAYS, Pod, spine_bytes
-from cotune.core.configuration import FULL_BITS
+from cotune.codecs.ladder import partial_bits
+from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.collective.core.plan import BYTES_PER_GATEWAY, MAX_GATEWAYS, Plan, Pod, spine_bytes
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.gradients import Shapes
+from cotune.core.jobs import RungCost
+from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
+from cotune.worker.core.handover import shard_count, uploaders
 
 # Bytes on a link for each byte of payload: packet headers at an MTU of 1500, frame headers, and
 # acknowledgements of the opposite flow. Grants and `Transfer.sent_bytes` count all of these.
 WIRE_OVERHEAD = 1.065
-# The share of the work inside a pod that comes before the first chunk can cross the spine, and
-# again after the last has: one chunk for each member of a group, out of about 375 in 1.5 GB.
-PIPELINE_FILL = 0.04
+
+# Times that an array of the gradient's size is read or written. An update gathers the gradient into
+# fresh pages (4), takes two norms (2), clips (2), runs PyTorch's AdamW (20) and hashes (1).
+UPDATE_PASSES = 29
+LOOKAHEAD_PASSES = 11
+# A round of local steps finds the changes (3), pulls (6), agrees (5) and hashes (1).
+MERGE_PASSES = 15
 
 
 class StandIn(Struct, frozen=True):
     """The gradient that a replay worker's short check vector stands for.
 
-    Its bytes really cross the spine. Its codec time and its transfers inside a pod are waited out.
+    Its bytes really cross the spine. All its other costs are waited out.
     """
 
     gradient_bytes: int
-    worker_link: float
-    codec_speed: float
+    hardware: Hardware = Hardware()
+    # It is made of copies of these; by default, of a transformer's.
+    matrices: Shapes = ()
+    # For how long before the end of a step's compute the exchange can run.
+    overlap_s: float = 0.0
+    # What the job's byte counts have been divided by. No time depends on it.
+    scale: float = 1.0
+
+    @property
+    def values(self) -> float:
+        return self.gradient_bytes * self.scale / VALUE_BYTES
+
+    @property
+    def shapes(self) -> Shapes:
+        return self.matrices or transformer(self.gradient_bytes * self.scale)
+
+    def passes_s(self, count: float) -> float:
+        return count * VALUE_BYTES * self.values / self.hardware.memory
 
 
 class RoundCost(Struct, frozen=True):
-    """Counted from when a pod's slowest worker has its gradient. Chunks are pipelined, so a round
+    """Counted from when a pod's slowest worker can begin to send. Chunks are pipelined, so a round
     takes `max(least_s, before_s + crossing + after_s)`, where crossing is the link's to decide.
     """
 
@@ -39,41 +72,172 @@ class RoundCost(Struct, frozen=True):
     least_s: float
     # The part of that work which is the codec's.
     codec_s: float
+    # What it takes from the processor that computes, so that no overlap hides it.
+    taken_s: float
 
     @property
     def wire_bytes(self) -> float:
         return self.spine_bytes * WIRE_OVERHEAD
 
 
-def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> RoundCost:
-    crossing = spine_bytes(stand_in.gradient_bytes, bits, len(pod_sizes))
-    relayed = crossing / min(MAX_GATEWAYS, *pod_sizes)
-    busiest = max(_busiest_worker_bytes(stand_in, size, relayed) for size in pod_sizes)
-    moving_s = busiest / stand_in.worker_link
-    coded = _codec_passes(bits, len(pod_sizes)) * stand_in.gradient_bytes / min(pod_sizes)
-    codec_s = coded / stand_in.codec_speed
-    fill_s = PIPELINE_FILL * (moving_s + codec_s) / 2
-    least_s = max(moving_s, codec_s) + 2 * fill_s
-    return RoundCost(fill_s, crossing, fill_s, least_s, codec_s)
+class Load(NamedTuple):
+    """A round's work for the busiest worker of a pod."""
+
+    # Its own partial sums. They are all coded before anything else is.
+    first_s: float
+    coding_s: float
+    # Each way, in the trees and in relaying.
+    moved_bytes: float
+    # The share of the work that one chunk for each lane makes.
+    wave: float
+    calls: float
 
 
-def local_step_s(stand_in: StandIn, pod_sizes: Collection[int], overlap_s: float) -> float:
-    """What the sum inside the largest pod adds to the compute of a local step."""
-    return max(round_cost(stand_in, FULL_BITS, [max(pod_sizes)]).least_s - overlap_s, 0.0)
+def round_cost(
+    stand_in: StandIn, bits: float, pod_sizes: Collection[int], alike: bool = False
+) -> RoundCost:
+    """`alike` is for changes of the weights: all of a pod hold them, and compute meanwhile."""
+    return _round_cost(stand_in, bits, tuple(sorted(pod_sizes)), alike)
 
 
-def _busiest_worker_bytes(stand_in: StandIn, pod_size: int, relayed: float) -> float:
-    """What a gateway sends (and receives): its part in the trees, and its relaying both ways."""
-    pod = Pod(range(pod_size))
+@cache
+def _round_cost(stand_in: StandIn, bits: float, sizes: tuple[int, ...], alike: bool) -> RoundCost:
+    if sum(sizes) == 1:
+        return RoundCost(0.0, 0, 0.0, 0.0, 0.0, 0.0)
+    hardware = stand_in.hardware
+    loads = [load(stand_in, bits, size, sizes, alike) for size in set(sizes)]
+    first_s, coding_s, moved, wave, calls = map(max, zip(*loads, strict=True))
+    link_s, sockets_s = moved / hardware.link, 2 * moved / hardware.sockets
+    sockets_s += calls * hardware.call_s
+    working_s = coding_s + sockets_s / max(hardware.cores, 1) if hardware.cores else coding_s
+    moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
+    # The first wave of chunks has nothing to run beside, and nor has the last.
+    least_s = busiest_s + wave * (moving_s + coding_s - busiest_s)
+    end_s = wave * (least_s - first_s) / 2
+    taken_s = working_s if hardware.cores else 0.0
+    if not alike:
+        least_s = max(least_s, stand_in.overlap_s + taken_s)
+    crossing = spine_bytes(stand_in.gradient_bytes, bits, len(sizes))
+    return RoundCost(first_s + end_s, crossing, end_s, least_s, coding_s, taken_s)
+
+
+def load(stand_in: StandIn, bits: float, size: int, sizes: Collection[int], alike: bool) -> Load:
+    """For a pod of `size` workers, in a job whose pods have `sizes`."""
+    values, pods, pod = stand_in.values, len(sizes), Pod(range(size))
+    chunks = max(1, round(values / chunk_values(stand_in.shapes)))
     groups, members = len(pod.groups), max(map(len, pod.groups))
-    in_group = (pod.lanes - 1 + members - 1) / pod.lanes
-    between_groups = 2 * (groups - 1) / (groups * pod.lanes)
-    hops = 1 if pod_size <= MAX_GATEWAYS else 2
-    return stand_in.gradient_bytes * (in_group + between_groups) + hops * relayed
+    # The shares of the chunks that it sums for its group, and of those that it owns.
+    summed, owned = (ceil(chunks / among) / chunks for among in (pod.lanes, pod.lanes * groups))
+    to_children = (members - 1) * summed + (groups - 1) * owned
+    # With few chunks it also waits for a child's.
+    to_parent = 1 - chunks // size / chunks
+    up_bits, is_exact = partial_bits(bits), bits >= FULL_BITS
+    up, rung = (passes(stand_in.hardware, stand_in.shapes, each) for each in (up_bits, bits))
+    payloads = 2 if pods == 2 and not is_exact else 1
+
+    first_s = 0.0 if alike else values * to_parent * up.encode_s
+    adding_s = 0.0 if alike else values * to_children * up.decode_s
+    owning_s = values * (rung.encode_s + rung.feedback_s) + stand_in.passes_s(2)  # Is it finite?
+    if size > 1 and (alike or not is_exact):
+        adding_s += stand_in.passes_s(2) * (owned if alike else summed)
+    if pods > 2:
+        owning_s += values * (rung.decode_s + (rung.encode_s + rung.feedback_s) / pods)
+    if is_exact:
+        owning_s += values * rung.decode_s * (pods == 2)
+    finishing_s = 0.0 if is_exact else values * payloads * rung.decode_s
+
+    partial, result = (0.0 if alike else values * up_bits / 8), payloads * values * bits / 8
+    moved = max(
+        to_parent * partial + to_children * result, to_children * partial + to_parent * result
+    )
+    gateways = min(MAX_GATEWAYS, *sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
+    crossing = values * bits / 8 * 2 * (pods - 1) / pods
+    # A gateway hands on inside its pod what it does not own itself.
+    relayed = crossing / gateways * (1 if size == gateways else 2)
+    frames = (to_parent + to_children) * (payloads + (not alike)) + 2 * owned * (pods > 1)
+    return Load(
+        first_s,
+        first_s + adding_s + owned * owning_s + finishing_s,
+        moved + relayed,
+        min(1.0, pod.lanes / chunks),
+        chunks * (frames + 2),
+    )
 
 
-def _codec_passes(bits: float, pods: int) -> float:
-    """Times that a pod encodes or decodes a whole gradient."""
-    if bits >= FULL_BITS or pods == 1:
-        return 0.0
-    return 3.0 if pods == 2 else 3.0 + 1 / pods
+class StepCost(NamedTuple):
+    """What a round at some setting takes, apart from its compute and the spine."""
+
+    exchange: RoundCost
+    # Added to each local step: its share of what `exchange` takes from the processor, the sum
+    # inside the largest pod, and the update.
+    taken_s: float
+    pod_s: float
+    update_s: float
+    # After the verdict: the update, or the merging of local steps.
+    closing_s: float
+
+    @property
+    def local_s(self) -> float:
+        return self.taken_s + self.pod_s + self.update_s
+
+
+def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
+    steps, looks_ahead = setting.local_steps, setting.bits <= MOST_BITS_WITH_FEEDBACK
+    exchange = round_cost(stand_in, setting.bits, pod_sizes, alike=steps > 1)
+    update_s = stand_in.passes_s(UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES)
+    if steps == 1:
+        return StepCost(exchange, 0.0, 0.0, 0.0, update_s)
+    in_pod = round_cost(stand_in, setting.gradient_bits, [max(pod_sizes)])
+    pod_s = max(in_pod.least_s - stand_in.overlap_s, 0.0)
+    merge_s = stand_in.passes_s(MERGE_PASSES)
+    return StepCost(exchange, exchange.taken_s / steps, pod_s, update_s, merge_s)
+
+
+@cache
+def rung_costs(stand_in: StandIn, rungs: tuple[float, ...]) -> tuple[RungCost, ...]:
+    """What a real worker would time as it starts, for one core."""
+    hardware, costs = stand_in.hardware, []
+    values = stand_in.values * coding_cores(stand_in)
+    for bits in rungs:
+        up, rung = (passes(hardware, stand_in.shapes, each) for each in (partial_bits(bits), bits))
+        each_s, shared_s = up.encode_s + up.decode_s, rung.encode_s + rung.feedback_s
+        if bits < FULL_BITS:
+            each_s += 2 * rung.decode_s
+        else:
+            shared_s += rung.decode_s
+        costs.append(RungCost(bits, partial_bits(bits), values * each_s, values * shared_s))
+    return tuple(costs)
+
+
+def coding_cores(stand_in: StandIn) -> int:
+    return max(1, int(stand_in.hardware.cores))
+
+
+class CheckpointCost(NamedTuple):
+    shards: int
+    # Training waits while a worker packs a shard: for the store, or for a pod's copy in memory.
+    shard_s: float
+    pause_s: float
+    copy_s: float
+    # Behind the steps that follow. The spine's part is not in it.
+    upload_s: float
+    # Each worker takes in the whole state.
+    load_s: float
+
+
+def checkpoint_cost(
+    stand_in: StandIn, size: int, pod_sizes: Mapping[int, int], store_pod: int | None
+) -> CheckpointCost:
+    hardware, whole = stand_in.hardware, size * stand_in.scale
+    pod_of = [pod for pod, workers in pod_sizes.items() for _ in range(workers)]
+    shards = shard_count(len(pod_of), VALUE_BYTES * stand_in.values)
+    uploads = ceil(shards / len(uploaders(Plan(pod_of, stand_in.gradient_bytes), store_pod)))
+    shard_s, speed = whole / shards / hardware.packing, min(hardware.link, hardware.sockets)
+    return CheckpointCost(
+        shards,
+        shard_s,
+        pause_s=uploads * shard_s,
+        copy_s=ceil(shards / min(pod_sizes.values())) * shard_s,
+        upload_s=uploads * whole / shards / min(speed, hardware.store),
+        load_s=whole / speed + whole / hardware.packing,
+    )

@@ -23,14 +23,13 @@ from cotune.torch.local import LocalSteps
 from cotune.torch.preemption import Preemption
 from cotune.torch.updates import StepResult
 from cotune.worker import run_worker
+from cotune.worker.core.handover import shard_count
 from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.trainer import ANY_STEP, Applied, Commit, Contribution, PodSeat, Sending, Shift
 
 T = TypeVar("T")
 
-# Of weights; the optimizer's state adds about twice that.
-SHARD_BYTES = 32_000_000
 CLOSING_S = 5.0
 # A script may raise because another worker has died, just before torchrun ends this one.
 SIGNAL_LAG_S = 0.5
@@ -83,7 +82,7 @@ class _Trainer:
         self.local = LocalSteps(learner)
         self.in_pod = self.local.in_pod
         self._own_step = 0
-        self._shared_shards = min(learner.workers, 1 + self.gradient.nbytes // SHARD_BYTES)
+        self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
         self.elastic, self._shift = learner.batches.elastic, learner.shift
         self._keepsake: bytes | None = None

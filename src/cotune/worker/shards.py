@@ -13,21 +13,9 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
 from cotune.worker.context import Context
+from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.trainer import HasOwnPart
-
-
-def uploaders(plan: Plan, store_pod: int | None, apart: bool = False) -> list[int]:
-    """The ranks that upload: those that need no spine for it, or else those that hold a grant.
-
-    Pods that are `apart` have different optimizers, whose shards would not fit together.
-    """
-    if store_pod in plan.pods:
-        return list(plan.pods[store_pod].ranks)
-    pods = list(plan.pods)[: 1 if apart else None]
-    if store_pod is None:
-        return sorted(rank for pod in pods for rank in plan.pods[pod].ranks)
-    return [rank for pod in pods for rank in plan.gateways(pod)]
 
 
 class Weighted(NamedTuple):

@@ -3,18 +3,21 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from functools import partial
 from math import ceil
 
 from cotune.codecs.chunks import Chunk
 from cotune.codecs.interface import Payload
 from cotune.collective import TreeExchange
 from cotune.collective.arrivals import SPARE_FRAME_BYTES
+from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Events
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
-from cotune.core.configuration import FULL_BITS
+from cotune.core.configuration import FULL_BITS, Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
@@ -38,6 +41,13 @@ class StandInExchange(TreeExchange):
         super().__init__(ticket, rank, host, buffers, events)
         self._stand_in = stand_in
 
+    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> TreeAttempt:
+        """Check vectors are never alike, so that only changes what is waited out."""
+        attempt = super().begin(stamp, bits)
+        assert isinstance(self._spine, _ActedSpine)
+        self._spine.begin(attempt.post, alike)
+        return attempt
+
     def _chunks(self) -> tuple[Chunk, ...]:
         size = len(self._buffers.gradient)
         return (Chunk(0, size, ((size,),), len(self._buffers.shapes)),)
@@ -57,26 +67,36 @@ class _ActedSpine(Spine):
     def __init__(self, seat: Seat, bits: float, stand_in: StandIn) -> None:
         super().__init__(seat, FULL_BITS, None)
         plan, self._rank = seat.plan, seat.rank
-        self._cost = round_cost(stand_in, bits, [len(pod.ranks) for pod in plan.pods.values()])
+        sizes = [len(pod.ranks) for pod in plan.pods.values()]
+        self._cost_of = partial(round_cost, stand_in, bits, sizes)
+        self._cost, self._overlap_s = self._cost_of(), stand_in.overlap_s
         self.bits, self.payload_bytes = bits, self._cost.spine_bytes
         self._gateways = plan.gateways(plan.pod_of[seat.rank])
+
+    def begin(self, post: Post, alike: bool) -> None:
+        """The head speaks for its pod, so it times all from its own gradient to the crossing."""
+        self._cost, self._until_crossed = self._cost_of(alike), ExitStack()
+        if self._rank == self._gateways[0] and self._cost.spine_bytes:
+            self._until_crossed.enter_context(post.work.waiting("spine"))
 
     async def sum(
         self, post: Post, duty: Duty, add_up: Callable[[], Floats], out: Floats
     ) -> Sequence[Payload]:
-        rank, cost = self._rank, self._cost
+        rank, cost, waited_s = self._rank, self._cost, post.work.waited_s
         earliest_end = time.monotonic() + cost.least_s
         await asyncio.sleep(cost.before_s)
         for gateway in self._gateways[1:]:
             post.send(Label(Kind.SIGNAL, rank, gateway), b"")
         # The check vector goes first, or its second hop would wait behind all of the filler.
         payloads = await super().sum(post, duty, add_up, out)
-        with post.work.waiting("spine"):
-            await self._cross(post)
-            for gateway in self._gateways[1:]:
-                await post.receive(Label(Kind.SIGNAL, gateway, rank))
+        await self._cross(post)
+        for gateway in self._gateways[1:]:
+            await post.receive(Label(Kind.SIGNAL, gateway, rank))
+        self._until_crossed.close()
+        unhindered_s = max(cost.least_s, self._overlap_s)
+        waited_s["spine"] = max(waited_s["spine"] + cost.after_s - unhindered_s, 0.0)
+        waited_s["coding"] = min(cost.codec_s, unhindered_s - self._overlap_s)
         await asyncio.sleep(max(cost.after_s, earliest_end - time.monotonic()))
-        post.work.waited_s["coding"] += cost.codec_s
         return payloads
 
     async def assist(self, post: Post, duty: Duty) -> None:

@@ -5,6 +5,7 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable
+from functools import cache, partial
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 from cotune.history.events import Event, SettingFailed, TargetReached
+from cotune.lab.costs import checkpoint_cost, step_cost
 from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
@@ -23,7 +25,6 @@ from cotune.lab.scenario.replay import Replay
 from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending, Shift
 
 FORMAT = 1
-_MOST_SHARDS = 8
 
 
 class WrongSum(CotuneError):
@@ -50,7 +51,10 @@ class ReplayTrainer:
         self.gradient: Floats = np.zeros(LENGTH, np.float32)
         self.result: Floats = np.zeros(LENGTH, np.float32)
         self.in_pod: Buffers = Arrays(SHAPES, self.gradient.copy(), self.result.copy())
-        self.shards = min(job.workers, _MOST_SHARDS)
+        sizes = job.pod_sizes
+        self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=sizes.values()))
+        self._saving = checkpoint_cost(job.stand_in, job.checkpoint_bytes, sizes, None)
+        self.shards = self._saving.shards
         self._job = job
         self._rank = rank
         self._record = record
@@ -78,7 +82,8 @@ class ReplayTrainer:
         ends = started + self._compute_time(
             self._shift.quota(self._rank, configuration.setting.accumulation)
         )
-        if overlap_s := self._job.overlap * self._job.compute:
+        ends += self._cost_of(configuration.setting).taken_s
+        if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
         await _sleep_until(ends)
@@ -88,6 +93,7 @@ class ReplayTrainer:
         step, setting, right_sum = self._round
         if commit.tally[0] != len(self._shift.crew) or not np.array_equal(self.result, right_sum):
             raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in step {step}")
+        await asyncio.sleep(self._cost_of(setting).closing_s)
         self._digest = xxhash.xxh3_64_intdigest(self.result.data, seed=self._digest)
         self._replay.advance(setting, self._shift.share(setting.accumulation))
         reached = self._replay.reached
@@ -101,17 +107,19 @@ class ReplayTrainer:
         self._begin_round(step, configuration)
         self._seat, self._steps_left = seat, configuration.setting.local_steps
         contribution = Contribution(np.ones(1, np.float32), True, 0.0)
-        return Sending(contribution, configuration.setting.bits, stepping=True)
+        return Sending(contribution, configuration.setting.bits, stepping=True, alike=True)
 
     async def apply_in_pod(self, commit: Commit) -> int | None:
         if not np.array_equal(self.in_pod.result, self._pod_sum):
             raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in its pod")
+        await asyncio.sleep(self._cost_of(self._round[1]).update_s)
         self._steps_left -= 1
         return None if self._steps_left else xxhash.xxh3_64_intdigest(self.in_pod.result.data)
 
     merge = apply
 
     async def snapshot(self, shard: int) -> bytes:
+        await asyncio.sleep(self._saving.shard_s)
         size = self._job.checkpoint_bytes // self.shards
         ballast = np.random.default_rng([self._digest, shard]).bytes(size)
         return msgspec.msgpack.encode(
@@ -127,6 +135,7 @@ class ReplayTrainer:
             self._replay.cursor, self._replay.credit, self._digest = Cursor(), 0.0, 0
         else:
             saved = msgspec.msgpack.decode(await fetch(self._rank % shards), type=_Shard)
+            await asyncio.sleep(self._saving.load_s)
             if saved.format > FORMAT:
                 raise CotuneError(f"the checkpoint has format {saved.format}; this reads {FORMAT}")
             self._replay.cursor, self._digest = saved.cursor, saved.digest

@@ -11,6 +11,7 @@ from cotune.core.errors import InputError
 from cotune.core.inputs.files import read_toml, suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
 from cotune.lab.costs import StandIn
+from cotune.lab.hardware import Hardware
 from cotune.lab.scenario.faults import STORE_NODES, NodeKind, RandomFaults, ScheduledFault, Target
 from cotune.lab.scenario.loads import Background, Burst
 from cotune.lab.scenario.model import ModelJob, ReplayJob, Scenario, Topology
@@ -103,12 +104,12 @@ class _Loader:
         if table.gradient is None or table.compute is None:
             missing = "gradient" if table.gradient is None else "compute"
             raise self._error(f"{key}.{missing}", "is required")
+        hardware, overlap_s = self._hardware(table.codec_speed), table.overlap * table.compute
         job = ReplayJob(
             recording=self._recording(f"{key}.recording", table.recording or ""),
-            stand_in=StandIn(round(table.gradient), self._network.worker_link, table.codec_speed),
+            stand_in=StandIn(round(table.gradient), hardware, table.matrices, overlap_s),
             compute=table.compute,
             compute_jitter=table.compute_jitter,
-            overlap=table.overlap,
             loss_noise=table.loss_noise,
             checkpoint_bytes=round(
                 table.checkpoint.size or GRADIENTS_IN_A_CHECKPOINT * table.gradient
@@ -129,6 +130,15 @@ class _Loader:
             cause = f"no offered run in {table.recording} reaches {job.target_loss:g}"
             raise self._error(f"{key}.target_loss", f"{cause}; the lowest loss is {lowest:g}")
         return job
+
+    def _hardware(self, codec_speed: float | None) -> Hardware:
+        stated = self._file.hardware.model_dump(exclude_none=True)
+        stated["call_s"] = stated.pop("call")
+        if "gigaflops" in stated:
+            stated["arithmetic"] = 1e9 * stated.pop("gigaflops")
+        if codec_speed:
+            stated |= {"encoding": codec_speed, "decoding": codec_speed}
+        return Hardware(link=self._network.worker_link, **stated)
 
     def _recording(self, key: str, name: str) -> Recording:
         path = (self._path.parent / name).resolve()

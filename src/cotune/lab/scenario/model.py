@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
-from cotune.lab.costs import StandIn
+from cotune.lab.costs import StandIn, coding_cores, rung_costs
 from cotune.lab.scenario.faults import ScheduledFault
 from cotune.lab.scenario.loads import Background, LoadCurve
 from cotune.lab.scenario.recording import Recording
@@ -73,7 +73,6 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     stand_in: StandIn
     compute: float
     compute_jitter: float
-    overlap: float
     loss_noise: float
     checkpoint_bytes: int
 
@@ -84,11 +83,14 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     def spec(self) -> JobSpec:
         offered = self.offered
         default = max(offered, key=lambda each: (-each.local_steps, each.bits, -each.accumulation))
+        rungs = tuple(sorted({each.bits for each in offered}, reverse=True))
         spec = JobSpec(
             name=self.name,
             offered=offered,
             default=default,
             gradient_bytes=self.stand_in.gradient_bytes,
+            costs=rung_costs(self.stand_in, rungs) if self.workers > 1 else (),
+            cores=coding_cores(self.stand_in),
             target_loss=self.target_loss,
             family=self.family,
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
@@ -97,11 +99,10 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
         return spec.vouched(self.min_bits, self.max_accumulation is not None).placed(self.pod_sizes)
 
     def scaled(self, factor: float) -> "ReplayJob":
-        stand_in = StandIn(
-            gradient_bytes=max(round(self.stand_in.gradient_bytes / factor), 1),
-            worker_link=self.stand_in.worker_link / factor,
-            codec_speed=self.stand_in.codec_speed / factor,
-        )
+        whole = self.stand_in.gradient_bytes
+        size = max(round(whole / factor), 1)
+        scale = self.stand_in.scale * whole / size
+        stand_in = replace(self.stand_in, gradient_bytes=size, scale=scale)
         checkpoint_bytes = max(round(self.checkpoint_bytes / factor), 1)
         return replace(self, stand_in=stand_in, checkpoint_bytes=checkpoint_bytes)
 

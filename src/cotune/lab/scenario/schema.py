@@ -24,10 +24,14 @@ MAX_JOBS = 10_000
 MAX_WORKERS = 4096
 MAX_FLOWS = 4096
 MAX_FAULTS = 10_000
+MAX_MATRICES = 100
 # A load may overfill its link, but 70 is far more likely to mean 70%.
 MAX_LOAD = 5.0
 
-REPLAY_KEYS = ("gradient", "compute", "compute_jitter", "loss_noise", "overlap", "codec_speed")
+REPLAY_KEYS = (
+    *("gradient", "matrices", "compute", "compute_jitter"),
+    *("loss_noise", "overlap", "codec_speed"),
+)
 
 
 def _check_load(load: float) -> float:
@@ -43,6 +47,7 @@ def _check_pods(pods: tuple[int, ...]) -> tuple[int, ...]:
 
 
 Positive = Annotated[Number, Field(gt=0)]
+Side = Annotated[Integer, Field(ge=1, le=1 << 18)]
 Load = Annotated[Share, AfterValidator(_check_load)]
 Pods = Annotated[tuple[Index, ...], AfterValidator(_check_pods)]
 Name = Annotated[str, StringConstraints(strip_whitespace=True, min_length=1, max_length=100)]
@@ -58,6 +63,22 @@ class NetworkTable(Table):
     monitor: bool = True
     store_pod: Index | None = None
     fleet_cap: Rate | None = None
+
+
+class HardwareTable(Table):
+    """`Hardware` explains them."""
+
+    cores: Annotated[Number, Field(ge=0)] = 0.0
+    encoding: Rate = 5e9
+    decoding: Rate = 5e9
+    memory: Rate | None = None
+    gigaflops: Positive | None = None
+    factoring: Rate | None = None
+    expanding: Rate | None = None
+    sockets: Rate | None = None
+    call: Seconds = 0.0
+    packing: Rate | None = None
+    store: Rate | None = None
 
 
 class BurstTable(Table):
@@ -116,11 +137,12 @@ class JobTable(Table):
 
     recording: str | None = None
     gradient: Bytes | None = None
+    matrices: Annotated[tuple[tuple[Side, Side], ...], Field(max_length=MAX_MATRICES)] = ()
     compute: PositiveSeconds | None = None
     compute_jitter: Fraction = 0.0
     loss_noise: Annotated[Number, Field(ge=0)] = 0.02
     overlap: Fraction = 0.0
-    codec_speed: Rate = 5e9
+    codec_speed: Rate | None = None
 
     model: str | None = None
     options: dict[str, Any] = Field(default_factory=dict)
@@ -178,6 +200,7 @@ class ScenarioTable(Table):
     deadline: PositiveSeconds = 48 * 3600.0
     ended_jobs_kept: Annotated[Integer, Field(ge=1)] | None = None
     network: NetworkTable
+    hardware: HardwareTable = HardwareTable()
     background: tuple[BackgroundTable, ...] = ()
     jobs: tuple[JobTable, ...]
     faults: Annotated[tuple[FaultTable, ...], Field(max_length=MAX_FAULTS)] = ()

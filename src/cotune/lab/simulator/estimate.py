@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.configuration import Setting
-from cotune.lab.costs import local_step_s, round_cost
+from cotune.lab.costs import step_cost
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.simulator.future import ScenarioFuture
 from cotune.lab.simulator.steps import VERDICT_S
@@ -43,20 +43,19 @@ def steps_to_target(job: ReplayJob, setting: Setting) -> float:
 
 def pace(job: ReplayJob, setting: Setting) -> Pace:
     """The mean of what `Steps` draws."""
-    sizes, overlap_s = job.pod_sizes.values(), job.overlap * job.compute
-    cost = round_cost(job.stand_in, setting.bits, sizes)
+    whole = step_cost(job.stand_in, setting, job.pod_sizes.values())
+    cost, overlap_s = whole.exchange, job.stand_in.overlap_s
     # Blom's approximation to the largest of so many normal deviations.
     slowest = NormalDist().inv_cdf((job.workers - 0.375) / (job.workers + 0.25))
     jitter = job.compute_jitter * math.sqrt(setting.accumulation) * slowest
     compute_s = job.compute * (setting.accumulation + jitter)
     ready_s, trained_s = compute_s - overlap_s, compute_s + VERDICT_S
     if setting.local_steps > 1:
-        local_s = compute_s + local_step_s(job.stand_in, sizes, overlap_s)
-        ready_s, trained_s = 0.0, setting.local_steps * local_s
+        ready_s, trained_s = 0.0, setting.local_steps * (compute_s + whole.local_s)
     return Pace(
         float(np.ceil(steps_to_target(job, setting) / setting.local_steps)),
-        max(trained_s, ready_s + cost.least_s + VERDICT_S),
-        ready_s + cost.before_s + cost.after_s + VERDICT_S,
+        max(trained_s, ready_s + cost.least_s + VERDICT_S) + whole.closing_s,
+        ready_s + cost.before_s + cost.after_s + VERDICT_S + whole.closing_s,
         cost.wire_bytes,
     )
 

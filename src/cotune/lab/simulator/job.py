@@ -22,7 +22,6 @@ from cotune.lab.simulator.steps import Steps
 from cotune.lab.simulator.storage import Snapshot, Storage
 from cotune.lab.simulator.world import World
 from cotune.worker.core.lead import (
-    PACKING_SPEED,
     Acknowledged,
     Alarm,
     Begin,
@@ -226,10 +225,10 @@ class JobActor:
         if begin.carried is None:
             self._storage.download(begin.checkpoint, partial(self._enter_generation, None))
             return
-        goes_on, size = begin.carried == self._live, self.job.checkpoint_bytes
+        goes_on = begin.carried == self._live
         state = self._state() if goes_on or not self._copy else self._copy[1]
         loads = not (goes_on and self._crew.ranks <= self._crew.holders)
-        load_s = loads * (size / self.job.stand_in.worker_link + size / PACKING_SPEED)
+        load_s = loads * self._storage.cost.load_s
         self._restart = self._clock.after(
             REGROUP_S + load_s, self._enter_generation, begin.carried, state
         )
@@ -253,11 +252,11 @@ class JobActor:
         if not self._crew.is_whole:
             self._steps.abort()
 
-    def _begin_step(self, copies: bool) -> None:
-        pause_s, setting = 0.0, self._configuration.setting
+    def _begin_step(self, copies: bool, saves: bool = False) -> None:
+        pause_s, setting = saves * self._storage.cost.pause_s, self._configuration.setting
         if copies and self._live:
             self._copy = self._live, self._state()
-            pause_s = self.job.checkpoint_bytes / min(self.job.pod_sizes.values()) / PACKING_SPEED
+            pause_s += self._storage.cost.copy_s
         micro_batches, self._share = self._crew.shares(setting.accumulation)
         self._steps.begin(setting, micro_batches, pause_s)
 
@@ -300,11 +299,11 @@ class JobActor:
             if following is not current and following.version >= self._cut_version:
                 self._obey(following.version, following.grant)
             self._step, self._configuration = step + 1, following
-            self._begin_step(orders.copy)
+            self._begin_step(orders.copy, snapshot_due)
 
     def _apply(self) -> Measurement:
         now, name, steps = self._clock.now, self.job.name, self._steps
-        stamp, setting = self._stamp(), self._configuration.setting
+        stamp, setting, parts = self._stamp(), self._configuration.setting, steps.parts
         self.replay.advance(setting, self._share)
         self._live = stamp.generation, stamp.step
         self._digest = hash((self._digest, stamp.step, stamp.version))
@@ -316,11 +315,11 @@ class JobActor:
             setting,
             step_s=now - steps.began,
             compute_s=steps.compute_s,
-            codec_s=steps.cost.codec_s,
+            codec_s=parts.coding_s,
             transfers=steps.transfers,
             signals=self.replay.signals(),
             attempts=steps.attempts,
-            parts=steps.parts,
+            parts=parts,
         )
         warrant = self._configuration.warrant
         self._record(ev.RoundApplied(now, name, 0, stamp, setting, self._digest, warrant=warrant))

@@ -8,7 +8,7 @@ from functools import cache, partial
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Parts, Transfer
-from cotune.lab.costs import RoundCost, local_step_s, round_cost
+from cotune.lab.costs import RoundCost, StepCost, step_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
 from cotune.lab.simulator.clock import Timer
@@ -31,12 +31,13 @@ class Steps:
         self._pods = job.pods_used
         self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
         self._micro_batch_s, self._mean_compute_s = job.compute, 0.0
-        self._overlap_s = job.overlap * job.compute
+        self._overlap_s = job.stand_in.overlap_s
         self._compute_times = ComputeTimes(job, world.scenario.seed)
-        self._cost_of = cache(partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
-        self._local_step_s = local_step_s(job.stand_in, job.pod_sizes.values(), self._overlap_s)
+        self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
         self._timer: Timer | None = None
         self._computed_at = self._trained_at = self._ready_at = self._crossing_since = 0.0
+        self._local_steps = 0
+        self._whole: StepCost
         self.cost: RoundCost
         self.began = self.compute_s = 0.0
         self.attempts = 1
@@ -45,12 +46,15 @@ class Steps:
     def begin(self, setting: Setting, micro_batches: int, pause_s: float = 0.0) -> None:
         """`micro_batches` are those of the worker that has most."""
         self.began, self.attempts = self._clock.now + pause_s, 1
-        self.cost = self._cost_of(setting.bits)
+        self._whole = whole = self._cost_of(setting)
+        self.cost = whole.exchange
         slowest, updates = self._compute_times.slowest_worker, setting.local_steps
-        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)])
-        self._mean_compute_s = self._micro_batch_s * setting.batches
+        taken_s, self._local_steps = updates * whole.taken_s, updates * (updates > 1)
+        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)]) + taken_s
+        self._mean_compute_s = self._micro_batch_s * setting.batches + taken_s
         if updates > 1:
-            self._trained_at = self.began + self.compute_s + updates * self._local_step_s
+            beside_s = updates * (whole.pod_s + whole.update_s)
+            self._trained_at = self.began + self.compute_s + beside_s
             self._attempt(self.began)
         else:
             self._computed_at = self.began + self.compute_s
@@ -87,14 +91,25 @@ class Steps:
             self._computed_at,
         )
         verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
-        self._timer = self._clock.at(max(summed_at + verdict_s, self._trained_at), self._done)
+        settled_at = max(summed_at + verdict_s, self._trained_at)
+        self._timer = self._clock.at(settled_at + self._whole.closing_s, self._done)
 
     @property
     def parts(self) -> Parts:
         """The spine's is what a link without limit would have saved."""
+        whole, settled_at = self._whole, self._clock.now - self._whole.closing_s
         unhindered_at = max(self._ready_at + self.cost.least_s, self._computed_at) + VERDICT_S
-        unhindered_at = min(max(unhindered_at, self._trained_at), self._clock.now)
-        exchange_s = max(unhindered_at - self.began - self.compute_s, 0.0)
-        coding_s = min(self.cost.codec_s, exchange_s)
-        spine_s, mean_s = self._clock.now - unhindered_at, min(self._mean_compute_s, self.compute_s)
-        return Parts(mean_s, self.compute_s - mean_s, exchange_s - coding_s, coding_s, spine_s, 0.0)
+        unhindered_at = min(max(unhindered_at, self._trained_at), settled_at)
+        updates_s = self._local_steps * whole.update_s
+        exchange_s = max(unhindered_at - self.began - self.compute_s - updates_s, 0.0)
+        # A real worker cannot tell the coding of local steps from their sums.
+        coding_s = 0.0 if self._local_steps else min(self.cost.codec_s, exchange_s)
+        mean_s = min(self._mean_compute_s, self.compute_s)
+        return Parts(
+            mean_s,
+            self.compute_s - mean_s,
+            exchange_s - coding_s,
+            coding_s,
+            settled_at - unhindered_at,
+            updates_s + whole.closing_s,
+        )

@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from cotune.core.entries import Manifest, Shard
-from cotune.lab.costs import WIRE_OVERHEAD
+from cotune.lab.costs import WIRE_OVERHEAD, checkpoint_cost
 from cotune.lab.scenario.cursor import Cursor
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.clock import Timer
@@ -29,6 +29,8 @@ class Storage:
         self._world = world
         self._job = job
         self._gateways = gateways
+        store_pod = world.scenario.network.store_pod
+        self.cost = checkpoint_cost(job.stand_in, job.checkpoint_bytes, job.pod_sizes, store_pod)
         self._held: dict[Manifest, Snapshot] = {}
         self._timer: Timer | None = None
 
@@ -58,7 +60,8 @@ class Storage:
     def _move(self, upload: bool, done: Callable[[], None]) -> None:
         size = self._job.checkpoint_bytes * WIRE_OVERHEAD
         copy = self._gateways.copy_checkpoint
-        self._timer = self._world.clock.after(STORE_S, copy, size, upload, done)
+        own_s = self.cost.pause_s + self.cost.upload_s if upload else self.cost.load_s
+        self._timer = self._world.clock.after(STORE_S + own_s, copy, size, upload, done)
 
     def _stored(
         self, manifest: Manifest, state: Snapshot, done: Callable[[Manifest | None], None]

@@ -10,6 +10,8 @@ from cotune.worker.core.round_messages import Held, OwnPart, Present
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
 _FIRST_HEIRS, _MOST_HEIRS = 4, 16
+# Of weights; the optimizer's state adds about twice that.
+_SHARD_BYTES = 32_000_000
 
 
 class Inventory:
@@ -96,6 +98,23 @@ def sources(plan: Plan, index: int, holders: Collection[int]) -> dict[int, int]:
         roots = max(len(have), 1)
         found |= {rank: order[place // 2] for place, rank in enumerate(order[roots:])}
     return found
+
+
+def shard_count(workers: int, gradient_bytes: float) -> int:
+    return min(workers, 1 + int(gradient_bytes // _SHARD_BYTES))
+
+
+def uploaders(plan: Plan, store_pod: int | None, apart: bool = False) -> list[int]:
+    """The ranks that upload: those that need no spine for it, or else those that hold a grant.
+
+    Pods that are `apart` have different optimizers, whose shards would not fit together.
+    """
+    if store_pod in plan.pods:
+        return list(plan.pods[store_pod].ranks)
+    pods = list(plan.pods)[: 1 if apart else None]
+    if store_pod is None:
+        return sorted(rank for pod in pods for rank in plan.pods[pod].ranks)
+    return [rank for pod in pods for rank in plan.gateways(pod)]
 
 
 def copied_shards(plan: Plan, rank: int, shared: int) -> Sequence[int]:

@@ -1,0 +1,93 @@
+"""What a worker's machine can do, and the count of what one round asks of it."""
+
+from functools import cache
+from math import inf, prod
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from cotune.codecs.chunks import TARGET_VALUES, split
+from cotune.codecs.parts import flat_codec, layout_for
+from cotune.core.configuration import FULL_BITS
+from cotune.core.gradients import Shapes
+from cotune.worker.core.lead import PACKING_SPEED
+
+VALUE_BYTES = 4
+# Factoring makes three products with a matrix, and the last is twice as wide.
+_FACTORING_FLOPS_PER_RANK = 8
+
+
+class Hardware(Struct, frozen=True, kw_only=True):
+    """One worker's, with all its cores at work. Speeds are in bytes a second unless they say."""
+
+    link: float = inf
+    # Of fp32 values, at the rungs from 8 bits to 1.
+    encoding: float = inf
+    decoding: float = inf
+    # Read plus written. With none stated, a pass at 16 bits costs what one at 8 does.
+    memory: float = inf
+    # Operations a second in matrix products. With none stated, so does a pass at low rank.
+    arithmetic: float = inf
+    # Of low rank's factors as fp32, for all but those products.
+    factoring: float = inf
+    expanding: float = inf
+    # Sent plus received, by the one thread that has the sockets.
+    sockets: float = inf
+    # What handing over one piece of work, or one frame, takes whatever its size.
+    call_s: float = 0.0
+    # 0 if the exchange takes nothing from the processor that computes.
+    cores: float = 0.0
+    packing: float = PACKING_SPEED
+    store: float = inf
+
+
+class Passes(NamedTuple):
+    """Seconds for each value at one rung."""
+
+    encode_s: float
+    # Of one payload, alone or added to others.
+    decode_s: float
+    # Adding the residual before, and taking the payload from it after.
+    feedback_s: float
+
+
+@cache
+def passes(hardware: Hardware, matrices: Shapes, bits: float) -> Passes:
+    """The mean over a gradient that is made of these matrices."""
+    pieces = [shape for chunk in split(matrices) for shape in chunk.shapes]
+    seconds = zip(*(_passes_over(hardware, shape, bits) for shape in pieces), strict=True)
+    return Passes(*(sum(each) / sum(map(prod, pieces)) for each in seconds))
+
+
+@cache
+def chunk_values(matrices: Shapes) -> float:
+    """The mean size of a chunk of such a gradient."""
+    copies = 1 + 16 * TARGET_VALUES // sum(map(prod, matrices))
+    chunks = split(matrices * copies)
+    return chunks[-1].stop / len(chunks)
+
+
+def transformer(gradient_bytes: float) -> Shapes:
+    """One layer's matrices, in a model of this size that is 40 times as wide as it is deep."""
+    width = max(64, 64 * round((gradient_bytes / VALUE_BYTES * 40 / 12) ** (1 / 3) / 64))
+    return (3 * width, width), (width, width), (4 * width, width), (width, 4 * width)
+
+
+def _passes_over(hardware: Hardware, shape: tuple[int, ...], bits: float) -> Passes:
+    size = VALUE_BYTES * prod(shape)
+    pass_s = size / hardware.memory
+    if bits >= FULL_BITS:
+        # A payload is the values themselves; adding it reads two arrays and writes one.
+        return Passes(0.0, 3 * pass_s, 0.0)
+    encode_s, decode_s = size / hardware.encoding, size / hardware.decoding
+    if bits >= 16 and pass_s:
+        encode_s, decode_s = 1.5 * pass_s, 2.5 * pass_s
+    elif hardware.arithmetic < inf and (layout := layout_for(bits, shape)):
+        product_s = layout.rank * prod(shape) / hardware.arithmetic
+        factors = VALUE_BYTES * layout.entries
+        encode_s = _FACTORING_FLOPS_PER_RANK * product_s + factors / hardware.factoring
+        decode_s = 2 * product_s + factors / hardware.expanding + pass_s
+    if bits < 16:
+        encode_s += pass_s  # It first looks for zeros.
+    feedback_s = 3 * pass_s + decode_s if flat_codec(bits, 1).feedback else 0.0
+    return Passes(encode_s, decode_s, feedback_s)

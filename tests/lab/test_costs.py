@@ -1,0 +1,83 @@
+from collections import Counter
+
+import pytest
+
+from cotune.codecs.chunks import split
+from cotune.collective.core.duties import assign
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Setting
+from cotune.lab.costs import StandIn, checkpoint_cost, load, round_cost, step_cost
+from cotune.lab.hardware import Hardware, passes
+
+MEGABYTE = ((512, 512),)
+CODEC = Hardware(encoding=1e9, decoding=1e9)
+
+
+@pytest.mark.parametrize("pod_size", [16, 40, 128])
+@pytest.mark.parametrize(("bits", "up", "down"), [(32, 32, 32), (8, 8, 16), (0.25, 4, 0.5)])
+def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up, down):
+    chunks = split(MEGABYTE * 1560)
+    size = 4 * chunks[-1].stop
+    plan, sent, received = Plan([0] * pod_size + [1] * pod_size, size), Counter(), Counter()
+    for rank in range(pod_size):
+        for duty in assign(plan, rank, chunks):
+            sent[rank] += down * len(duty.children) + up * (duty.parent is not None)
+            received[rank] += up * len(duty.children) + down * (duty.parent is not None)
+    for chunk in range(len(chunks)):
+        for rank, target in plan.owners(chunk), plan.owners(chunk)[::-1]:
+            while rank != target:
+                sent[rank] += bits
+                received[rank := plan.next_hop(rank, target, chunk)] += bits
+    moved = max(*sent.values(), *received.values()) / 32 * size / len(chunks)
+    modelled = load(StandIn(size, matrices=MEGABYTE), bits, pod_size, [pod_size] * 2, False)
+    assert modelled.moved_bytes == pytest.approx(moved, rel=0.04)
+
+
+@pytest.mark.parametrize(
+    ("bits", "pods", "count"),
+    [
+        (32, [4, 4], 0),
+        (8, [1], 0),
+        # Three quarters up and as many added; a quarter encoded; each payload decoded.
+        (8, [4], 0.75 + 0.75 + 0.25 + 1),
+        (8, [4, 4], 0.75 + 0.75 + 0.25 + 2),
+        # The owner also takes its payload from its residual.
+        (0.25, [4, 4], 0.75 + 0.75 + 0.5 + 2),
+        (8, [1, 1], 1 + 2),
+    ],
+)
+def test_with_no_hardware_stated_every_pass_is_at_the_codec_speed(bits, pods, count):
+    stand_in = StandIn(400 << 20, CODEC, MEGABYTE)
+    assert round_cost(stand_in, bits, pods).codec_s == pytest.approx(count * (400 << 20) / 1e9)
+
+
+def test_low_rank_costs_its_arithmetic_by_shape():
+    hardware = Hardware(arithmetic=1e9)
+    # At a quarter of a bit, with factors of 4 bits, the rank is a 32nd of the width.
+    for width in 512, 2048:
+        cost = passes(hardware, ((width, width),), 0.25)
+        assert cost[:2] == pytest.approx((8e-9 * width / 32, 2e-9 * width / 32))
+
+
+def test_overlap_hides_no_coding_that_needs_the_cores_which_compute():
+    def exposed_s(cores):
+        hardware = Hardware(encoding=1e9, decoding=1e9, cores=cores)
+        cost = round_cost(StandIn(10**8, hardware, overlap_s=5.0), 4, [4, 4])
+        return max(cost.least_s - 5.0, 0.0), cost.codec_s
+
+    assert exposed_s(0)[0] == 0
+    assert exposed_s(4)[0] == pytest.approx(exposed_s(4)[1])
+
+
+def test_local_steps_sum_gradients_at_their_own_rung_and_send_no_partial_changes():
+    stand_in, setting = StandIn(400 << 20, CODEC, MEGABYTE), Setting(0.25, 1, 8)
+    cost = step_cost(stand_in, setting, [4, 4])
+    assert cost.pod_s == round_cost(stand_in, setting.gradient_bits, [4]).least_s > 0
+    assert cost.exchange.codec_s == pytest.approx(2.5 * (400 << 20) / 1e9)
+
+
+def test_a_checkpoint_is_packed_by_those_who_upload_it():
+    stand_in, pods = StandIn(10**9, Hardware(packing=1e9, store=1e8)), {0: 4, 1: 4}
+    anywhere, in_one = (checkpoint_cost(stand_in, 8 * 10**9, pods, pod) for pod in (None, 0))
+    assert (anywhere.pause_s, anywhere.upload_s, anywhere.copy_s) == (1, 10, 2)
+    assert (in_one.pause_s, in_one.upload_s) == (2, 20)
