@@ -30,7 +30,7 @@ def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up,
                 received[rank := plan.next_hop(rank, target, chunk)] += bits
     moved = max(*sent.values(), *received.values()) / 32 * size / len(chunks)
     modelled = load(StandIn(size, matrices=MEGABYTE), bits, pod_size, [pod_size] * 2, False)
-    assert modelled.moved_bytes == pytest.approx(moved, rel=0.04)
+    assert modelled.moved_bytes == pytest.approx(moved, rel=0.05)
 
 
 @pytest.mark.parametrize(

@@ -134,7 +134,10 @@ def test_losing_all_workers_costs_the_work_since_the_checkpoint(tmp_path):
     assert outcome.regroups[0].steps_done_again == pytest.approx(
         100 / STEP_S - saved[0].step, abs=2
     )
-    assert outcome.geomean_s == pytest.approx(115 + (STEPS - saved[0].step) * STEP_S, rel=0.02)
+    # Each worker loads all 3 GB at 1 GB/s, and packs half of each later checkpoint.
+    pauses_s = 3 + 1.5 * (len(saved) - 2)
+    steps_s = (STEPS - saved[0].step) * STEP_S
+    assert outcome.geomean_s == pytest.approx(115 + steps_s + pauses_s, rel=0.02)
 
 
 def test_a_short_pause_stalls_its_job_without_a_restart(tmp_path):
