@@ -6,7 +6,7 @@ from cotune.codecs.chunks import split
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Setting
-from cotune.lab.costs import StandIn, checkpoint_cost, load, round_cost, step_cost
+from cotune.lab.costs import StandIn, Way, checkpoint_cost, cost_in, load, round_cost, step_cost
 from cotune.lab.hardware import Hardware, passes
 
 MEGABYTE = ((512, 512),)
@@ -29,7 +29,7 @@ def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up,
                 sent[rank] += bits
                 received[rank := plan.next_hop(rank, target, chunk)] += bits
     moved = max(*sent.values(), *received.values()) / 32 * size / len(chunks)
-    modelled = load(StandIn(size, matrices=MEGABYTE), bits, pod_size, [pod_size] * 2, False)
+    modelled = load(Way(bits), StandIn(size, matrices=MEGABYTE), pod_size, [pod_size] * 2)
     assert modelled.moved_bytes == pytest.approx(moved, rel=0.05)
 
 
@@ -48,7 +48,14 @@ def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up,
 )
 def test_with_no_hardware_stated_every_pass_is_at_the_codec_speed(bits, pods, count):
     stand_in = StandIn(400 << 20, CODEC, MEGABYTE)
-    assert round_cost(stand_in, bits, pods).codec_s == pytest.approx(count * (400 << 20) / 1e9)
+    codec_s = cost_in(Way(bits), stand_in, tuple(pods)).codec_s
+    assert codec_s == pytest.approx(count * (400 << 20) / 1e9)
+
+
+@pytest.mark.parametrize(("link", "count"), [(1e8, 3.75), (1e11, 0.75)])
+def test_where_links_outrun_the_codec_only_owners_code(link, count):
+    stand_in = StandIn(400 << 20, Hardware(link=link, encoding=1e9, decoding=1e9), MEGABYTE)
+    assert round_cost(stand_in, 8, [4, 4]).codec_s == pytest.approx(count * (400 << 20) / 1e9)
 
 
 def test_low_rank_costs_its_arithmetic_by_shape():

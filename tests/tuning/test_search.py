@@ -63,7 +63,7 @@ def test_a_codec_that_takes_longer_than_it_saves_is_left(tmp_path):
         _, jobs = play(tmp_path, loads=((0, 0.8),), jobs=({"codec_speed": speed},))
         return median(setting.bits for setting in settings_of(jobs["a"]))
 
-    assert last_bits("0.05 GB/s") == 32 > last_bits("100 GB/s")
+    assert last_bits("0.05 GB/s") == 32 > last_bits("5 GB/s")
 
 
 def test_a_heavier_weight_finishes_sooner_and_owners_limits_hold(tmp_path):

@@ -65,7 +65,6 @@ def play(folder, policy="joint", model=None, loads=((0, 0.9),), jobs=({},), faul
     write_recording(folder / "toy.csv", map((model or Model()).run, OFFERED))
     job = {"workers": 32, "gradient": "1.5 GB", "compute": "300 ms", "compute_jitter": 0.03}
     job |= {"recording": "toy.csv", "target_loss": round(loss_at(1), 4)}
-    job |= {"codec_speed": "100 GB/s"}  # So that the spine is the bottleneck.
     tables = [
         ("", {"name": "toy", "seed": 1}),
         ("[network]", {"pods": 2, "spine": "100 Gb/s"} | network),

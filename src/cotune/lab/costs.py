@@ -19,6 +19,7 @@ from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
 from cotune.worker.core.handover import shard_count, uploaders
+from cotune.worker.core.pod_choice import LEAST_GRADIENT_BYTES, WORTHWHILE_SHARE
 
 # Bytes on a link for each byte of payload: packet headers at an MTU of 1500, frame headers, and
 # acknowledgements of the opposite flow. Grants and `Transfer.sent_bytes` count all of these.
@@ -93,19 +94,36 @@ class Load(NamedTuple):
     calls: float
 
 
+class Way(NamedTuple):
+    """How a gradient is summed."""
+
+    bits: float
+    # For changes of the weights: all of a pod hold the same, and compute meanwhile.
+    alike: bool = False
+    # Pods move fp32, and only owners code.
+    plain: bool = False
+
+
 def round_cost(
     stand_in: StandIn, bits: float, pod_sizes: Collection[int], alike: bool = False
 ) -> RoundCost:
-    """`alike` is for changes of the weights: all of a pod hold them, and compute meanwhile."""
-    return _round_cost(stand_in, bits, tuple(sorted(pod_sizes)), alike)
+    """In the way that a real job's lead settles on, after its few steps of trial."""
+    sizes = tuple(sorted(pod_sizes))
+    coded = cost_in(Way(bits, alike), stand_in, sizes)
+    is_large = VALUE_BYTES * stand_in.values >= LEAST_GRADIENT_BYTES
+    if alike or not (is_large and 1 < len(sizes) < sum(sizes)):
+        return coded
+    plain = cost_in(Way(bits, plain=True), stand_in, sizes)
+    saves = max(plain.least_s, stand_in.overlap_s) < (1 - WORTHWHILE_SHARE) * coded.least_s
+    return plain if saves else coded
 
 
 @cache
-def _round_cost(stand_in: StandIn, bits: float, sizes: tuple[int, ...], alike: bool) -> RoundCost:
+def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
     if sum(sizes) == 1:
         return RoundCost(0.0, 0, 0.0, 0.0, 0.0, 0.0)
     hardware = stand_in.hardware
-    loads = [load(stand_in, bits, size, sizes, alike) for size in set(sizes)]
+    loads = [load(way, stand_in, size, sizes) for size in set(sizes)]
     first_s, coding_s, moved, wave, calls = map(max, zip(*loads, strict=True))
     link_s, sockets_s = moved / hardware.link, 2 * moved / hardware.sockets
     sockets_s += calls * hardware.call_s
@@ -115,13 +133,13 @@ def _round_cost(stand_in: StandIn, bits: float, sizes: tuple[int, ...], alike: b
     least_s = busiest_s + wave * (moving_s + coding_s - busiest_s)
     end_s = wave * (least_s - first_s) / 2
     taken_s = working_s if hardware.cores else 0.0
-    if not alike:
+    if not way.alike:
         least_s = max(least_s, stand_in.overlap_s + taken_s)
-    crossing = spine_bytes(stand_in.gradient_bytes, bits, len(sizes))
+    crossing = spine_bytes(stand_in.gradient_bytes, way.bits, len(sizes))
     return RoundCost(first_s + end_s, crossing, end_s, least_s, coding_s, taken_s)
 
 
-def load(stand_in: StandIn, bits: float, size: int, sizes: Collection[int], alike: bool) -> Load:
+def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load:
     """For a pod of `size` workers, in a job whose pods have `sizes`."""
     values, pods, pod = stand_in.values, len(sizes), Pod(range(size))
     chunks = max(1, round(values / chunk_values(stand_in.shapes)))
@@ -131,22 +149,23 @@ def load(stand_in: StandIn, bits: float, size: int, sizes: Collection[int], alik
     to_children = (members - 1) * summed + (groups - 1) * owned
     # With few chunks it also waits for a child's.
     to_parent = 1 - chunks // size / chunks
-    up_bits, is_exact = partial_bits(bits), bits >= FULL_BITS
+    bits, alike, is_plain = way.bits, way.alike, way.plain or way.bits >= FULL_BITS
+    up_bits, down_bits = (FULL_BITS, FULL_BITS) if is_plain else (partial_bits(bits), bits)
     up, rung = (passes(stand_in.hardware, stand_in.shapes, each) for each in (up_bits, bits))
-    payloads = 2 if pods == 2 and not is_exact else 1
+    payloads = 2 if pods == 2 and not is_plain else 1
 
     first_s = 0.0 if alike else values * to_parent * up.encode_s
     adding_s = 0.0 if alike else values * to_children * up.decode_s
     owning_s = values * (rung.encode_s + rung.feedback_s) + stand_in.passes_s(2)  # Is it finite?
-    if size > 1 and (alike or not is_exact):
+    if size > 1 and (alike or not is_plain):
         adding_s += stand_in.passes_s(2) * (owned if alike else summed)
     if pods > 2:
         owning_s += values * (rung.decode_s + (rung.encode_s + rung.feedback_s) / pods)
-    if is_exact:
-        owning_s += values * rung.decode_s * (pods == 2)
-    finishing_s = 0.0 if is_exact else values * payloads * rung.decode_s
+    # Two exact payloads are added in one pass.
+    decodes = (pods == 2) + (bits < FULL_BITS)
+    finishing_s = values * decodes * rung.decode_s * (owned if is_plain else 1)
 
-    partial, result = (0.0 if alike else values * up_bits / 8), payloads * values * bits / 8
+    partial, result = (0.0 if alike else values * up_bits / 8), payloads * values * down_bits / 8
     moved = max(
         to_parent * partial + to_children * result, to_children * partial + to_parent * result
     )

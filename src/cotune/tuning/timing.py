@@ -15,7 +15,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from cotune.core.configuration import FULL_BITS
-from cotune.core.jobs import JobSpec
+from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Reals
 from cotune.tuning.trace import Mean
@@ -116,8 +116,8 @@ class Timing(Struct, array_like=True):
         return np.asarray(accumulation * np.maximum(each_s, 1e-6))
 
     def _coding_s(self, spec: JobSpec, rungs: Reals) -> Reals:
-        pod_size = min(spec.pod_sizes.values(), default=1)
-        timed = {c.bits: (c.each_s + c.shared_s / pod_size) / spec.cores for c in spec.costs}
+        exact_pod_s = _or_zero(self.pod_s.get(FULL_BITS, Mean()))
+        timed = {cost.bits: _timed_s(spec, cost, exact_pod_s) for cost in spec.costs}
         lossy = {bits: mean for bits, mean in self.coding_s.items() if bits < FULL_BITS}
         if lossy:
             guess = _scaled(lossy, rungs, lambda bits: timed.get(bits, 1.0) + 1e-9)
@@ -131,6 +131,15 @@ def nominal_bytes(spec: JobSpec, bits: float) -> float:
     pods = max(1, len(spec.pod_sizes))
     real_bits = dict(spec.wire_bits).get(bits, bits)
     return spec.gradient_bytes * real_bits / FULL_BITS * 2 * (pods - 1) / pods
+
+
+def _timed_s(spec: JobSpec, cost: RungCost, exact_pod_s: float) -> float:
+    """Across pods a job may leave all coding to the owners, if moving fp32 inside costs it less."""
+    pod_size = min(spec.pod_sizes.values(), default=1)
+    coded_s = (cost.each_s + cost.shared_s / pod_size) / spec.cores
+    if len(spec.pod_sizes) == 1:
+        return coded_s
+    return min(coded_s, (cost.each_s + cost.shared_s) / pod_size / spec.cores + exact_pod_s)
 
 
 def _pod_bits(spec: JobSpec, bits: float) -> float:

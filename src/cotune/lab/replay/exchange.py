@@ -41,8 +41,10 @@ class StandInExchange(TreeExchange):
         super().__init__(ticket, rank, host, buffers, events)
         self._stand_in = stand_in
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False) -> TreeAttempt:
-        """Check vectors are never alike, so that only changes what is waited out."""
+    def begin(
+        self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False
+    ) -> TreeAttempt:
+        """`alike` changes only what is waited out. The model knows if a plain pod is faster."""
         attempt = super().begin(stamp, bits)
         assert isinstance(self._spine, _ActedSpine)
         self._spine.begin(attempt.post, alike)
