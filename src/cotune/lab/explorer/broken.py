@@ -185,7 +185,7 @@ def mean_taken_before_it_arrives() -> Build:
 
 
 def shards_from_pods_apart() -> Build:
-    right = shards.uploaders
+    right = handover.uploaders
     return mock.patch.object(shards, "uploaders", lambda plan, pod, _: right(plan, pod))
 
 
