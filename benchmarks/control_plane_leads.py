@@ -158,7 +158,7 @@ async def monitor(cluster, pod):
         total += tenants_load(pod, read_at) * CAPACITY * (read_at - before)
         return Counters(total, total, 0, 0.0, 0.0)
 
-    key = cluster.key(f"{MONITOR}{pod}")
+    key = cluster.credentials(f"{MONITOR}{pod}")
     await run_monitor(MonitorPlan(pod=pod, controllers=cluster.controllers, key=key), counters)
 
 
@@ -180,7 +180,7 @@ async def host_jobs(folder, slots, monitored_pods, events, redial_at):
             name = f"job-{slot}-{number}"
             # Not waited for, so that all jobs start at once. Only collection needs the bucket.
             tasks.create_task(make_bucket(name))
-            ticket = cluster.ticket(name, cluster.store_access(name))
+            ticket = cluster.ticket(name)
             pods = len(cluster.fleet.links)
             jobs[slot] = StandInJob(ticket, pods, recording, tell)
             await jobs[slot].run()

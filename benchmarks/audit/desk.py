@@ -25,7 +25,7 @@ class Desk(Host):
         self._tls = []
         certificates = find_cluster(self.folder).certificates()
         for flag, content in zip(("cacert", "cert", "key"), certificates, strict=True):
-            (self.folder / flag).write_bytes(content)
+            (self.folder / flag).write_text(content)
             self._tls.append(f"--{flag}={self.folder / flag}")
         for member in CONTROLLERS:
             in_background(self._read_ledger, member)

@@ -30,7 +30,7 @@ def test_the_example_describes_a_fleet(tmp_path):
     cluster = cluster_of(EXAMPLE, tmp_path)
     links = (LinkSpec(0, 12.5e9), LinkSpec(1, 12.5e9, fleet_cap=7.5e9))
     assert cluster.fleet == FleetSpec(links, store_pod=0)
-    ticket = cluster.ticket("lm", cluster.store_access("lm"))
+    ticket = cluster.ticket("lm")
     assert (ticket.host_pods["train-11"], ticket.dscp, ticket.ports) == (1, 8, (20000, 20999))
     assert cluster.host(cluster.node("Monitor-0")) == "gateway-0.example.org"
 

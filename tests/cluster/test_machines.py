@@ -87,8 +87,16 @@ def test_a_store_whose_name_means_loopback_gives_its_peers_another_address(tmp_p
         (plain, "192.0.2.2:", "192.0.2.2:"),
     ):
         assert settings["rpc_bind_addr"].startswith(listens)
-        assert settings["s3_api"]["api_bind_addr"].startswith(listens)
+        assert settings["s3_api"]["api_bind_addr"].endswith(".sock")
         assert settings["rpc_public_addr"].startswith(known_as)
+
+
+def test_a_ticket_of_the_first_release_says_to_issue_it_again(tmp_path):
+    store = {"endpoints": [], "bucket": "b", "region": "r", "key_id": "i", "secret": "s"}
+    old = {"format": 1, "job": "my lm", "key": "a2V5", "store": store}
+    (tmp_path / "ticket").write_bytes(msgspec.json.encode(old))
+    with pytest.raises(InputError, match="issue it again with `cotune ticket 'my lm'`"):
+        read_ticket(tmp_path / "ticket")
 
 
 def test_a_ticket_may_have_a_byte_order_mark_and_windows_line_ends(tmp_path):

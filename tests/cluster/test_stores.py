@@ -20,7 +20,7 @@ from cotune.lab.rigs.cluster import Rig, eventually
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
 from cotune.storage.checkpoints.failures import Full
-from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, STORE_KEY, Witnesses, block_name
+from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Witnesses, block_name
 from cotune.transport import ChannelClosed, connect
 
 
@@ -46,8 +46,10 @@ def test_a_ticket_acts_on_its_own_job_alone(rig):
             with pytest.raises(StoreError):
                 await attempt
         url = f"{theirs.store.endpoints[0]}/{theirs.store.bucket}/{shard.key}"
-        async with aiohttp.ClientSession() as stranger, stranger.get(url) as response:
-            assert response.status in (403, 404)
+        async with aiohttp.ClientSession() as stranger:
+            for each in (url, url.replace("https", "http")):
+                with pytest.raises(aiohttp.ClientError):
+                    await stranger.get(each, ssl=False)
         assert await Store(theirs.store).get(shard) == b"weights"
 
     asyncio.run(run())
@@ -113,8 +115,8 @@ def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
 
 def test_a_job_may_ask_a_supervisor_about_blocks_and_nothing_else(rig):
     async def run():
-        address, identity = rig.cluster.table(rig.nodes[0]).supervisor, STORE_KEY + "mine"
-        channel = await connect(address, identity, rig.cluster.key(identity))
+        address, identity = rig.cluster.table(rig.nodes[0]).supervisor, "job:mine"
+        channel = await connect(address, identity, rig.cluster.credentials(identity))
         channel.send(calls._seal(calls.Excuse((1,))))
         with pytest.raises(ChannelClosed):
             await channel.receive()

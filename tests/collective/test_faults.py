@@ -134,7 +134,7 @@ def test_a_damaged_frame_is_not_merged_and_the_link_comes_back():
             cable.damage = True
             members.begin(Stamp(1, 1, 0, 1), 32.0)
             await until(lambda: members[0].troubles)
-            assert "checksum" in members[0].troubles[0][2] and not members[0].result.any()
+            assert "authentication" in members[0].troubles[0][2] and not members[0].result.any()
             await until(lambda: all(len(member.links) == 2 for member in members))
             await members.round(1, attempt=1)
             assert is_right(members)

@@ -14,8 +14,9 @@ from cotune.controller.requests import Status
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.core.messages import JOB, OPERATOR, Report
-from cotune.core.tickets import Address, Ticket, derive_key
+from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome
+from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
 from cotune.worker.core.lead import Begin, Dismissed, Lead
 from tests.controller.core.world import spec_of
@@ -146,7 +147,7 @@ class Rig:
         self.fleet = FleetSpec(links, INTERVAL, policy)
         addresses = free_addresses(4)
         self.replicas, self.web = tuple(addresses[:2]), addresses[2:]
-        self.operator = Operator(self.replicas, derive_key(SECRET, OPERATOR), PATIENCE_S)
+        self.operator = Operator(self.replicas, issue(SECRET, OPERATOR), PATIENCE_S)
         self.tasks = []
 
     async def __aenter__(self):
@@ -181,8 +182,8 @@ class Rig:
         return self.tasks[-1]
 
     def ticket(self, name):
-        key = derive_key(SECRET, JOB + name)
-        return Ticket(job=name, key=key, controllers=self.replicas, control_interval=INTERVAL)
+        keys = {"key": name.encode(), "credentials": issue(SECRET, JOB + name)}
+        return Ticket(job=name, **keys, controllers=self.replicas, control_interval=INTERVAL)
 
     async def start(self, name="job"):
         job = LiveJob(self.ticket(name))

@@ -14,7 +14,7 @@ from cotune.controller.counters import (
 )
 from cotune.controller.monitor import MonitorPlan, difference, run_monitor
 from cotune.core.measurements import LinkSample
-from cotune.core.tickets import derive_key
+from cotune.transport.certificates import issue
 from tests.controller.rig import INTERVAL, SECRET, Rig, free_addresses, synchronous, until
 
 
@@ -82,7 +82,7 @@ async def test_a_link_is_fresh_while_its_queries_answer_and_then_stale():
         return link.monitor == state and shares == pytest.approx((0.8, 0.2), rel=0.1)
 
     async with prometheus(series) as url, Rig() as rig:
-        key = derive_key(SECRET, "monitor:0")
+        key = issue(SECRET, "monitor:0")
         plan = MonitorPlan(pod=0, controllers=rig.replicas, key=key, control_interval=INTERVAL)
         monitor = rig.spawn(run_monitor(plan, PrometheusCounters(url, up, "down", "ours", "ours")))
         await until(lambda: link_is("fresh"))

@@ -17,8 +17,8 @@ from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
 from cotune.core.messages import JOB, MONITOR, Reading, Report, encode
-from cotune.core.tickets import derive_key
 from cotune.transport import ChannelClosed, Refused, connect
+from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
 from cotune.tuning.fixed import FixedPolicy
 from tests.controller.core.world import FAST, SAFE
@@ -28,7 +28,7 @@ VIEWER = {"Authorization": authorization(viewer_password(SECRET))}
 
 
 async def call(rig, identity):
-    return await connect(rig.replicas[0], identity, derive_key(SECRET, identity))
+    return await connect(rig.replicas[0], identity, issue(SECRET, identity))
 
 
 async def is_hung_up_on(channel):
@@ -94,9 +94,9 @@ async def test_a_ledger_in_a_later_format_is_refused_by_name():
 async def test_a_wrong_key_is_refused_by_name():
     async with Rig() as rig:
         with pytest.raises(Refused, match="credentials of 'job:job'"):
-            await Uplink(rig.replicas, JOB + "job", rig.ticket("other").key).run()
+            await Uplink(rig.replicas, JOB + "job", rig.ticket("other").credentials).run()
         with pytest.raises(Refused, match="credentials of 'operator'"):
-            await rig.operator._replace(key=rig.ticket("job").key).command(Freeze(True))
+            await rig.operator._replace(key=rig.ticket("job").credentials).command(Freeze(True))
         with pytest.raises(Refused):
             await call(rig, "viewer")
 

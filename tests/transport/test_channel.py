@@ -8,11 +8,13 @@ import pytest
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.transport import ChannelClosed, Refused, connect, handshake, serve
+from cotune.transport import ChannelClosed, Refused, connect, serve, tls
+from cotune.transport.certificates import issue
 from cotune.transport.sockets import Listener, dial
 
 ANY_PORT = Address("127.0.0.1", 0)
-KEYS = {"alice": b"a" * 32, "bob": b"b" * 32}
+NODE = issue(b"secret", None)
+KEYS = {name: issue(b"secret", name) for name in ("alice", "bob")}
 
 
 @contextlib.asynccontextmanager
@@ -21,7 +23,7 @@ async def echoing(**options):
         while True:
             channel.send(channel.identity.encode() + await channel.receive())
 
-    with contextlib.closing(await serve(ANY_PORT, KEYS.get, echo, **options)) as server:
+    with contextlib.closing(await serve(ANY_PORT, NODE, echo, **options)) as server:
         yield server
 
 
@@ -44,28 +46,37 @@ def test_messages_arrive_whole_and_in_order_though_receives_are_cancelled():
     asyncio.run(run())
 
 
-@pytest.mark.parametrize(("identity", "key"), [("alice", KEYS["bob"]), ("eve", b"")])
+@pytest.mark.parametrize(
+    ("identity", "key"),
+    [("alice", KEYS["bob"]), ("eve", b""), ("bob", issue(b"other", "bob")), ("bob", NODE)],
+)
 def test_a_caller_without_its_key_is_refused(identity, key):
     async def run():
         async with echoing() as server:
-            with pytest.raises(Refused, match=identity):
+            with pytest.raises(ConnectionError if key is NODE else Refused) as refusal:
                 await connect(server.address, identity, key)
+            assert key is NODE or identity in str(refusal.value)
 
     asyncio.run(run())
 
 
-@pytest.mark.parametrize(
-    ("version", "message"),
-    [(handshake.PROTOCOL_VERSION, "does not hold the key"), (9, "version 9")],
-)
-def test_a_listener_without_the_key_or_of_another_version_is_refused(version, message):
+def test_a_caller_cannot_pose_as_a_listener():
+    async def run():
+        with contextlib.closing(await serve(ANY_PORT, KEYS["alice"], None)) as server:
+            await connect(server.address, "bob", KEYS["bob"])
+
+    with pytest.raises(Refused):
+        asyncio.run(run())
+
+
+def test_a_listener_of_the_first_release_is_refused():
     def pretend(_, writer):
-        writer.write(b"cotune" + struct.pack("!H", version) + b"n" * 16 + b"p" * 16)
+        writer.write(b"cotune" + struct.pack("!H", 1) + b"n" * 16)
         writers.append(writer)
 
     async def run():
         async with await asyncio.start_server(pretend, "127.0.0.1") as server:
-            with pytest.raises(Refused, match=message):
+            with pytest.raises(Refused, match="an earlier cotune"):
                 await connect(Address(*server.sockets[0].getsockname()), "bob", KEYS["bob"])
             # From Python 3.12, leaving a server waits for its connections.
             writers.pop().close()
@@ -74,13 +85,30 @@ def test_a_listener_without_the_key_or_of_another_version_is_refused(version, me
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("size", [4, 1 << 31], ids=["unsigned", "oversized"])
-def test_a_bad_message_ends_its_channel_and_no_other(size):
+def test_another_version_is_refused_by_number(monkeypatch):
+    async def run():
+        async with echoing() as server:
+            with pytest.raises(Refused, match="versions 2 and 9"):
+                await connect(server.address, "bob", KEYS["bob"])
+
+    async def say(sock, end, greeting):
+        greeting.version = 9 if greeting.identity else greeting.version
+        await really_say(sock, end, greeting)
+
+    really_say = tls._say
+    monkeypatch.setattr(tls, "_say", say)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("encrypted", [False, True], ids=["forged", "oversized"])
+def test_a_bad_message_ends_its_channel_and_no_other(encrypted):
     async def run():
         async with echoing() as server:
             good = await connect(server.address, "bob", KEYS["bob"])
-            with (await dial(server.address, "alice", KEYS["alice"], 30)).socket as bad:
-                bad.send(struct.pack("!I", size) + bytes(16) + b"evil")
+            session = await dial(server.address, "alice", KEYS["alice"], 30)
+            forged = b"\x17\x03\x03\x00\x20" + bytes(32)
+            with session.socket as bad:
+                bad.send(session.tls.encrypt(struct.pack("!I", 1 << 31)) if encrypted else forged)
                 assert await asyncio.get_running_loop().sock_recv(bad, 100) == b""
             good.send(b"!")
             assert await good.receive() == b"bob!"
@@ -93,10 +121,10 @@ def test_listeners_keep_to_their_port_range_and_both_ends_mark_their_packets():
         async with echoing() as probe:
             port = probe.address.port
         accepted = asyncio.Queue()
-        listener = Listener(ANY_PORT, KEYS.get, accepted.put_nowait, (port, port), dscp=8)
+        listener = Listener(ANY_PORT, NODE, accepted.put_nowait, (port, port), dscp=8)
         assert listener.address.port == port
         with pytest.raises(CotuneError, match=f"every port from {port} to {port} is in use"):
-            Listener(ANY_PORT, KEYS.get, accepted.put_nowait, (port, port))
+            Listener(ANY_PORT, NODE, accepted.put_nowait, (port, port))
         caller = await dial(listener.address, "bob", KEYS["bob"], 30, dscp=8)
         for session in caller, await accepted.get():
             with session.socket as sock:
@@ -125,7 +153,7 @@ def test_a_forked_child_keeps_neither_the_port_nor_a_connection_open():
             async with asyncio.timeout(30):
                 with pytest.raises(ChannelClosed):
                     await channel.receive()
-            (await serve(server.address, KEYS.get, None)).close()
+            (await serve(server.address, NODE, None)).close()
         finally:
             near.close()
             os.waitpid(child, 0)

@@ -10,7 +10,9 @@ from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address, Ticket
 from cotune.transport import Refused, connect, serve, tcp
 from cotune.transport.hosts import EVERYWHERE
-from cotune.worker.meeting import find_job, host_job
+from cotune.worker.core.round_messages import Whereabouts
+from cotune.worker.meeting import Door
+from cotune.worker.placement import Placement
 
 KEY = b"k" * 32
 needs_ipv6 = pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="no IPv6 here")
@@ -43,7 +45,7 @@ async def greet(channel):
 )
 def test_a_name_that_hides_behind_loopback_is_served_on_every_address(listens, calls, answered):
     async def run():
-        server = await serve(Address(listens, 0), lambda _: KEY, greet)
+        server = await serve(Address(listens, 0), KEY, greet)
         with contextlib.closing(server), contextlib.suppress(ConnectionRefusedError):
             channel = await connect(Address(calls, server.address.port), "bob", KEY)
             return await channel.receive() == b"bob"
@@ -58,19 +60,26 @@ def test_jobs_that_want_the_same_port_each_find_their_own_lead():
         addresses = [Address(*each.getsockname()) for each in free]
     first, second, third = (Ticket(job=name, key=name.encode()) for name in "abc")
 
+    def door(ticket, rank, role, at=addresses):
+        ports = {"lead": at[0], "spare_ports": tuple(each.port for each in at[1:])}
+        place = Placement(ticket=ticket, rank=rank, workers=2, pod=0, host=at[0].host, **ports)
+        return Door(place, lambda: Whereabouts(rank, at[0], role), None)
+
+    async def find(ticket, at=addresses):
+        return (await door(ticket, 1, "waits", at).choose()).door
+
     async def run():
-        leads = [await host_job(addresses, ticket, greet) for ticket in (first, second)]
-        for ticket in (first, second):
-            assert await (await find_job(addresses, ticket)).receive() == ticket.job.encode()
+        leads = [await door(ticket, 0, "leads").open() for ticket in (first, second)]
+        assert [await find(first), await find(second)] == addresses
         with pytest.raises(CotuneError, match="job b already runs"):
-            await host_job(addresses, second, greet)
+            await door(second, 0, "leads").open()
         with pytest.raises(CotuneError, match="in use; set COTUNE_PORT"):
-            await host_job(addresses, third, greet)
+            await door(third, 0, "leads").open()
         with pytest.raises(Refused):
-            await find_job(addresses[:1], third)
+            await find(third, addresses[:1])
         # The lead keeps its spare port after the first job has ended.
         leads[0].close()
-        assert await (await find_job(addresses, second)).receive() == b"b"
+        assert await find(second) == addresses[1]
         leads[1].close()
 
     asyncio.run(run())

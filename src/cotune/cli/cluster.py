@@ -133,6 +133,38 @@ def ticket(
 
 
 @app.command()
+def revoke(job: str, folder: ClusterOption = None) -> None:
+    """End a job's ticket for good, and stop the job. Its checkpoints stay."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, jobs
+
+    cluster = find_cluster(folder)
+    was_running = asyncio.run(jobs.revoke(cluster, job))
+    outcome = "and the job cancelled" if was_running else "and no job of that name was running"
+    _say(f"The ticket of {job} is revoked, {outcome}.")
+    if cluster.file.checkpoints.s3:
+        _say("Delete the job's key in your S3 service too.")
+
+
+@app.command()
+def rotate(folder: ClusterOption = None) -> None:
+    """Change a stopped cluster's secret, which ends every ticket. Its data stays."""
+    import asyncio
+
+    from cotune.cluster import admin, find_cluster
+    from cotune.cluster.folder import SECRET_NAME, change_secret
+
+    cluster = find_cluster(folder)
+    asyncio.run(admin.require_stopped(cluster))
+    change_secret(cluster)
+    _say(
+        f"Copy {cluster.folder / SECRET_NAME} to every other host, and run `cotune up` on each."
+        " Then issue every ticket again, and run `cotune viewer` for the new password."
+    )
+
+
+@app.command()
 def override(
     nodes: Annotated[list[str], typer.Argument(help="Nodes that are lost for good.")],
     folder: ClusterOption = None,

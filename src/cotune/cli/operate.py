@@ -200,8 +200,13 @@ def viewer(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     password = viewer_password(cluster.secret)
     leader = asyncio.run(health(cluster)).leader
     lines = [f"{url} (leads)" if number == leader else url for number, url in enumerate(urls)]
-    text = "\n".join([*lines, f"user: {VIEWER}", f"password: {password}"])
-    _tell({"urls": urls, "leader": leader, "user": VIEWER, "password": password}, text, json)
+    lines += f"user: {VIEWER}", f"password: {password}"
+    told = {"urls": urls, "leader": leader, "user": VIEWER, "password": password}
+    if urls[0].startswith("https"):
+        told["authority"] = str(path := cluster.folder / "viewer-authority.pem")
+        path.write_text(cluster.web_certificates(0).authority, "ascii")
+        lines.append(f"authority: {path} (for a browser to import, and Prometheus's ca_file)")
+    _tell(told, "\n".join(lines), json)
 
 
 def parse_steps(text: str) -> tuple[int, int]:

@@ -6,6 +6,7 @@ from collections.abc import Collection
 
 from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
 from cotune.cluster.model import Cluster, Node, S3Key
+from cotune.cluster.revoking import revoked_jobs
 from cotune.cluster.status import can_go_on_without, health, supervised_reports
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Ticket
@@ -50,14 +51,15 @@ async def issue_ticket(
 
     With another S3 service in place of Garage, `s3_key` is the job's own key there.
     """
-    if not 0 < len(job) <= MAX_JOB_NAME or not job.isprintable() or job != job.strip():
+    check_job_name(job)
+    if job in await revoked_jobs(cluster):
         raise InputError(
-            f"a job's name is 1 to {MAX_JOB_NAME} printable characters, with no space at either"
-            f" end; {job!r:.120} is not"
+            f"the ticket of job {job!r} is revoked for good; `cotune fork` continues from its"
+            " checkpoint under a new name"
         )
     if cluster.file.checkpoints.s3 is None:
         if s3_key is not None:
-            raise InputError("this cluster runs its own store, which makes each job's S3 key")
+            raise InputError("this cluster runs its own store, which needs no S3 key")
         await _admit(cluster, job, timeout)
     elif s3_key is None:
         prefix = cluster.store_access(job, S3Key("", "")).prefix
@@ -70,7 +72,21 @@ async def issue_ticket(
             await Store(cluster.store_access(job, s3_key), patience=0).check()
         except StoreError as error:
             raise InputError(f"a trial of the S3 key {s3_key.key_id} failed: {error}") from None
-    return cluster.ticket(job, cluster.store_access(job, s3_key))
+    return cluster.ticket(job, s3_key)
+
+
+def check_job_name(job: str) -> None:
+    if not 0 < len(job) <= MAX_JOB_NAME or not job.isprintable() or job != job.strip():
+        raise InputError(
+            f"a job's name is 1 to {MAX_JOB_NAME} printable characters, with no space at either"
+            f" end; {job!r:.120} is not"
+        )
+
+
+async def require_stopped(cluster: Cluster) -> None:
+    reports = await supervised_reports(cluster)
+    if running := [str(node) for node, each in reports.items() if isinstance(each, NodeReport)]:
+        raise CotuneError(f"first run `cotune down` on every host: {', '.join(running)} still run")
 
 
 async def require_running(cluster: Cluster) -> None:

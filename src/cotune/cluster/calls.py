@@ -10,9 +10,11 @@ from msgspec import Struct
 
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
+from cotune.core.messages import JOB, KEEPER
 from cotune.storage import rejoin
-from cotune.storage.checkpoints.witnesses import NAME_BYTES, STORE_KEY, Copy
+from cotune.storage.checkpoints.witnesses import NAME_BYTES, Copy
 from cotune.transport import Channel, Server, ask, serve
+from cotune.transport.revocations import Revocations
 
 # Supervisors work together only if this is equal. Adding a field with a default needs no change.
 CALLS_FORMAT = 1
@@ -37,6 +39,12 @@ class Admit(Struct, tag=True):
     job: str
 
 
+class Revoke(Struct, tag=True):
+    """Save that these jobs' tickets are revoked, and answer with all that are."""
+
+    jobs: frozenset[str] = frozenset()
+
+
 class NodeReport(Struct, frozen=True, kw_only=True):
     state: Literal["serving", "starting", "waiting", "failing"]
     # For people: what it is doing, or what is wrong.
@@ -53,6 +61,7 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     healed: bool = False
     missing_blocks: int = 0
     free_bytes: int = 0
+    revoked: frozenset[str] = frozenset()
 
 
 class Unreachable(Struct, frozen=True):
@@ -66,20 +75,25 @@ class _Envelope(Struct):
     error: str | None = None
 
 
-Request = GetReport | Excuse | Admit
+Request = GetReport | Excuse | Admit | Revoke
 Handler = Callable[[Request], Awaitable[NodeReport]]
 Witness = Callable[[list[bytes]], Awaitable[list[Copy]]]
 _BlockName = Annotated[bytes, msgspec.Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
 
 
 async def answer_calls(
-    cluster: Cluster, node: Node, handle: Handler, vouch: Witness | None = None
+    cluster: Cluster,
+    node: Node,
+    handle: Handler,
+    vouch: Witness | None = None,
+    revocations: Revocations | None = None,
 ) -> Server:
     """With `vouch`, jobs may call too, but only to ask about blocks."""
 
-    def key_for(identity: str) -> bytes | None:
-        may_call = identity == _identity(node) or (vouch and identity.startswith(STORE_KEY))
-        return cluster.key(identity) if may_call else None
+    def admits(identity: str) -> bool:
+        if revocations:
+            revocations.check(identity)
+        return identity == _identity(node) or bool(vouch and identity.startswith((JOB, KEEPER)))
 
     async def answer(channel: Channel) -> None:
         message = await channel.receive()
@@ -92,14 +106,16 @@ async def answer_calls(
             reply = _seal(None, str(error))
         channel.send(reply)
 
-    return await serve(cluster.table(node).supervisor, key_for, answer)
+    return await serve(
+        cluster.table(node).supervisor, cluster.credentials(None), answer, admits=admits
+    )
 
 
 async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -> NodeReport:
     address, identity = cluster.table(node).supervisor, _identity(node)
     try:
         async with asyncio.timeout(timeout):
-            reply = await ask(address, identity, cluster.key(identity), _seal(request))
+            reply = await ask(address, identity, cluster.credentials(identity), _seal(request))
         return msgspec.msgpack.decode(_open(reply), type=NodeReport)
     except CotuneError:
         raise
@@ -110,11 +126,14 @@ async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -
 
 
 async def gather_reports(
-    cluster: Cluster, nodes: Iterable[Node], timeout: float = REPORT_TIMEOUT_S
+    cluster: Cluster,
+    nodes: Iterable[Node],
+    timeout: float = REPORT_TIMEOUT_S,
+    request: Request | None = None,
 ) -> list[NodeReport | Unreachable]:
     async def report_of(node: Node) -> NodeReport | Unreachable:
         try:
-            return await call(cluster, node, GetReport(), timeout)
+            return await call(cluster, node, request or GetReport(), timeout)
         except CotuneError as error:
             return Unreachable(str(error))
 

@@ -99,7 +99,7 @@ class Etcd:
         }
         for flag, content in zip(_TLS_FILES, self._certificates, strict=True):
             settings[flag] = settings[f"peer-{flag}"] = path = self._home / f"{flag}.pem"
-            write_private(path, content)
+            write_private(path, content.encode())
         command = [etcd_programs(self._series).server, *_flags(_SETTINGS | settings)]
         environment = clean_environment() | _GO_SETTINGS
         return running("etcd", command, self._home / "etcd.log", environment, _GRACE_S)

@@ -13,10 +13,11 @@ from cotune.cluster.copies import Copies
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import best_etcd_series
-from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable, is_loopback
+from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.inputs.files import read_toml
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.transport.hosts import is_loopback
 
 FOLDER_VARIABLE = "COTUNE_CLUSTER"
 FILE_NAME = "cluster.toml"
@@ -43,7 +44,7 @@ def find_cluster(folder: Path | None = None) -> Cluster:
             f"there is no cluster in {folder}; start one with `cotune up`, or name its folder with"
             f" --cluster or ${FOLDER_VARIABLE}"
         )
-    return Cluster(folder, read_toml(folder / FILE_NAME, ClusterFile), _read_secret(folder))
+    return Cluster(folder, read_toml(folder / FILE_NAME, ClusterFile), *_read_secrets(folder))
 
 
 def find_or_create_cluster(given: Path | None) -> Cluster:
@@ -65,7 +66,7 @@ def check_file(path: Path) -> ClusterFile:
     from cotune.tuning.policies import make_policy
 
     file = read_toml(path, ClusterFile)
-    fleet = Cluster(path.parent, file, secret=b"").fleet
+    fleet = Cluster(path.parent, file, b"", b"").fleet
     try:
         make_policy(fleet.policy, fleet)
     except InputError as error:
@@ -75,8 +76,17 @@ def check_file(path: Path) -> ClusterFile:
 
 def new_secret(folder: Path) -> None:
     if (folder / SECRET_NAME).exists():
-        raise InputError(f"{folder} already has a secret; a new one would lock every job out")
-    write_private(folder / SECRET_NAME, f"{secrets.token_hex(_SECRET_BYTES)}\n".encode())
+        raise InputError(f"{folder} already has a secret; `cotune rotate` changes it")
+    _write_secret(folder)
+
+
+def change_secret(cluster: Cluster) -> None:
+    _write_secret(cluster.folder, cluster.first_secret.hex())
+
+
+def _write_secret(folder: Path, *more: str) -> None:
+    lines = secrets.token_hex(_SECRET_BYTES), *more
+    write_private(folder / SECRET_NAME, "".join(f"{line}\n" for line in lines).encode())
 
 
 def create_cluster(
@@ -127,7 +137,8 @@ def first_controller(local: Sequence[Node]) -> Node:
     return local[0]
 
 
-def _read_secret(folder: Path) -> bytes:
+def _read_secrets(folder: Path) -> tuple[bytes, bytes]:
+    """The present secret and the first, which are one until it is changed."""
     path = folder / SECRET_NAME
     try:
         secret = bytes.fromhex(path.read_text("utf-8-sig"))
@@ -139,9 +150,9 @@ def _read_secret(folder: Path) -> bytes:
         raise InputError(f"cannot read {path}: {error.strerror}") from None
     except ValueError:
         secret = b""
-    if len(secret) != _SECRET_BYTES:
+    if len(secret) not in (_SECRET_BYTES, 2 * _SECRET_BYTES):
         raise InputError(f"{path} is damaged; copy it again from another host")
-    return secret
+    return secret[:_SECRET_BYTES], secret[-_SECRET_BYTES:]
 
 
 def _fleet_keys(fleet: FleetSpec, buffer: float, protect_tenants: bool) -> dict[str, object]:

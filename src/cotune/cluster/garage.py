@@ -13,12 +13,11 @@ from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
 from cotune.cluster.programs import clean_environment, program
-from cotune.cluster.schema import is_loopback
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES
-from cotune.transport.hosts import EVERYWHERE, address_towards, listening_address
+from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
 
-_ADMIN_SOCKET = "admin.sock"
+_ADMIN_SOCKET, _S3_SOCKET = "admin.sock", "s3.sock"
 _ADMIN_TIMEOUT_S = 10.0
 
 
@@ -33,6 +32,7 @@ class Garage:
 
     def __init__(self, child: Child, session: aiohttp.ClientSession) -> None:
         self.child, self._session = child, session
+        self.s3_socket = f"/proc/{child.pid}/cwd/{_S3_SOCKET}"
 
     async def call(self, operation: str, body: object = None, **query: str) -> Any:
         verb = "GET" if body is None else "POST"
@@ -91,7 +91,7 @@ async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIter
 def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
     disk, table = cluster.disk(Node("store", number)), cluster.file.stores[number]
     host = listening_address(table.host)
-    s3 = {"api_bind_addr": f"{host}:{table.port}"} if serve_s3 else {}
+    s3 = {"api_bind_addr": f"/proc/self/cwd/{_S3_SOCKET}"} if serve_s3 else {}
     return tomlkit.dumps(
         {
             "metadata_dir": str(disk / "metadata"),
@@ -122,7 +122,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
 
 def _node_key(cluster: Cluster, number: int) -> Ed25519PrivateKey:
     """Derived, so that a node with an empty disk is still the node that the layout names."""
-    return Ed25519PrivateKey.from_private_bytes(cluster.key(f"garage-node:{number}"))
+    return Ed25519PrivateKey.from_private_bytes(cluster.lasting_key(f"garage-node:{number}"))
 
 
 def _write_identity(cluster: Cluster, number: int) -> None:

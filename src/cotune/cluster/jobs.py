@@ -1,6 +1,7 @@
 """What an operator does to jobs, where that takes more than one request to the controller."""
 
 import asyncio
+import contextlib
 import tempfile
 from pathlib import Path
 from urllib.parse import quote
@@ -8,13 +9,14 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Struct
 
-from cotune.cluster.admin import issue_ticket
+from cotune.cluster.admin import check_job_name, issue_ticket
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, S3Key
+from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
 from cotune.controller.client import NoLeader, Operator
 from cotune.controller.core.status import Explanation, FleetStatus
-from cotune.controller.core.work import Pin, Seed
+from cotune.controller.core.work import Cancel, Pin, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
@@ -44,7 +46,7 @@ class Fork(Struct, frozen=True):
 
 
 def operator(cluster: Cluster) -> Operator:
-    return Operator(cluster.controllers, cluster.key(OPERATOR))
+    return Operator(cluster.controllers, cluster.credentials(OPERATOR))
 
 
 async def overview(cluster: Cluster) -> Overview:
@@ -77,6 +79,16 @@ async def pin(
     setting = Setting(bits, accumulation, local_steps)
     await operator(cluster).command(Pin(job, setting))
     return setting
+
+
+async def revoke(cluster: Cluster, job: str) -> bool:
+    """Ends the job's ticket for good. Returns whether there was also a job to cancel."""
+    check_job_name(job)
+    await revoke_everywhere(cluster, job)
+    with contextlib.suppress(InputError):
+        await operator(cluster).command(Cancel(job))
+        return True
+    return False
 
 
 async def fork(

@@ -6,15 +6,16 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from cotune.cluster.certificates import Certificates, issue_certificates
+from cotune.cluster.certificates import issue_for_hosts
 from cotune.cluster.schema import ClusterFile, NodeTable
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.messages import JOB
+from cotune.core.messages import JOB, KEEPER
 from cotune.core.text import read_text
-from cotune.core.tickets import Address, StoreAccess, Ticket, derive_key
-from cotune.storage.checkpoints.witnesses import STORE_KEY
+from cotune.core.tickets import Address, Credentials, StoreAccess, Ticket, derive_key
 from cotune.storage.ledger import LedgerAccess
+from cotune.storage.ledger.members import CERTIFICATE_NAME
+from cotune.transport.certificates import issue
 
 GARAGE_REGION = "cotune"
 
@@ -48,6 +49,7 @@ class Cluster:
     file: ClusterFile
     # Every other credential is derived from this.
     secret: bytes = field(repr=False)
+    first_secret: bytes = field(repr=False)
 
     @property
     def nodes(self) -> list[Node]:
@@ -57,6 +59,10 @@ class Cluster:
             *(Node("store", number) for number in range(len(self.file.stores))),
             *(Node("monitor", number) for number in monitored),
         ]
+
+    @property
+    def supervised(self) -> list[Node]:
+        return [node for node in self.nodes if node.kind != "monitor"]
 
     def nodes_of(self, kind: Kind) -> list[Node]:
         return [node for node in self.nodes if node.kind == kind]
@@ -119,16 +125,29 @@ class Cluster:
             ended_jobs_kept=fleet.ended_jobs_kept,
         )
 
-    def key(self, identity: str) -> bytes:
-        """The key of "operator", "monitor:POD" or "job:NAME"."""
-        return derive_key(self.secret, identity)
+    def key(self, purpose: str) -> bytes:
+        return derive_key(self.secret, purpose)
 
-    def certificates(self, host: str | None = None) -> Certificates:
-        return issue_certificates(self.key("certificate-authority"), host)
+    def lasting_key(self, purpose: str) -> bytes:
+        """For names on the store's disks, which outlast a change of secret. It opens no port."""
+        return derive_key(self.first_secret, purpose)
+
+    def credentials(self, identity: str | None) -> Credentials:
+        """Of a caller such as "operator", "monitor:POD" or "job:NAME"; or else a node's."""
+        return issue(self.secret, identity)
+
+    def certificates(self, host: str | None = None) -> Credentials:
+        """For etcd, which admits any holder, so it has an authority of its own."""
+        hosts = [CERTIFICATE_NAME, host] if host else []
+        return issue_for_hosts(self.key("certificate-authority"), "cotune cluster", hosts, [])
+
+    def web_certificates(self, replica: int) -> Credentials:
+        hosts = [table.host for table in self.file.controllers]
+        return issue_for_hosts(self.key("web-authority"), "cotune viewer", [hosts[replica]], hosts)
 
     @property
     def ledger(self) -> LedgerAccess:
-        authority, certificate, private_key = self.certificates()
+        authority, certificate, private_key = map(str.encode, self.certificates())
         return LedgerAccess(
             members=tuple(table.etcd for table in self.file.controllers),
             authority=authority,
@@ -136,36 +155,53 @@ class Cluster:
             private_key=private_key,
         )
 
-    def store_access(self, job: str, s3_key: S3Key | None = None) -> StoreAccess:
-        """In Garage each job has its own bucket and key; in another service, its own prefix."""
-        # From the secret, so that clusters that share a bucket never collect each other's shards.
-        name = "job-" + self.key(f"store-name:{job}").hex()[:32]
+    def store_access(
+        self, job: str, s3_key: S3Key | None = None, role: str = KEEPER
+    ) -> StoreAccess:
+        """In Garage each job has its own bucket; in another service, its own prefix and key."""
+        name, pod = self._store_name(job), self.file.checkpoints.pod
         if (s3 := self.file.checkpoints.s3) is None:
-            endpoints = tuple(f"http://{table.address}" for table in self.file.stores)
-            bucket, region, prefix = name, GARAGE_REGION, ""
-            key_id = "GK" + self.key(f"store-key-id:{job}").hex()[:24]
-            s3_key = S3Key(key_id, self.key(STORE_KEY + job).hex())
-        else:
-            endpoints, bucket, region, prefix = s3.endpoints, s3.bucket, s3.region, f"{name}/"
-            s3_key = s3_key or read_s3_key(self.folder / "s3-key")
+            return StoreAccess(
+                endpoints=tuple(f"https://{table.address}" for table in self.file.stores),
+                bucket=name,
+                region=GARAGE_REGION,
+                credentials=self.credentials(role + job),
+                identity=role + job,
+                pod=pod,
+            )
+        s3_key = s3_key or read_s3_key(self.folder / "s3-key")
         return StoreAccess(
-            endpoints=endpoints,
-            bucket=bucket,
-            region=region,
+            endpoints=s3.endpoints,
+            bucket=s3.bucket,
+            region=s3.region,
             key_id=s3_key.key_id,
             secret=s3_key.secret,
-            prefix=prefix,
-            pod=self.file.checkpoints.pod,
-            job=job,
+            prefix=f"{name}/",
+            pod=pod,
         )
 
-    def ticket(self, job: str, store: StoreAccess) -> Ticket:
+    def garage_access(self, job: str) -> StoreAccess:
+        """What a store node's supervisor shows its own Garage, on the job's behalf."""
+        return StoreAccess(
+            endpoints=(),
+            bucket=self._store_name(job),
+            region=GARAGE_REGION,
+            key_id="GK" + self.lasting_key(f"store-key-id:{job}").hex()[:24],
+            secret=self.lasting_key(f"store-key:{job}").hex(),
+        )
+
+    def _store_name(self, job: str) -> str:
+        # From a secret, so that clusters that share a bucket never collect each other's shards.
+        return "job-" + self.lasting_key(f"store-name:{job}").hex()[:32]
+
+    def ticket(self, job: str, s3_key: S3Key | None = None) -> Ticket:
         pods = enumerate(self.file.pods)
         return Ticket(
             job=job,
             key=self.key(JOB + job),
+            credentials=self.credentials(JOB + job),
             controllers=self.controllers,
-            store=store,
+            store=self.store_access(job, s3_key, JOB),
             host_pods={host: number for number, pod in pods for host in pod.hosts},
             control_interval=self.file.fleet.control_interval,
             spine_buffer=self.file.fleet.buffer,

@@ -7,12 +7,13 @@ from collections.abc import Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from cotune.cluster.calls import answer_calls
+from cotune.cluster.calls import NodeReport, Request, Revoke, answer_calls
 from cotune.cluster.files import hold_lock, make_folder
 from cotune.cluster.folder import find_cluster
 from cotune.cluster.ledger_supervisor import LedgerSupervisor
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import ensure_programs
+from cotune.cluster.revoking import Register
 from cotune.cluster.store_supervisor import StoreSupervisor
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.controller.logs import configure_logs
@@ -37,15 +38,26 @@ async def _run(cluster: Cluster, node: Node) -> None:
     if node.kind == "monitor":
         return await _monitor(cluster, node.number)
     await ensure_programs_for(cluster, [node])
-    kind = LedgerSupervisor if node.kind == "controller" else StoreSupervisor
-    supervisor = kind(cluster, node.number)
-    vouch = supervisor.vouch if isinstance(supervisor, StoreSupervisor) else None
-    with contextlib.closing(await answer_calls(cluster, node, supervisor.answer, vouch)):
-        beside = [_replica(cluster, node.number)] if node.kind == "controller" else []
-        await race(supervisor.run(), *beside)
+    register, vouch = Register(cluster, node), None
+    supervisor: LedgerSupervisor | StoreSupervisor
+    if node.kind == "controller":
+        supervisor = LedgerSupervisor(cluster, node.number)
+    else:
+        supervisor = StoreSupervisor(cluster, node.number, register)
+        vouch = supervisor.vouch
+
+    async def answer(request: Request) -> NodeReport:
+        if not isinstance(request, Revoke):
+            return await supervisor.answer(request)
+        register.save(request.jobs)
+        return NodeReport(state="serving", revoked=register.jobs)
+
+    with contextlib.closing(await answer_calls(cluster, node, answer, vouch, register)):
+        beside = [_replica(cluster, node.number, register)] if node.kind == "controller" else []
+        await race(supervisor.run(), register.run(), *beside)
 
 
-def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
+def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any, Any, None]:
     from cotune.cluster.metrics import NodeMetrics
     from cotune.controller.replica import ReplicaPlan, run_replica
 
@@ -61,6 +73,8 @@ def _replica(cluster: Cluster, number: int) -> Coroutine[Any, Any, None]:
         ledger=cluster.ledger,
         http=table.web,
         all_http=tuple(each.web for each in cluster.file.controllers),
+        http_credentials=cluster.web_certificates(number),
+        revocations=register,
         store_for=cluster.store_access,
         history=cluster.history,
         more_metrics=nodes,
@@ -81,7 +95,7 @@ async def _monitor(cluster: Cluster, pod: int) -> None:
     plan = MonitorPlan(
         pod=pod,
         controllers=cluster.controllers,
-        key=cluster.key(f"{MONITOR}{pod}"),
+        key=cluster.credentials(f"{MONITOR}{pod}"),
         control_interval=cluster.file.fleet.control_interval,
     )
     await run_monitor(plan, counters)

@@ -12,6 +12,7 @@ from cotune.cluster.programs import FETCHED_ETCD, LOWEST_ETCD
 from cotune.core.inputs.files import AnyCase, Integer, PositiveSeconds, Rate, Table
 from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
 from cotune.core.tickets import Address
+from cotune.transport.hosts import is_loopback
 
 CONTROLLER_COUNTS = (3, 5)
 STORE_NODES = 3
@@ -196,7 +197,3 @@ class ClusterFile(Table):
                             f" {ControllerTable.PORTS} ports in a row, a store {StoreTable.PORTS}"
                         )
         return self
-
-
-def is_loopback(host: str) -> bool:
-    return host == "localhost" or host.startswith("127.")

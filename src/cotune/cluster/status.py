@@ -64,7 +64,7 @@ def can_go_on_without(lost: Node, reports: dict[Node, NodeReport | Unreachable])
 
 
 async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreachable]:
-    nodes = [node for node in cluster.nodes if node.kind != "monitor"]
+    nodes = cluster.supervised
     return dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
 
 

@@ -22,12 +22,14 @@ from cotune.cluster.garage import (
     peers_address,
     run_garage,
 )
+from cotune.cluster.gate import Gate
 from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Copy
+from cotune.transport.revocations import Revocations
 
 _POLL_S = 0.1
 _CALM_S = 1.0
@@ -46,8 +48,9 @@ _log = structlog.get_logger()
 
 
 class StoreSupervisor:
-    def __init__(self, cluster: Cluster, number: int) -> None:
-        self._cluster, self._number = cluster, number
+    def __init__(self, cluster: Cluster, number: int, revocations: Revocations) -> None:
+        self._cluster, self._number, self._revocations = cluster, number, revocations
+        self._gate = Gate(cluster, cluster.file.stores[number].address, revocations)
         self._nodes = cluster.nodes_of("store")
         self._ids = [node_id(cluster, node.number) for node in self._nodes]
         self._layout_file = layout_file(cluster, number)
@@ -79,7 +82,10 @@ class StoreSupervisor:
                     await self._install_layout()
                     async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
                         await self._connected_while(garage, self._catch_up(garage))
-                async with run_garage(self._cluster, self._number, serve_s3=True) as garage:
+                async with (
+                    run_garage(self._cluster, self._number, serve_s3=True) as garage,
+                    self._gate.opened(garage.s3_socket),
+                ):
                     await self._connected_while(garage, self._serve(garage))
             except (CotuneError, OSError) as error:
                 self._failure = str(error)
@@ -181,7 +187,7 @@ class StoreSupervisor:
 
     async def _serve(self, garage: Garage) -> None:
         """Heal again whenever a node is back, as either side may have missed writes meanwhile."""
-        while len(self._connected) < _QUORUM:
+        while len(self._connected) < _QUORUM or not self._revocations.current:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
         _log.info("serving")
@@ -225,7 +231,7 @@ class StoreSupervisor:
     async def _admit(self, job: str) -> None:
         if (garage := self._serving) is None:
             raise CotuneError(self._describe().detail)
-        access = self._cluster.store_access(job)
+        access = self._cluster.garage_access(job)
         if buckets := await _buckets_of(garage, access.key_id):
             return await _allow(garage, access.key_id, buckets[0])
         await self._require_all_to_know_jobs()

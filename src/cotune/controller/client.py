@@ -1,4 +1,4 @@
-"""The operator's end of a request. It travels on the signed channel, so no key is ever sent."""
+"""The operator's end of a request."""
 
 import asyncio
 import os
@@ -11,7 +11,7 @@ from cotune.controller.core.work import Command
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
-from cotune.core.tickets import Address
+from cotune.core.tickets import Address, Credentials
 from cotune.transport import Channel, Refused, connect
 
 PATIENCE_S = 10.0
@@ -27,7 +27,7 @@ class NoLeader(CotuneError):
 
 class Operator(NamedTuple):
     replicas: Sequence[Address]
-    key: bytes
+    key: Credentials
     patience: float = PATIENCE_S
 
     async def command(self, command: Command) -> None:

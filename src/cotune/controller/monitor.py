@@ -10,7 +10,7 @@ import structlog
 from cotune.controller.counters import Counters, CounterSource, CountersUnavailable
 from cotune.core.measurements import LinkSample
 from cotune.core.messages import MONITOR, Reading
-from cotune.core.tickets import Address
+from cotune.core.tickets import Address, Credentials
 from cotune.transport.uplink import Uplink
 
 _log = structlog.get_logger()
@@ -20,8 +20,8 @@ _log = structlog.get_logger()
 class MonitorPlan:
     pod: int
     controllers: tuple[Address, ...]
-    # The key of the identity `monitor:POD`.
-    key: bytes
+    # Of the identity `monitor:POD`.
+    key: Credentials
     control_interval: float = 1.0
 
 

@@ -5,7 +5,7 @@ import contextlib
 import gc
 import resource
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import structlog
@@ -19,12 +19,14 @@ from cotune.controller.switchboard import Switchboard
 from cotune.controller.web import serve_web, viewer_password
 from cotune.core.jobs import FleetSpec
 from cotune.core.messages import JOB, MONITOR, OPERATOR
-from cotune.core.tickets import Address, derive_key
+from cotune.core.tickets import Address, Credentials
 from cotune.history.events import Event, LeaderElected
 from cotune.history.files import HistoryWriter
 from cotune.storage.ledger import Ledger, LedgerAccess
 from cotune.storage.ledger.term import Term
 from cotune.transport import Server, serve
+from cotune.transport.certificates import issue
+from cotune.transport.revocations import Revocations
 from cotune.tuning.policies import make_policy
 
 _log = structlog.get_logger()
@@ -35,7 +37,7 @@ class ReplicaPlan:
     replica: int
     # Where leads, monitors and operators call.
     listen: Address
-    # The cluster's secret, from which every caller's key is derived.
+    # The cluster's secret, from which every caller's certificate is derived.
     secret: bytes
     fleet: FleetSpec
     ledger: LedgerAccess
@@ -43,6 +45,9 @@ class ReplicaPlan:
     http: Address | None = None
     # Of every replica, so that the live report can follow the leader.
     all_http: tuple[Address, ...] = ()
+    # For HTTPS.
+    http_credentials: Credentials | None = None
+    revocations: Revocations = field(default_factory=Revocations)
     store_for: StoreFinder = lambda _: None
     history: Path | None = None
     more_metrics: Collector | None = None
@@ -73,12 +78,20 @@ class _Replica:
     async def run(self) -> None:
         plan = self._plan
         async with contextlib.AsyncExitStack() as stack:
-            self._server = await serve(plan.listen, self._key_for, self._switchboard.handle)
+            self._server = await serve(
+                plan.listen, issue(plan.secret, None), self._switchboard.handle, admits=self._admits
+            )
+            plan.revocations.watchers.append(self._server.hang_up)
             stack.callback(self._server.close)
             if plan.http:
                 password = viewer_password(plan.secret)
                 web = serve_web(
-                    plan.http, plan.all_http, password, self._metrics, self._switchboard
+                    plan.http,
+                    plan.all_http,
+                    password,
+                    plan.http_credentials,
+                    self._metrics,
+                    self._switchboard,
                 )
                 await stack.enter_async_context(web)
             ledger = Ledger(plan.ledger, nearest=plan.replica)
@@ -122,6 +135,6 @@ class _Replica:
         leader = self._switchboard.leader
         return fleet_status(leader.controller, now()) if leader else None
 
-    def _key_for(self, identity: str) -> bytes | None:
-        may_call = identity == OPERATOR or identity.startswith((JOB, MONITOR))
-        return derive_key(self._plan.secret, identity) if may_call else None
+    def _admits(self, identity: str) -> bool:
+        self._plan.revocations.check(identity)
+        return identity == OPERATOR or identity.startswith((JOB, MONITOR))

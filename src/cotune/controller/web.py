@@ -21,15 +21,16 @@ from cotune.controller.leader import Leader, TermOver, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import CotuneError
-from cotune.core.tickets import Address, derive_key
+from cotune.core.tickets import Address, Credentials, derive_key
 from cotune.history.report.content import Content, Live
 from cotune.history.report.page import render
-from cotune.transport.hosts import listening_address
+from cotune.transport.certificates import showing
+from cotune.transport.hosts import is_loopback, listening_address
 
 VIEWER = "viewer"
 MAX_CONNECTIONS = 128
 REFRESH_S = 10.0
-_CONFIRMING_S = 2.0
+_CONFIRMING_S = _HANDSHAKE_S = 2.0
 _PASS, _PASS_LASTS_S = "Cotune-Pass", 3600
 # A browser never lets another site read an answer to its saved password under "*", only to a pass.
 _ANY_ORIGIN = {"Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": _PASS}
@@ -46,7 +47,8 @@ def authorization(password: str) -> str:
 
 
 def origin(address: Address) -> str:
-    return f"http://{address}"
+    """Nothing leaves the machine from loopback, so a browser there need trust no authority."""
+    return f"{'http' if is_loopback(address.host) else 'https'}://{address}"
 
 
 def _passes(password: str) -> list[str]:
@@ -63,6 +65,7 @@ async def serve_web(
     address: Address,
     replicas: Sequence[Address],
     password: str,
+    credentials: Credentials | None,
     metrics: Metrics,
     switchboard: Switchboard,
 ) -> AsyncIterator[None]:
@@ -123,13 +126,15 @@ async def serve_web(
     await runner.setup()
     try:
         assert runner.server
-        with contextlib.closing(await _listen(address, runner.server)):
+        with contextlib.closing(await _listen(address, runner.server, credentials)):
             yield
     finally:
         await runner.cleanup()
 
 
-async def _listen(address: Address, server: web.Server) -> asyncio.Server:
+async def _listen(
+    address: Address, server: web.Server, credentials: Credentials | None
+) -> asyncio.Server:
     """Only the newest connections stay open, or idle ones could use up the replica's files."""
     newest: deque[web.RequestHandler] = deque()
 
@@ -141,7 +146,11 @@ async def _listen(address: Address, server: web.Server) -> asyncio.Server:
 
     try:
         host = listening_address(address.host)
-        return await asyncio.get_running_loop().create_server(accept, host, address.port)
+        tls = showing(credentials, True) if credentials and not is_loopback(address.host) else None
+        patience = _HANDSHAKE_S if tls else None
+        return await asyncio.get_running_loop().create_server(
+            accept, host, address.port, ssl=tls, ssl_handshake_timeout=patience
+        )
     except OSError as error:
         raise CotuneError(f"cannot listen on {address}: {error.strerror}") from None
 

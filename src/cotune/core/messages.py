@@ -27,6 +27,8 @@ MAX_TEXT = 256
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
+# With a job's name: the cluster itself, when it reads or collects that job's checkpoints.
+KEEPER = "keeper:"
 # Each replica sends its `Presence` this often, and it is answered. Silence closes the channel.
 HEARTBEAT_S = 2.0
 SILENCE_S = 3 * HEARTBEAT_S

@@ -1,6 +1,7 @@
 """A ticket holds all that one job needs to use a cluster, and acts on that job alone."""
 
 import hmac
+import shlex
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from msgspec import Struct
 from cotune.core.errors import InputError
 from cotune.core.text import read_text
 
-TICKET_FORMAT = 1
+TICKET_FORMAT = 2
 MAX_TICKET_BYTES = 8_000_000
 
 
@@ -22,20 +23,29 @@ class Address(NamedTuple):
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
+class Credentials(NamedTuple):
+    """For TLS, in PEM."""
+
+    authority: str
+    certificate: str
+    private_key: str
+
+
 class StoreAccess(Struct, frozen=True, kw_only=True):
     """An S3 bucket, reachable at any of `endpoints`."""
 
     endpoints: tuple[str, ...]
     bucket: str
     region: str
-    key_id: str
-    secret: str
+    # Another S3 service wants a key, and the cluster's own store a certificate for `identity`.
+    key_id: str = ""
+    secret: str = ""
+    credentials: Credentials | None = None
+    identity: str = ""
     # The job's objects all have names that start with this.
     prefix: str = ""
     # The one pod that has the store. None: every pod reaches it without the spine.
     pod: int | None = None
-    # Whose key this is.
-    job: str = ""
 
     @property
     def is_garage(self) -> bool:
@@ -46,8 +56,9 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
 class Ticket(Struct, frozen=True, kw_only=True):
     format: int = TICKET_FORMAT
     job: str
-    # Proves the job's name to the controller and to its own workers.
+    # The job's workers know each other by this, and the controller knows it by `credentials`.
     key: bytes
+    credentials: Credentials | None = None
     # Empty: the job keeps its default setting, with no controller.
     controllers: tuple[Address, ...] = ()
     store: StoreAccess | None = None
@@ -76,5 +87,8 @@ def read_ticket(path: Path) -> Ticket:
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a ticket from `cotune ticket`: {error}") from None
     if ticket.format != TICKET_FORMAT:
-        raise InputError(f"{path} has ticket format {ticket.format}; this reads {TICKET_FORMAT}")
+        raise InputError(
+            f"{path} has ticket format {ticket.format}, and this reads {TICKET_FORMAT}; issue it"
+            f" again with `cotune ticket {shlex.quote(ticket.job)}`"
+        )
     return ticket

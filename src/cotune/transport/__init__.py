@@ -1,6 +1,6 @@
-"""Authenticated, framed and paced sockets."""
+"""Encrypted, framed and paced sockets."""
 
 from cotune.transport.channel import Channel, ChannelClosed, Server, ask, connect, serve
-from cotune.transport.handshake import Refused
+from cotune.transport.tls import Refused, Revoked
 
-__all__ = ["Channel", "ChannelClosed", "Refused", "Server", "ask", "connect", "serve"]
+__all__ = ["Channel", "ChannelClosed", "Refused", "Revoked", "Server", "ask", "connect", "serve"]

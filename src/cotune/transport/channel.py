@@ -1,13 +1,7 @@
-"""A stream of small messages between two ends that share a key.
-
-Each message is signed with the session key, its direction and its number, so none can be forged,
-replayed or reordered. Messages are not encrypted.
-"""
+"""A stream of small messages, over TLS."""
 
 import asyncio
 import contextlib
-import hashlib
-import hmac
 import logging
 import socket
 import struct
@@ -15,15 +9,16 @@ from collections.abc import Awaitable, Callable
 from typing import Self
 
 from cotune.core.tickets import Address
-from cotune.transport.handshake import KeyFinder, Session
-from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
+from cotune.transport.certificates import Key
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, anybody, dial
+from cotune.transport.tls import Admits, Session
 
 MAX_MESSAGE_BYTES = 16 << 20
 # A peer that leaves this much unread is cut off, so it cannot exhaust our memory.
 MAX_BACKLOG_BYTES = 4 * MAX_MESSAGE_BYTES
 
-_TAG_BYTES = 16
-_HEADER = struct.Struct(f"!I{_TAG_BYTES}s")
+_HEADER = struct.Struct("!I")
+_READ_BYTES = 1 << 18
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _KEEPALIVE = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 3}
 
@@ -40,24 +35,22 @@ class Channel:
     def __init__(
         self,
         session: Session,
-        calling: bool,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
     ) -> None:
         self.identity = session.identity
         self._reader, self._writer = reader, writer
-        self._key, self._calling = session.key, calling
-        self._sent = self._received = 0
+        self._tls = session.tls
         # Kept here so that a `receive` that is cancelled halfway loses nothing.
-        self._header: bytes | None = None
+        self._plain = bytearray()
 
     @classmethod
-    async def open(cls, session: Session, calling: bool) -> Self:
+    async def open(cls, session: Session) -> Self:
         session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in _KEEPALIVE.items():
             if hasattr(socket, name):
                 session.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
-        return cls(session, calling, *await asyncio.open_connection(sock=session.socket))
+        return cls(session, *await asyncio.open_connection(sock=session.socket))
 
     @property
     def closed(self) -> bool:
@@ -70,27 +63,27 @@ class Channel:
         if self._writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
             self.abort()
         if not self.closed:
-            tag = self._tag(self._calling, self._sent, message)
-            self._sent += 1
-            self._writer.write(_HEADER.pack(len(message), tag) + message)
+            self._writer.write(self._tls.encrypt(_HEADER.pack(len(message)) + message))
 
     async def receive(self) -> bytes:
         """The next message, or `ChannelClosed`. Safe to cancel."""
         try:
-            self._header = self._header or await self._reader.readexactly(_HEADER.size)
-            size, tag = _HEADER.unpack(self._header)
-            if size > MAX_MESSAGE_BYTES:
+            await self._fill(_HEADER.size)
+            if (size := _HEADER.unpack_from(self._plain)[0]) > MAX_MESSAGE_BYTES:
                 raise ChannelClosed(f"a message of {size} bytes is over {MAX_MESSAGE_BYTES}")
-            message = await self._reader.readexactly(size)
-            if not hmac.compare_digest(tag, self._tag(not self._calling, self._received, message)):
-                raise ChannelClosed("a message has a wrong signature")
-        except (OSError, EOFError) as error:
+            await self._fill(end := _HEADER.size + size)
+        except OSError as error:
             self.abort()
-            why = "the peer hung up" if isinstance(error, EOFError) else str(error)
-            raise ChannelClosed(why) from None
-        self._header = None
-        self._received += 1
+            raise ChannelClosed(str(error)) from None
+        message = bytes(self._plain[_HEADER.size : end])
+        del self._plain[:end]
         return message
+
+    async def _fill(self, size: int) -> None:
+        while len(self._plain) < size:
+            if not (arrived := await self._reader.read(_READ_BYTES)):
+                raise ChannelClosed("the peer hung up")
+            self._tls.decrypt(arrived, self._plain)
 
     def close(self) -> None:
         """End the channel once what was sent has left."""
@@ -99,10 +92,6 @@ class Channel:
     def abort(self) -> None:
         """End the channel now; for a peer that no longer answers."""
         self._writer.transport.abort()
-
-    def _tag(self, from_caller: bool, number: int, message: bytes) -> bytes:
-        salt = struct.pack("!?Q", from_caller, number)
-        return hashlib.blake2b(message, digest_size=_TAG_BYTES, key=self._key, salt=salt).digest()
 
 
 Handler = Callable[[Channel], Awaitable[None]]
@@ -114,14 +103,15 @@ class Server:
     def __init__(
         self,
         address: Address,
-        key_for: KeyFinder,
+        key: Key,
         handle: Handler,
+        admits: Admits,
         ports: tuple[int, int] | None,
         dscp: int,
     ) -> None:
         self._handle = handle
-        self._tasks: set[asyncio.Task[None]] = set()
-        self._listener = Listener(address, key_for, self._start, ports, dscp)
+        self._tasks: dict[asyncio.Task[None], str] = {}
+        self._listener = Listener(address, key, self._start, ports, dscp, admits)
         self.address = self._listener.address
 
     @property
@@ -135,14 +125,19 @@ class Server:
         for task in self._tasks:
             task.cancel()
 
+    def hang_up(self, identity: str) -> None:
+        for task, caller in self._tasks.items():
+            if caller == identity:
+                task.cancel()
+
     def _start(self, session: Session) -> None:
         task = asyncio.create_task(self._run(session))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        self._tasks[task] = session.identity
+        task.add_done_callback(self._tasks.pop)
 
     async def _run(self, session: Session) -> None:
         try:
-            with contextlib.closing(await Channel.open(session, calling=False)) as channel:
+            with contextlib.closing(await Channel.open(session)) as channel:
                 await self._handle(channel)
         except ConnectionError:
             pass
@@ -154,16 +149,16 @@ class Server:
 async def connect(
     address: Address,
     identity: str,
-    key: bytes,
+    key: Key,
     *,
     timeout: float = HANDSHAKE_TIMEOUT_S,
     dscp: int = 0,
 ) -> Channel:
-    """One try. Raises `Refused` for a wrong key or version, and else any `OSError`."""
-    return await Channel.open(await dial(address, identity, key, timeout, dscp), calling=True)
+    """One try. Raises `Refused` for other credentials or versions, and else any `OSError`."""
+    return await Channel.open(await dial(address, identity, key, timeout, dscp))
 
 
-async def ask(address: Address, identity: str, key: bytes, message: bytes, dscp: int = 0) -> bytes:
+async def ask(address: Address, identity: str, key: Key, message: bytes, dscp: int = 0) -> bytes:
     """The reply to one message, over a connection of its own. The caller bounds the wait."""
     channel = await connect(address, identity, key, dscp=dscp)
     try:
@@ -175,11 +170,12 @@ async def ask(address: Address, identity: str, key: bytes, message: bytes, dscp:
 
 async def serve(
     address: Address,
-    key_for: KeyFinder,
+    key: Key,
     handle: Handler,
     *,
+    admits: Admits = anybody,
     ports: tuple[int, int] | None = None,
     dscp: int = 0,
 ) -> Server:
-    """Listen. `key_for` gives an identity's key, or None if that identity may not call."""
-    return Server(address, key_for, handle, ports, dscp)
+    """Listen for those who hold `key` too, or a caller's certificate from its authority."""
+    return Server(address, key, handle, admits, ports, dscp)

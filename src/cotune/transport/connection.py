@@ -1,9 +1,8 @@
-"""Moves records over one socket, on the event loop, with no buffer of its own."""
+"""Moves records over one socket, on the event loop."""
 
 import asyncio
 import contextlib
 import os
-import socket
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache
@@ -11,7 +10,9 @@ from functools import cache
 from cotune.transport import tcp
 from cotune.transport.frames import BadFrame, Outbox, Reader
 from cotune.transport.pacer import LARGEST_WRITE, Pacer
+from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
 from cotune.transport.throttle import Throttle
+from cotune.transport.tls import Session
 
 # A write this large is copied into the kernel by a second thread, while the loop receives and adds.
 _HANDED_OVER_BYTES = 1 << 19
@@ -26,14 +27,15 @@ os.register_at_fork(after_in_child=_sender.cache_clear)
 
 
 class Connection:
-    """Writes what is in `outbox`, through `pacer` if it crosses the spine, and feeds `reader`.
+    """Writes what is in `outbox`, and feeds `reader`.
 
+    One that crosses the spine has a `pacer`, and is sealed. Inside a pod, records go as they are.
     `scratch` may be shared by all connections on one loop.
     """
 
     def __init__(
         self,
-        sock: socket.socket,
+        session: Session,
         outbox: Outbox,
         reader: Reader,
         scratch: memoryview,
@@ -42,10 +44,13 @@ class Connection:
         on_broken: Callable[[str], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
+        sock = session.socket
         self._socket, self._outbox, self.reader, self._scratch = sock, outbox, reader, scratch
         self._pacer, self._on_drained, self._on_broken = pacer, on_drained, on_broken
         tcp.tune(sock)
         self._throttle = Throttle(sock, pacer, self.flush) if pacer else None
+        self._sealer = Sealer(session.sending_key) if pacer else None
+        self._opener = Opener(session.receiving_key) if pacer else None
         # The write in progress, less what the kernel has had room for.
         self._unsent: list[bytes | memoryview] = []
         self._sending: Future[int | OSError] | None = None
@@ -62,11 +67,14 @@ class Connection:
         if self._throttle:
             if not (waiting := len(self._outbox)):
                 self._throttle.idle()
-            limit = waiting and self._throttle.allowance(waiting)
+            allowed = waiting and self._throttle.allowance(waiting + overhead(waiting))
+            limit = allowed and allowed - overhead(min(allowed, waiting))
         of_frames = self._outbox.frame_bytes > 0
         pieces = self._outbox.take(limit) if limit else []
         if not pieces:
             return
+        if self._sealer:
+            pieces = [self._sealer.seal(pieces)]
         if self._throttle:
             self._throttle.wrote(sum(map(len, pieces)), of_frames)
         self._unsent = pieces
@@ -165,25 +173,40 @@ class Connection:
                 self._receive()
         except BlockingIOError:
             pass
+        except (BadFrame, Damaged) as error:
+            self._fail(str(error))
         except OSError as error:
             self._fail(f"the connection failed: {error.strerror}")
-        except BadFrame as error:
-            self._fail(str(error))
 
     def _receive(self) -> None:
+        size = self._receive_sealed(self._opener) if self._opener else self._receive_plain()
+        if not size:
+            self._fail("the peer hung up")
+
+    def _receive_plain(self) -> int:
         room = self.reader.room()
         buffers = [self._scratch] if room is None else [room, self._scratch]
         size = self._socket.recvmsg_into(buffers)[0]
-        if not size:
-            self._fail("the peer hung up")
-            return
         self.heard = True
-        if self._throttle:
-            self._throttle.received(size)
         placed = 0 if room is None else min(size, len(room))
         if placed:
             self.reader.filled(placed)
         self.reader.feed(self._scratch[: size - placed])
+        return size
+
+    def _receive_sealed(self, opener: Opener) -> int:
+        size = self._socket.recv_into(opener.space)
+        if size and self._throttle:
+            self._throttle.received(size)
+        for length, record in opener.records(size):
+            room = self.reader.room()
+            if room is not None and len(room) >= length:
+                self.reader.filled(len(opener.open(record, room)))
+            else:
+                self.reader.feed(opener.open(record))
+            # Not for every byte: after a changed length, heartbeats would never complete a record.
+            self.heard = True
+        return size
 
     def _fail(self, why: str) -> None:
         # Reported on a later turn, so that no caller of `flush` finds its own state changed.

@@ -38,6 +38,10 @@ def family_of(address: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in address else socket.AF_INET
 
 
+def is_loopback(host: str) -> bool:
+    return host == "localhost" or host.startswith("127.")
+
+
 def is_local(host: str) -> bool:
     try:
         with socket.socket() as probe:

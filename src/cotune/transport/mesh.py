@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import time
 from collections.abc import Collection, Mapping
 from functools import partial
@@ -18,9 +17,9 @@ from cotune.core.labels import Label
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.connection import Connection
 from cotune.transport.frames import Frame, Outbox, Reader
-from cotune.transport.handshake import Session
 from cotune.transport.pacer import Pacer
 from cotune.transport.sockets import Listener, dial
+from cotune.transport.tls import Session
 
 # An idle link carries a heartbeat every second tick. Heartbeats come from the event loop, so
 # neither a long computation nor a low grant makes a peer silent. Silence is counted in ticks and
@@ -67,7 +66,7 @@ class Link:
         self.on_frame = partial(events.on_frame, peer)
         self.on_message = partial(events.on_message, peer)
 
-    def attach(self, sock: socket.socket) -> None:
+    def attach(self, session: Session) -> None:
         self._break(self.connection, "the peer called again")
         reader = Reader(self._seed, self)
 
@@ -75,7 +74,7 @@ class Link:
             self._break(connection, why)
 
         self.connection = connection = Connection(
-            sock, self._outbox, reader, self._scratch, self.pacer, self.drained.set, on_broken
+            session, self._outbox, reader, self._scratch, self.pacer, self.drained.set, on_broken
         )
         self._silent_ticks = 0
         self.down.clear()
@@ -142,7 +141,7 @@ class Mesh:
         self._early: list[Session] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._listener = Listener(
-            Address(host, 0), lambda _: ticket.key, self._on_session, ticket.ports, ticket.dscp
+            Address(host, 0), ticket.key, self._on_session, ticket.ports, ticket.dscp
         )
         self.address = self._listener.address
 
@@ -178,7 +177,7 @@ class Mesh:
         if self._callers is None:
             self._early.append(session)
         elif link := self._callers.get(session.identity):
-            link.attach(session.socket)
+            link.attach(session)
         else:
             session.socket.close()
 
@@ -190,7 +189,7 @@ class Mesh:
             await link.down.wait()
             await asyncio.sleep(next_call - time.monotonic())
 
-    async def _reach(self, peer: int, address: Address, identity: str) -> socket.socket:
+    async def _reach(self, peer: int, address: Address, identity: str) -> Session:
         ticket, waits = self._ticket, pauses(_FIRST_REDIAL_S, _LAST_REDIAL_S)
         warn_at = time.monotonic() + SILENT_TICKS * TICK_S
         while True:
@@ -202,7 +201,7 @@ class Mesh:
                     text = "rank %d cannot reach rank %d at %s, and keeps trying: %r"
                     _log.warning(text, self._rank, peer, address, error)
             else:
-                return session.socket
+                return session
             await asyncio.sleep(next(waits))
 
     async def _watch(self, links: Collection[Link]) -> None:

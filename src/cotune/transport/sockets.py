@@ -11,14 +11,15 @@ from collections.abc import Callable
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.transport.handshake import KeyFinder, Refused, Session, challenge, introduce
+from cotune.transport.certificates import Key
 from cotune.transport.hosts import EVERYWHERE, family_of, listening_address, resolve
+from cotune.transport.tls import Admits, Refused, Session, introduce, receive_caller
 
 HANDSHAKE_TIMEOUT_S = 10.0
-# Past this many strangers the oldest is dropped: a real peer answers in one round trip.
+# Past this many strangers the oldest is dropped: a real peer answers in two round trips.
 MAX_STRANGERS = 512
 
-_BACKLOG = 4096
+BACKLOG = 4096
 _ACCEPTS_PER_TURN = 16
 _OUT_OF_FILES_PAUSE_S = 0.1
 
@@ -41,15 +42,13 @@ def _close_inherited() -> None:
 os.register_at_fork(after_in_child=_close_inherited)
 
 
-async def dial(
-    address: Address, identity: str, key: bytes, timeout: float, dscp: int = 0
-) -> Session:
-    """Raises `Refused` if the other end has another key or version, else any `OSError`."""
+async def dial(address: Address, identity: str, key: Key, timeout: float, dscp: int = 0) -> Session:
+    """Raises `Refused` for other credentials or versions, and else any `OSError`."""
     async with asyncio.timeout(timeout):
         return await _dial(Address(await resolve(address.host), address.port), identity, key, dscp)
 
 
-async def _dial(address: Address, identity: str, key: bytes, dscp: int) -> Session:
+async def _dial(address: Address, identity: str, key: Key, dscp: int) -> Session:
     sock = _new_socket(address.host, dscp)
     try:
         await asyncio.get_running_loop().sock_connect(sock, address)
@@ -57,8 +56,12 @@ async def _dial(address: Address, identity: str, key: bytes, dscp: int) -> Sessi
     except BaseException as error:
         sock.close()
         if isinstance(error, Refused):
-            raise Refused(f"cannot use {address}: {error}") from None
+            raise type(error)(f"cannot use {address}: {error}") from None
         raise
+
+
+def anybody(_: str) -> bool:
+    return True
 
 
 class Listener:
@@ -70,13 +73,14 @@ class Listener:
     def __init__(
         self,
         address: Address,
-        key_for: KeyFinder,
+        key: Key,
         on_session: Callable[[Session], None],
         ports: tuple[int, int] | None = None,
         dscp: int = 0,
+        admits: Admits = anybody,
     ) -> None:
         self._loop = asyncio.get_running_loop()
-        self._key_for = key_for
+        self._key, self._admits = key, admits
         self._on_session = on_session
         self._socket = _listen(address, ports, dscp)
         # In order of arrival.
@@ -122,7 +126,7 @@ class Listener:
 
     async def _challenge(self, sock: socket.socket) -> Session:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            return await challenge(sock, self._key_for)
+            return await receive_caller(sock, self._key, self._admits)
 
     def _settle(self, task: asyncio.Task[Session]) -> None:
         sock = self._strangers.pop(task)
@@ -170,7 +174,7 @@ def _listen(address: Address, ports: tuple[int, int] | None, dscp: int) -> socke
         try:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             sock.bind((host, port))
-            sock.listen(_BACKLOG)
+            sock.listen(BACKLOG)
         except OSError as error:
             sock.close()
             if error.errno != errno.EADDRINUSE:

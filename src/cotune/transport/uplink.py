@@ -17,8 +17,9 @@ from cotune.core import messages
 from cotune.core.backoff import pauses
 from cotune.core.messages import SILENCE_S, Presence, Reading, Report, Update
 from cotune.core.tickets import Address, Ticket
+from cotune.transport.certificates import Key
 from cotune.transport.channel import Channel, connect
-from cotune.transport.handshake import Refused
+from cotune.transport.tls import Refused, Revoked
 
 _CONNECT_TIMEOUT_S = 3.0
 _FIRST_PAUSE_S = 0.05
@@ -37,7 +38,7 @@ class Uplink:
         self,
         replicas: Sequence[Address],
         identity: str,
-        key: bytes,
+        key: Key,
         on_leader: Callable[[], None] = lambda: None,
         on_update: Callable[[Update], None] = lambda _: None,
         dscp: int = 0,
@@ -56,8 +57,8 @@ class Uplink:
     def of_job(
         cls, ticket: Ticket, on_leader: Callable[[], None], on_update: Callable[[Update], None]
     ) -> Self:
-        identity = messages.JOB + ticket.job
-        return cls(ticket.controllers, identity, ticket.key, on_leader, on_update, ticket.dscp)
+        identity, key = messages.JOB + ticket.job, ticket.credentials or ticket.key
+        return cls(ticket.controllers, identity, key, on_leader, on_update, ticket.dscp)
 
     @property
     def connected(self) -> bool:
@@ -69,7 +70,7 @@ class Uplink:
             self._leader.send(messages.encode(message))
 
     async def run(self) -> None:
-        """Until cancelled. Raises `Refused` if every replica refuses, and none ever accepted."""
+        """Until cancelled or `Revoked`. Raises `Refused` if all refuse, and none ever accepted."""
         tasks = [asyncio.create_task(self._keep_open(address)) for address in self._replicas]
         try:
             await asyncio.gather(*tasks)
@@ -85,6 +86,8 @@ class Uplink:
                 channel = await connect(
                     address, self._identity, self._key, timeout=_CONNECT_TIMEOUT_S, dscp=self._dscp
                 )
+            except Revoked:
+                raise
             except Refused as refusal:
                 self._note_refusal(address, refusal)
                 waits = pauses(_REFUSED_PAUSE_S, _LONGEST_PAUSE_S, self._random)

@@ -44,10 +44,7 @@ class Door:
         if place.rank == 0:
             server = await _host_job(place.lead_addresses, ticket, self._answer)
         else:
-            keys, address = {ticket.job: ticket.key}, Address(place.host, 0)
-            server = await serve(
-                address, keys.get, self._answer, ports=ticket.ports, dscp=ticket.dscp
-            )
+            server = await _serve(Address(place.host, 0), ticket, self._answer)
         self.address = server.address
         return server
 
@@ -123,11 +120,17 @@ def _best(found: Iterable[Whereabouts | None]) -> Whereabouts | None:
     return min(able, key=lambda w: (-w.running, w.role != "leads", w.rank), default=None)
 
 
+async def _serve(address: Address, ticket: Ticket, handle: Handler) -> Server:
+    ports, dscp = None if address.port else ticket.ports, ticket.dscp
+    return await serve(
+        address, ticket.key, handle, admits=ticket.job.__eq__, ports=ports, dscp=dscp
+    )
+
+
 async def _host_job(addresses: Sequence[Address], ticket: Ticket, handle: Handler) -> Server:
-    keys = {ticket.job: ticket.key}
     for address in addresses:
         with contextlib.suppress(PortInUse):
-            return await serve(address, keys.get, handle, dscp=ticket.dscp)
+            return await _serve(address, ticket, handle)
         with contextlib.suppress(OSError):
             (await connect(address, ticket.job, ticket.key, timeout=_PROBE_S)).close()
             raise CotuneError(f"job {ticket.job} already runs on this machine, port {address.port}")

@@ -1,23 +1,22 @@
 """Hands a state down a binary tree in each pod, so that it enters each pod at most once.
 
 Every worker needs all of it, and a store's speed does not grow with the number of workers. A caller
-gives a shard's number as its identity, and gets its size and hash, and then its bytes.
+gives a shard's number as its identity, and gets its size and then its bytes, all sealed.
 """
 
 import asyncio
 import contextlib
-import socket
+import io
 import struct
 from collections.abc import Awaitable, Callable, Sequence
-
-from xxhash import xxh3_64_intdigest
 
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints import Pacer, is_intact
-from cotune.transport.handshake import Session
+from cotune.transport.sealing import Opener, Sealer
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
+from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
 
@@ -26,7 +25,8 @@ _SHARDS_AT_ONCE = 3
 # A source that is silent for this long may be waiting for its own, or may be gone for good.
 _SILENCE_S = 120.0
 _RETRY_S = 0.5
-_HEADER = struct.Struct("!QQ")
+_HEADER = struct.Struct("!Q")
+_PIECE_BYTES = 1 << 21
 _FAR = " across the spine"
 
 Read = Callable[[int], Awaitable[bytes]]
@@ -46,9 +46,7 @@ class Relay:
 
     def listen(self) -> Address:
         ticket, address = self._placement.ticket, Address(self._placement.host, 0)
-        self._listener = Listener(
-            address, lambda _: ticket.key, self._on_caller, ticket.ports, ticket.dscp
-        )
+        self._listener = Listener(address, ticket.key, self._on_caller, ticket.ports, ticket.dscp)
         return self._listener.address
 
     def start(
@@ -95,27 +93,24 @@ class Relay:
         ticket, identity = self._placement.ticket, f"{index}{_FAR * source.far}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
-            header = await self._receive(session.socket, _HEADER.size)
-            size, digest = _HEADER.unpack(header)
-            data = await self._receive(session.socket, size)
-        if self._stored:
-            is_whole = await is_intact(self._stored[index], data)
-        else:
-            is_whole = await asyncio.to_thread(xxh3_64_intdigest, data) == digest
-        if not is_whole:
-            raise ConnectionError("the shard was damaged on its way")
+            data = await self._receive(session)
+        if self._stored and not await is_intact(self._stored[index], data):
+            raise ConnectionError("the source has another shard")
         return data
 
-    async def _receive(self, sock: socket.socket, size: int) -> bytes:
-        data = bytearray(size)
-        rest = memoryview(data)
-        while rest:
+    async def _receive(self, session: Session) -> bytes:
+        opener, data, size = Opener(session.receiving_key), io.BytesIO(), None
+        while size is None or data.tell() < size:
             async with asyncio.timeout(_SILENCE_S):
-                count = await self._loop.sock_recv_into(sock, rest)
+                count = await self._loop.sock_recv_into(session.socket, opener.space)
             if not count:
                 raise ConnectionResetError("the source hung up")
-            rest = rest[count:]
-        return bytes(data)
+            for _, record in opener.records(count):
+                if size is None:
+                    (size,) = _HEADER.unpack(opener.open(record))
+                else:
+                    data.write(opener.open(record))
+        return data.getvalue()
 
     def _on_caller(self, session: Session) -> None:
         gift = self._tasks.start(self._give(session))
@@ -128,13 +123,16 @@ class Relay:
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
         data = await self.get(int(number))
-        header = _HEADER.pack(len(data), await asyncio.to_thread(xxh3_64_intdigest, data))
         pacer, rest = self._pacer if number != session.identity else None, memoryview(data)
+        sealer = Sealer(session.sending_key)
+
+        async def send(piece: bytes | memoryview) -> None:
+            sealed = sealer.seal([piece])
+            await (pacer.spend(len(sealed)) if pacer else asyncio.sleep(0))
+            await self._loop.sock_sendall(session.socket, sealed)
+
         with contextlib.suppress(OSError):
-            await self._loop.sock_sendall(session.socket, header)
+            await send(_HEADER.pack(len(data)))
             while rest:
-                piece = rest[: pacer.quantum] if pacer else rest
-                if pacer:
-                    await pacer.spend(len(piece))
-                await self._loop.sock_sendall(session.socket, piece)
+                await send(piece := rest[: pacer.quantum if pacer else _PIECE_BYTES])
                 rest = rest[len(piece) :]

@@ -6,8 +6,6 @@ from functools import cached_property
 from math import ceil
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from cotune.collective.core.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
@@ -74,8 +72,7 @@ class Shards:
             raise CotuneError(f"job {ticket.job} has a checkpoint, but its ticket names no store")
         pacer = pacer if self._placement.is_far_from_store else None
         # Older tickets name the job only once.
-        access = replace(ticket.store, job=ticket.job)
-        return Store(access, pacer, ticket.dscp, self._placement.patience)
+        return Store(ticket.store, pacer, ticket.dscp, self._placement.patience)
 
     async def download(self, shard: Shard) -> bytes:
         return await self._source.get(shard)

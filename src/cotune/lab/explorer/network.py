@@ -77,7 +77,7 @@ class Network:
     async def serve(
         self,
         address: Address,
-        key_for: object,
+        key: bytes,
         handle: Callable[[Channel], Awaitable[None]],
         **_: object,
     ) -> Server:

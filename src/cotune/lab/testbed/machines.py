@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.tickets import Address, Ticket, derive_key
+from cotune.core.tickets import Address, Ticket
 from cotune.lab.scenario.model import Scenario
 from cotune.lab.testbed.namespaces import Namespace, bring_up, route
 from cotune.lab.testbed.network import MOST_MACHINES, NO_POD_ZONE, Edge, block
@@ -72,9 +72,6 @@ class Machines:
                 behind = [str(block(each, other)) for each in zones] if other else ["default"]
                 router.ip(*bring_up(device, self.this == 0), *(route(to, device) for to in behind))
 
-    def key(self, identity: str) -> bytes:
-        return derive_key(self.secret, identity)
-
 
 class _Briefing(msgspec.Struct, frozen=True):
     scenario_digest: str
@@ -106,7 +103,7 @@ class Others:
             self._channels[channel.identity] = channel
             await asyncio.Future()
 
-        await serve(_MEETING_POINT, self._machines.key, hold)
+        await serve(_MEETING_POINT, self._machines.secret, hold)
         deadline = asyncio.get_running_loop().time() + _MEETING_TIMEOUT_S
         while missing := wanted - self._channels.keys():
             if asyncio.get_running_loop().time() > deadline:
@@ -174,7 +171,7 @@ class First:
         for _ in range(int(_MEETING_TIMEOUT_S / _RETRY_S)):
             retry = asyncio.create_task(asyncio.sleep(_RETRY_S))
             try:
-                key = self._machines.key(identity)
+                key = self._machines.secret
                 return await connect(_MEETING_POINT, identity, key, timeout=_RETRY_S)
             except Refused:
                 raise InputError(f"machine 0 has another {KEY_VARIABLE}, or version") from None

@@ -27,7 +27,7 @@ async def monitor(folder: Path, pod: int, router: Namespace, spine: Namespace) -
     plan = MonitorPlan(
         pod=pod,
         controllers=cluster.controllers,
-        key=cluster.key(f"monitor:{pod}"),
+        key=cluster.credentials(f"monitor:{pod}"),
         control_interval=cluster.fleet.control_interval,
     )
     configure_logs(node=f"monitor-{pod}")

@@ -25,14 +25,17 @@ import yarl
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.failures import Failure, Final, Full, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
+from cotune.transport.certificates import context
 from cotune.transport.tcp import limit_unsent
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
-REQUEST_OVERHEAD_BYTES = 1024
+# TLS's handshake and HTTP's headers.
+REQUEST_OVERHEAD_BYTES = 3072
 
 _PIECE_BYTES = 1 << 20
-_PACED_PIECE_BYTES = 16 << 10
+_TLS_RECORD_OVERHEAD_BYTES = 22
+_PACED_PIECE_BYTES = (16 << 10) - _TLS_RECORD_OVERHEAD_BYTES
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
 _KEYS_AT_ONCE = 1000
@@ -52,6 +55,18 @@ class Pacer(Protocol):
 
     async def spend(self, nbytes: int, /) -> None:
         """Wait until this many bytes may cross the spine."""
+
+
+class _PacedConnector(aiohttp.TCPConnector):
+    """asyncio's TLS would hold half a megabyte, which the pacer has let through or not yet seen."""
+
+    async def connect(self, *args: Any, **options: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*args, **options)
+        transport: Any = connection.transport
+        transport.set_write_buffer_limits(_UNSENT_BYTES)
+        if transport.get_extra_info("sslcontext"):
+            transport.set_read_buffer_limits(_UNSENT_BYTES)
+        return connection
 
 
 class Bucket:
@@ -137,7 +152,9 @@ class Bucket:
         query_text = urlencode(sorted(query.items()), quote_via=quote)
         url = yarl.URL(f"{self.endpoint}/{path}?{query_text}", encoded=True)
         ahead_s = self._ahead_s
-        headers = {**headers, **signed_headers(self._access, method, url, time.time() + ahead_s)}
+        if not self._access.credentials:
+            now = time.time() + ahead_s
+            headers = {**headers, **signed_headers(self._access, method, url, now)}
         async with (
             self._session() as session,
             session.request(
@@ -168,11 +185,16 @@ class Bucket:
     async def _charge(self, size: int) -> None:
         if self._pacer:
             for start in range(0, size, _PACED_PIECE_BYTES):
-                await self._pacer.spend(min(_PACED_PIECE_BYTES, size - start))
+                await self._pacer.spend(
+                    min(_PACED_PIECE_BYTES, size - start) + _TLS_RECORD_OVERHEAD_BYTES
+                )
 
     def _session(self) -> aiohttp.ClientSession:
+        credentials = self._access.credentials
+        tls = context(credentials, False) if credentials else True
+        connector = _PacedConnector if self._pacer else aiohttp.TCPConnector
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(socket_factory=self._socket),
+            connector=connector(socket_factory=self._socket, ssl=tls),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
             read_bufsize=self._piece_bytes,
         )

@@ -38,6 +38,7 @@ _WARN_EVERY_S = 30.0
 _FOLDER = "checkpoints-v1"
 _NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[^/]+$")
 _SYNCED = ".synced"
+_UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
 
 T = TypeVar("T")
 # A generation and a step.
@@ -149,6 +150,8 @@ class Store:
                     return await attempt(bucket)
                 except Failure as failure:
                     failures[bucket.endpoint] = failure
+                except aiohttp.ClientConnectorCertificateError:
+                    failures[bucket.endpoint] = Final(_UNTRUSTED)
                 except (OSError, aiohttp.ClientError) as error:
                     failures[bucket.endpoint] = Failure(str(error) or "it fell silent")
                 self._buckets.remove(bucket)

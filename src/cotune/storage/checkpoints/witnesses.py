@@ -20,8 +20,6 @@ from cotune.transport import Refused, ask
 # Garage stores an object in blocks of this size, each in a file named by its hash.
 BLOCK_BYTES = 8_000_000
 NAME_BYTES = 32
-# With a job's name, the identity whose key is that job's S3 secret.
-STORE_KEY = "store-key:"
 
 _COPIES = 2
 # A smaller object is kept in Garage's database, whose failed writes are never acknowledged.
@@ -74,7 +72,7 @@ class Witnesses:
             try:
                 found = dict(zip(names, await self._call(node, names), strict=True))
             except Refused:
-                return Final(f"{node} refuses the job's key, or runs an older cotune")
+                return Final(f"{node} refuses the job's ticket, or runs an older cotune")
             except OSError as error:
                 return Failure(f"{node} does not answer ({str(error) or 'timed out'})")
             copies.update(name for name in names if found[name] == "whole")
@@ -90,7 +88,8 @@ class Witnesses:
         message = msgspec.msgpack.encode(names)
         if self._pacer:
             await self._pacer.spend(REQUEST_OVERHEAD_BYTES + len(message))
-        identity, key = STORE_KEY + self._access.job, bytes.fromhex(self._access.secret)
+        identity, key = self._access.identity, self._access.credentials
+        assert key
         async with asyncio.timeout(SILENCE_S + len(names) * BLOCK_BYTES / _SLOW_DISK_RATE):
             reply = await ask(node, identity, key, message, self._dscp)
         return msgspec.msgpack.decode(reply, type=list[Copy])
