@@ -20,7 +20,7 @@ import torch
 import typer
 from scipy.optimize import least_squares
 
-from cotune.collective.core.shadow import COSTS
+from cotune.collective.core.shadow import COSTS, PATH_STEPS
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.lab.workloads.catalogue import SET_ASIDE, find
 from cotune.lab.workloads.emulation import EmulatedJob
@@ -97,6 +97,12 @@ class Trial:
     def model(self) -> str:
         return self.name.partition(":")[0]
 
+    def lasting(self, by_step: np.ndarray) -> np.ndarray:
+        """The mean over the run. A step counts for as much as its learning rate lets it move."""
+        spent = np.linspace(OPENING, 1, len(by_step))
+        rates = np.array([find(self.model).schedule(share) for share in spent])
+        return np.ma.average(np.ma.masked_invalid(by_step), axis=0, weights=rates)
+
 
 def read_trials(files: list[Path]) -> list[Trial]:
     lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
@@ -115,7 +121,7 @@ def read_trials(files: list[Path]) -> list[Trial]:
 
 def fit(trials: list[Trial]) -> np.ndarray:
     """Errors are weighed so that the few runs that fail do not set the costs of all others."""
-    causes = np.array([np.nanmean(trial.causes, axis=0) for trial in trials])
+    causes = np.array([trial.lasting(trial.causes) for trial in trials])
     truth = np.array([trial.slowdown for trial in trials])
     return least_squares(lambda costs: causes @ costs - truth, COSTS, loss="soft_l1", f_scale=0.1).x
 
@@ -123,6 +129,11 @@ def fit(trials: list[Trial]) -> np.ndarray:
 def usual(trial: Trial, trials: list[Trial]) -> float:
     """What the other models say of its rung, with no measurement."""
     return fmean(t.slowdown for t in trials if t.bits == trial.bits and t.model != trial.model)
+
+
+def scatter(readings: np.ndarray) -> float:
+    """From readings far enough apart to be independent, and near enough to share a trend."""
+    return float(np.nanstd(np.diff(readings[::PATH_STEPS])) / math.sqrt(2))
 
 
 def first_alarm(readings: np.ndarray, level: float) -> float:
@@ -135,7 +146,7 @@ def first_alarm(readings: np.ndarray, level: float) -> float:
 def summarise(trials: list[Trial], readings: list[np.ndarray]) -> dict:
     truth = np.array([trial.slowdown for trial in trials])
     excess = np.array([trial.excess for trial in trials])
-    lasting = np.minimum([np.nanmean(each) for each in readings], LARGEST_SLOWDOWN)
+    lasting = np.minimum(list(map(Trial.lasting, trials, readings)), LARGEST_SLOWDOWN)
     early = np.minimum([np.nanmean(each[:50]) for each in readings], LARGEST_SLOWDOWN)
 
     def rms(errors: np.ndarray) -> float:
@@ -149,7 +160,7 @@ def summarise(trials: list[Trial], readings: list[np.ndarray]) -> dict:
         summary[f"read {low} to {high}"] = {
             "runs": len(within),
             "error": rms((lasting - truth)[within]),
-            "noise_of_a_reading": rms(np.array([np.nanstd(readings[run]) for run in within])),
+            "noise_of_a_reading": rms(np.array([scatter(readings[run]) for run in within])),
             "final_loss_over_2_percent": int((excess[within] > math.log(1.02)).sum()),
             "worst_final_loss": round(math.exp(min(excess[within].max(initial=-1), 9)), 3),
         }
@@ -177,7 +188,7 @@ def score(files: list[Path], leave_out: bool = True, each: bool = False) -> None
     for trial, read in zip(trials, readings, strict=True) if each else ():
         print(
             f"{trial.name:14} {trial.bits:7g} bits  final loss {np.exp(trial.excess):6.3f}"
-            f"  slowdown {trial.slowdown:5.2f}  read {np.nanmean(read):5.2f}"
+            f"  slowdown {trial.slowdown:5.2f}  read {trial.lasting(read):5.2f}"
             f"  in 50 steps {np.nanmean(read[:50]):5.2f}"
         )
     fitted = {"costs_fitted_to_all": fit(trials).round(2).tolist()}

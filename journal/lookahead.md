@@ -42,6 +42,34 @@ codec's harm, and rungs of 2 bits and below can need fewer steps than fp32. We l
 bits and above, where a job must train exactly as its owner wrote it. Stock DDP has no such thing,
 so it is part of our lead over DDP, and [ddp-benchmark](ddp-benchmark.md) says how large a part.
 
+## Switching it on in the middle of a run
+
+Every recording starts at its rung, but a real job starts exact and is moved down later. That blew
+the loss up: `student` went from 0.053 to 2.1 in four steps. Training keeps its steepest directions
+at the edge of stability, and an offset of 2.25 updates cuts the rate that they bear 5.5-fold. A model
+that has the offset from its first step adapts to it.
+
+Final held-out loss over the exact recipe's, with the switch at a tenth of the budget. It is real
+training with two pods emulated, one seed, before the low-rank codec's feedback was bounded. `:8` is
+accumulation 8. To back off is to shrink the offset by a fifth whenever the cosine of two successive
+exact gradients is below -0.5; those two numbers were not tuned.
+
+| model, bits | at once | grown over 32 steps | over 128 | 32, backing off | **128, backing off** | 128, times the share of noise | none |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `student`, 2 | 2.39 | 2.83 | 1.12 | 1.01 | **1.00** | 1.01 | 1.01 |
+| `student`, 1 | 1.03 | 1.04 | 1.04 | 0.99 | **1.01** | 1.64 | 1.78 |
+| `student`, 0.5 | 2.68 | 3.44 | 1.22 | 1.19 | **1.34** | 1.68 | 1.74 |
+| `resnet`, 0.5 | 1.29 | 1.05 | 1.03 | 1.05 | **1.03** | 1.02 | 1.04 |
+| `resnet:8`, 2 | 1.86 | 1.49 | 1.07 | 1.34 | **1.04** | 1.03 | 1.02 |
+| `resnet:8`, 0.5 | 5.28 | 4.04 | 1.51 | 1.99 | **1.80** | 1.77 | 1.42 |
+| `deep-lm`, 2 | 0.967 | 0.969 | 0.970 | | **0.968** | 0.975 | 0.995 |
+| `deep-lm`, 0.125 | 1.000 | 1.002 | 1.007 | 1.003 | **1.007** | 1.009 | 1.064 |
+| `glyphs`, 2 | 0.93 | 0.97 | 0.95 | 0.97 | **0.99** | 0.95 | 1.05 |
+| `glyphs`, 0.125 | 1.01 | 0.99 | 1.03 | 1.02 | **1.06** | 1.02 | 1.12 |
+
+The price is part of the gain on `glyphs`, and that a short trial sees little of any gain. Our first
+guess was to drop the offset where there is little noise, but there a late gradient needs it most.
+
 ## Bounds
 
 The lead used to be added after the optimizer's step, and so went past any clamp or projection in it.

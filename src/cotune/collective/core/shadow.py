@@ -24,7 +24,7 @@ PATH_STEPS = 16
 SIZE_DECAY = 0.99
 # Paths of equal length with nothing in common have this deviation.
 LARGEST_DEVIATION = 2.0
-# What each of `Reading.causes` adds to the slowdown. `benchmarks/harm.py` fits them.
+# What each of `Reading.causes` adds to the slowdown, as fitted to whole runs of the open corpus.
 COSTS = (0.16, 2.4, -0.11)
 
 
