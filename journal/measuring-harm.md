@@ -10,7 +10,7 @@ to tell which within a trial. We wanted to find a 1.5-fold slowdown in 50 steps,
 All figures are real training with two pods emulated, on 14 open models; those set aside were not run.
 A run's **true slowdown** comes from its final held-out loss: it is the logarithm of its budget over the
 budget in which the exact recipe ends at that loss. Each model is judged by a calibration fitted to the
-others, and errors are root mean squares. Chance alone moves a true slowdown by about 0.04.
+others, and errors are root mean squares. At 4 bits, true slowdowns scatter by about 0.04.
 
 ## Candidates
 
@@ -37,7 +37,7 @@ where there is one; but it had run exact from step 0, so it sees all the harm so
 The owner's optimizer was the best cheap one, and had two faults. Muon and Lion turn a 4-bit rounding into
 a large change of direction that costs nothing, so one plain Adam, without momentum, now stands for all.
 And the same deviation cost `student` several times what it cost `clicks`, whose gradient is nearly all noise.
-That was the finding that mattered. On 96 runs, switched to their rung at a tenth of the budget:
+That was the finding that mattered. On 96 runs of 10 models, switched to their rung at a tenth of the budget:
 
 | reading | error |
 | --- | --- |
