@@ -22,10 +22,10 @@ from cotune.tuning.arrays import ACCUMULATION, BITS, LOCAL_STEPS, Reals
 CODING, DRIFTING, BATCHING, LUCK = range(4)
 
 # A rung's usual penalty is this share of a power of the least error that its bits allow, and grows
-# as a power of the batches in a round. Local steps cost this share times the root of their number
-# and of that of the other pods.
+# as a power of the batches in a round. Local steps cost this share for each other pod, times this
+# power of their number. All are about the medians of the open corpus.
 _CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.25
-_DRIFTING_SHARE = 0.03
+_DRIFTING_SHARE, _DRIFTING_POWER = 0.12, 0.4
 # Models differ by this much in the logarithm of a penalty, or of the critical batch.
 SPREAD = 1.15
 # The critical batch is this after 100 batches, and grows as this power of the progress; or, to
@@ -77,7 +77,10 @@ class Prior:
         self.mean = np.array(
             [
                 np.log(_CODING_SHARE * error**_ERROR_POWER) + _ROUND_POWER * self._round,
-                np.log(_DRIFTING_SHARE * np.sqrt(np.expm1(local_steps) * (points.pods - 1)) + 1e-9),
+                np.log(
+                    _DRIFTING_SHARE * (points.pods - 1) * np.expm1(local_steps) ** _DRIFTING_POWER
+                    + 1e-9
+                ),
                 -log_batch,
                 np.zeros_like(bits),
             ]
