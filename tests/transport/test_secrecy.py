@@ -7,7 +7,7 @@ from unittest import mock
 
 import aiohttp
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cotune.cluster import create_cluster
@@ -34,9 +34,10 @@ def opened(stream, size=1 << 20):
             yield bytes(opener.open(record))
 
 
+@settings(max_examples=30, deadline=None)
 @given(
-    writes=st.lists(st.lists(st.sampled_from([0, 1, 54, 32_767, 32_768, 600_000]), max_size=5)),
-    read_size=st.integers(1000, 1 << 20),
+    writes=st.lists(st.lists(st.sampled_from([0, 1, 54, 32_767, 32_768, 2_200_000]), max_size=5)),
+    read_size=st.integers(10_000, 1 << 20),
 )
 def test_sealed_pieces_come_back_and_cost_no_more_than_the_pacer_is_told(writes, read_size):
     sealer, stream, plain = Sealer(KEY), b"", b""

@@ -14,7 +14,7 @@ from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
 from cotune.transport.throttle import Throttle
 from cotune.transport.tls import Session
 
-# A write this large is copied into the kernel by a second thread, while the loop receives and adds.
+# A write this large is sealed and sent by a second thread, while the loop receives and adds.
 _HANDED_OVER_BYTES = 1 << 19
 
 
@@ -53,6 +53,8 @@ class Connection:
         self._opener = Opener(session.receiving_key) if pacer else None
         # The write in progress, less what the kernel has had room for.
         self._unsent: list[bytes | memoryview] = []
+        # Seals it, on whichever thread first sends it.
+        self._fill: Callable[[], None] | None = None
         self._sending: Future[int | OSError] | None = None
         self._flush_due = self._watching = self._closed = False
         # Set by traffic, and cleared by whoever watches for silence.
@@ -74,7 +76,8 @@ class Connection:
         if not pieces:
             return
         if self._sealer:
-            pieces = [self._sealer.seal(pieces)]
+            sealed, self._fill = self._sealer.prepare(pieces)
+            pieces = [sealed]
         if self._throttle:
             self._throttle.wrote(sum(map(len, pieces)), of_frames)
         self._unsent = pieces
@@ -130,6 +133,9 @@ class Connection:
 
     def _send(self, pieces: list[bytes | memoryview]) -> int | OSError:
         """Never blocks, and may run on another thread."""
+        fill, self._fill = self._fill, None
+        if fill:
+            fill()
         try:
             return self._socket.sendmsg(pieces)
         except BlockingIOError:

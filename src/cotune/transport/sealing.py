@@ -5,7 +5,8 @@ number, so none can be changed, dropped, repeated or moved.
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import groupby
 
 import numpy as np
@@ -14,15 +15,15 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cotune.core.tickets import derive_key
 
-RECORD_BYTES = 1 << 18
+RECORD_BYTES = 1 << 21
 
 _LENGTH = struct.Struct("!I")
 _TAG_BYTES, _NONCE_BYTES = 16, 12
 # A piece this large is sealed where it lies, and opened where it belongs. Smaller ones are joined.
 _LARGE_BYTES = 1 << 15
-_READ_BYTES = 1 << 22
+_READ_BYTES = 3 * RECORD_BYTES
 # At most 64 GB, well inside what TLS allows one key (RFC 8446, 5.5).
-_RECORDS_PER_KEY = 1 << 18
+_RECORDS_PER_KEY = 1 << 15
 
 
 class Damaged(ConnectionError):
@@ -54,37 +55,51 @@ class Sealer:
 
     def seal(self, pieces: Sequence[bytes | memoryview]) -> memoryview:
         """The result is overwritten by the next."""
-        size, end = sum(map(len, pieces)), 0
-        if len(self._sealed) < (most := size + overhead(size)):
-            self._sealed = _memory(most)
-        for is_large, run in groupby(pieces, lambda piece: len(piece) >= _LARGE_BYTES):
-            for piece in run if is_large else [b"".join(run)]:
-                for start in range(0, len(piece), RECORD_BYTES):
-                    end = self._add(memoryview(piece)[start : start + RECORD_BYTES], end)
-        return self._sealed[:end]
+        sealed, fill = self.prepare(pieces)
+        fill()
+        return sealed
 
-    def _add(self, plain: memoryview, at: int) -> int:
-        (cipher, nonce), start = next(self._ciphers), at + _LENGTH.size
-        end = start + len(plain) + _TAG_BYTES
-        _LENGTH.pack_into(self._sealed, at, len(plain))
-        cipher.encrypt_into(nonce, plain, None, self._sealed[start:end])
-        return end
+    def prepare(
+        self, pieces: Sequence[bytes | memoryview]
+    ) -> tuple[memoryview, Callable[[], None]]:
+        """As `seal`, but leaves the work to a call that another thread may make."""
+        records = [
+            memoryview(piece)[start : start + RECORD_BYTES]
+            for is_large, run in groupby(pieces, lambda piece: len(piece) >= _LARGE_BYTES)
+            for piece in (run if is_large else [b"".join(run)])
+            for start in range(0, len(piece), RECORD_BYTES)
+        ]
+        size = sum(_LENGTH.size + len(record) + _TAG_BYTES for record in records)
+        if len(self._sealed) < size:
+            self._sealed = _memory(size)
+        return self._sealed[:size], partial(self._fill, records)
+
+    def _fill(self, records: list[memoryview]) -> None:
+        end = 0
+        for plain, (cipher, nonce) in zip(records, self._ciphers, strict=False):
+            _LENGTH.pack_into(self._sealed, end, len(plain))
+            start = end + _LENGTH.size
+            end = start + len(plain) + _TAG_BYTES
+            cipher.encrypt_into(nonce, plain, None, self._sealed[start:end])
 
 
 class Opener:
     """Read into `space`, and then `open` each of `records`."""
 
     def __init__(self, key: bytes) -> None:
-        self._ciphers, self._held = _ciphers(key), 0
+        self._ciphers = _ciphers(key)
+        # Of what has arrived and is not yet a whole record.
+        self._start = self._end = 0
         self._arrived, self._plain = _memory(_READ_BYTES), _memory(RECORD_BYTES)
 
     @property
     def space(self) -> memoryview:
-        return self._arrived[self._held :]
+        return self._arrived[self._end :]
 
     def records(self, size: int) -> Iterator[tuple[int, memoryview]]:
         """Those that are whole now that `size` more bytes have come, each after its plain size."""
-        rest = self._arrived[: (held := self._held + size)]
+        self._end += size
+        rest = self._arrived[self._start : self._end]
         while len(rest) >= _LENGTH.size:
             if not 0 < (length := _LENGTH.unpack_from(rest)[0]) <= RECORD_BYTES:
                 raise Damaged(f"a sealed record cannot have {length} bytes")
@@ -92,9 +107,10 @@ class Opener:
                 break
             yield length, rest[_LENGTH.size : end]
             rest = rest[end:]
-        if len(rest) < held:
+        self._start = self._end - len(rest)
+        if len(rest) < _LARGE_BYTES or self._start > RECORD_BYTES:
             self._arrived[: len(rest)] = rest
-        self._held = len(rest)
+            self._start, self._end = 0, len(rest)
 
     def open(self, record: memoryview, room: memoryview | None = None) -> memoryview:
         """Into `room`, which holds rubbish if this raises; or else valid until the next."""
