@@ -18,6 +18,11 @@ from cotune.core.gradients import Floats
 
 Outline: TypeAlias = tuple[bytes, bytes, bytes]
 
+# Flags in the first byte of a bitmap as it is told.
+_CHANGE, _LISTED = 1, 2
+# So few bytes that are not zero are listed, which is no longer than deflating, and far quicker.
+_MOST_LISTED_SHARE = 1 / 4096
+
 
 class Pattern:
     """All three bitmaps are packed, and never changed."""
@@ -67,6 +72,15 @@ class Pattern:
             places += ((rows - np.arange(len(rows))) * width)[places // width]
         return places
 
+    def dead_positions(self) -> NDArray[np.intp]:
+        """Its time grows with their number, and hardly with that of the live values."""
+        dead = self._holes | self._full_row & ~self._columns
+        dead[np.unpackbits(self._rows, count=len(dead)) == 0] = self._full_row
+        filled = np.flatnonzero(dead != 0)
+        which, bit = np.divmod(_places(dead.ravel()[filled]), 8)
+        row, byte = np.divmod(filled[which], dead.shape[1])
+        return np.asarray(row * self.shape[1] + 8 * byte + bit)
+
     @np.errstate(invalid="ignore")
     def mask(self, values: Floats) -> None:
         """Zero all but the live values."""
@@ -79,6 +93,10 @@ class Pattern:
     @cached_property
     def _live_rows(self) -> NDArray[np.intp]:
         return _places(self._rows)
+
+    @cached_property
+    def _full_row(self) -> Bytes:
+        return np.packbits(np.ones(self.shape[1], bool))
 
     def _live_bits(self) -> Bytes:
         return ~self._holes[self._live_rows] & self._columns
@@ -97,17 +115,26 @@ def _places(bits: Bytes) -> NDArray[np.intp]:
 
 
 def _tell(bits: Bytes, before: Bytes) -> bytes:
-    """Nothing if they are as before. Otherwise a first byte says whether the rest is a change."""
-    if np.array_equal(bits, before):
+    """Nothing if they are as before, and else they or their change, whichever is shorter."""
+    change = bits ^ before
+    if not change.any():
         return b""
-    return min(b"\0" + _compressed(bits), b"\1" + _compressed(bits ^ before), key=len)
+    for flags, told in (0, bits), (_CHANGE, change):
+        if np.count_nonzero(told) <= _MOST_LISTED_SHARE * told.size:
+            places = np.flatnonzero(told != 0).astype("<u4")
+            return bytes([flags | _LISTED]) + told.ravel()[places].tobytes() + places.tobytes()
+    return min(b"\0" + _compressed(bits), bytes([_CHANGE]) + _compressed(change), key=len)
 
 
 def _hear(told: bytes, before: Bytes) -> Bytes:
     if not told:
         return before
-    bits = np.frombuffer(zlib.decompress(told[1:], -zlib.MAX_WBITS), np.uint8).reshape(before.shape)
-    return bits ^ before if told[0] else bits
+    if told[0] & _LISTED:
+        count, bits = len(told) // 5, np.zeros(before.size, np.uint8)
+        bits[np.frombuffer(told[1 + count :], "<u4")] = np.frombuffer(told, np.uint8, count, 1)
+    else:
+        bits = np.frombuffer(zlib.decompress(told[1:], -zlib.MAX_WBITS), np.uint8)
+    return bits.reshape(before.shape) ^ (before if told[0] & _CHANGE else 0)
 
 
 def _compressed(bits: Bytes) -> bytes:

@@ -17,7 +17,9 @@ from cotune.core.gradients import Floats
 
 # With more of its values live, leaving out a part's zeros costs more time than it saves bytes.
 MOST_PACKED_SHARE = 0.75
-# The same for codecs that keep zeros anyway, which are far quicker and serve fast links.
+# With more live than this, it is quicker to visit the zeros one by one than to mask all values.
+LEAST_SPOTTED_SHARE = 0.95
+# As `MOST_PACKED_SHARE`, for codecs that keep zeros anyway and serve fast links.
 MOST_PACKED_SHARE_OF_FLOATS = 0.125
 # With more, a matrix keeps its own factors, for what they have learnt from earlier steps.
 MOST_CROPPED_SHARE = 0.25
@@ -42,6 +44,8 @@ def sparing_zeros(part: Part, bits: float, patterns: Sequence[Pattern]) -> Codec
     """The codec for a part's values in one step. It never sends more than the part's own."""
     count = sum(pattern.count for pattern in patterns)
     share = count / sum(map(prod, part.shapes))
+    if share > LEAST_SPOTTED_SHARE:
+        return Spotted(part.codec, patterns)
     if share > MOST_PACKED_SHARE:
         return Masked(part.codec, patterns)
     if not part.codec.feedback:
@@ -77,6 +81,26 @@ class Masked(Codec):
         for pattern, place in zip(self._patterns, _places(self._patterns), strict=True):
             pattern.mask(values[place])
         return values
+
+
+class Spotted(Masked):
+    """The same for a few zeros, such as the one that a large matrix often has by chance."""
+
+    def __init__(self, codec: Codec, patterns: Sequence[Pattern]) -> None:
+        super().__init__(codec, patterns)
+        places = zip(patterns, _places(patterns), strict=True)
+        self._dead = np.concatenate([each.dead_positions() + at.start for each, at in places])
+
+    def encode(self, values: Floats, seed: int) -> Bytes:
+        if values[self._dead].any():  # A residual waits there.
+            values = values.copy()
+            values[self._dead] = 0
+        return self._codec.encode(values, seed)
+
+    def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
+        kept = 0 if into is Into.REPLACE else out[self._dead]
+        self._codec.decode(payload, out, into)
+        out[self._dead] = kept
 
 
 class Packed(Codec):
