@@ -12,6 +12,7 @@ from cotune.collective.core.duties import Duty
 from cotune.collective.interface import Report
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
+from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
@@ -25,7 +26,7 @@ class TreeAttempt:
     """
 
     def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, alike: bool) -> None:
-        self.stamp, self.post = stamp, Post(seat, stamp)
+        self.stamp, self.post = stamp, Post(seat, stamp, Work(spine.is_exact))
         self._seat, self._spine, self._alike = seat, spine, alike
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
         self.is_plain = spine.is_plain

@@ -13,8 +13,6 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 Item = TypeVar("Item")
 Returned = TypeVar("Returned")
 
-# Work on fewer values takes less time than handing it to another thread.
-LEAST_HANDED_OVER = 1 << 16
 # In a burst. Jobs differ in size, so with fewer most cores would wait for the longest.
 _JOBS_FOR_EACH_CORE = 2
 _HASHED_AT_ONCE = 1 << 23

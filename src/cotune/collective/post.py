@@ -32,8 +32,8 @@ class Seat(Struct, frozen=True):
 
 
 class Post:
-    def __init__(self, seat: Seat, stamp: Stamp) -> None:
-        self.seat, self.stamp, self.work = seat, stamp, Work()
+    def __init__(self, seat: Seat, stamp: Stamp, work: Work) -> None:
+        self.seat, self.stamp, self.work = seat, stamp, work
         # The stamps, other than the attempt's, on any data that was merged.
         self.foreign_stamps: set[Stamp] = set()
         self._arrivals: dict[Label, asyncio.Future[memoryview]] = defaultdict(asyncio.Future)

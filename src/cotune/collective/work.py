@@ -15,9 +15,13 @@ Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")
 Cause = Literal["coding", "spine"]
 
+# Work on fewer values takes less time than handing it to another thread.
+_LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
+
 
 class Work:
-    def __init__(self) -> None:
+    def __init__(self, exact: bool) -> None:
+        self._least_handed_over = _LEAST_ADDED if exact else _LEAST_CODED
         # A moment counts for the first of these that some chunk is waiting for.
         self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}
         self._waiting: Counter[Cause] = Counter()
@@ -28,7 +32,7 @@ class Work:
         self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
     ) -> Returned:
         with self.waiting("coding"):
-            if (size := chunk.stop - chunk.start) < cores.LEAST_HANDED_OVER:
+            if (size := chunk.stop - chunk.start) < self._least_handed_over:
                 return call(*arguments)
             self._jobs.add(job := cores.submit(lambda: call(*arguments), size))
             returned = await asyncio.wrap_future(job)
