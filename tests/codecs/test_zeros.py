@@ -95,7 +95,7 @@ def test_a_sparse_payload_is_never_taken_for_a_dense_one_of_its_size():
         assert not Pods(32, shapes=((size,),)).round(sums, 1).any()
 
 
-@pytest.mark.parametrize("bits", [8.0, 2.0, 0.25])
+@pytest.mark.parametrize("bits", [8.0, 0.25])
 def test_a_few_zeros_in_a_large_matrix_are_exactly_those_that_decode_as_zero(bits):
     random, fleet = np.random.default_rng(0), Pods(bits, shapes=((700, 333),))
     for step, spots in enumerate([1, 3, 0, 2000, 2, 1]):

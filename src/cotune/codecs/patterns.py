@@ -134,7 +134,8 @@ def _hear(told: bytes, before: Bytes) -> Bytes:
         bits[np.frombuffer(told[1 + count :], "<u4")] = np.frombuffer(told, np.uint8, count, 1)
     else:
         bits = np.frombuffer(zlib.decompress(told[1:], -zlib.MAX_WBITS), np.uint8)
-    return bits.reshape(before.shape) ^ (before if told[0] & _CHANGE else 0)
+    bits = bits.reshape(before.shape)
+    return bits ^ before if told[0] & _CHANGE else bits
 
 
 def _compressed(bits: Bytes) -> bytes:
