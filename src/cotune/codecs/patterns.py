@@ -122,7 +122,8 @@ def _tell(bits: Bytes, before: Bytes) -> bytes:
     for flags, told in (0, bits), (_CHANGE, change):
         if np.count_nonzero(told) <= _MOST_LISTED_SHARE * told.size:
             places = np.flatnonzero(told != 0).astype("<u4")
-            return bytes([flags | _LISTED]) + told.ravel()[places].tobytes() + places.tobytes()
+            listed = told.ravel()[places].tobytes(), places.tobytes()
+            return b"".join([bytes([flags | _LISTED]), *listed])
     return min(b"\0" + _compressed(bits), bytes([_CHANGE]) + _compressed(change), key=len)
 
 
@@ -134,8 +135,8 @@ def _hear(told: bytes, before: Bytes) -> Bytes:
         bits[np.frombuffer(told[1 + count :], "<u4")] = np.frombuffer(told, np.uint8, count, 1)
     else:
         bits = np.frombuffer(zlib.decompress(told[1:], -zlib.MAX_WBITS), np.uint8)
-    bits = bits.reshape(before.shape)
-    return bits ^ before if told[0] & _CHANGE else bits
+    heard = bits.reshape(before.shape)
+    return heard ^ before if told[0] & _CHANGE else heard
 
 
 def _compressed(bits: Bytes) -> bytes:

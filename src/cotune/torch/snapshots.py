@@ -11,6 +11,7 @@ import os
 import tempfile
 import weakref
 from collections.abc import Mapping, Sequence
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,7 @@ from safetensors import SafetensorError
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, model_file
+from cotune.storage.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, as_safetensors, model_file
 from cotune.torch.trees import as_tensor, flatten, rebuild
 
 FORMAT = 2
@@ -35,28 +36,29 @@ def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
     sizes = [0] * shards
     mine: dict[str, Tensor] = {}
-    storages: set[int] = set()
     for name, tensor in tensors.items():
         place = 0
         if name.startswith(SPREAD):
             place = sizes.index(min(sizes))
             sizes[place] += tensor.nbytes
         if place == shard:
-            mine[name] = _for_saving(tensor.detach(), storages)
+            mine[name] = tensor.detach()
     if shard == 0:
         header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
         mine[HEADER] = as_tensor(json.dumps(header).encode())
-    return safetensors.torch.save(mine)
+    return as_safetensors({name: _described(tensor) for name, tensor in mine.items()})
 
 
-def _for_saving(tensor: Tensor, storages: set[int]) -> Tensor:
-    """Safetensors refuses tied weights and views, so those alone are copied."""
-    storage = tensor.untyped_storage()
-    is_whole = tensor.is_contiguous() and tensor.nbytes == storage.nbytes()
-    if not is_whole or tensor.is_conj() or tensor.is_neg() or storage.data_ptr() in storages:
-        return tensor.clone(memory_format=torch.contiguous_format)
-    storages.add(storage.data_ptr())
-    return tensor
+def _described(tensor: Tensor) -> dict[str, Any]:
+    flat = tensor.resolve_conj().resolve_neg().contiguous().as_strided([tensor.numel()], [1])
+    data = flat.view(torch.uint8).numpy().data
+    return {"dtype": _type_name(tensor.dtype), "shape": tensor.shape, "data": data}
+
+
+@cache
+def _type_name(dtype: torch.dtype) -> str:
+    sample = safetensors.torch.save({"": torch.empty(1, dtype=dtype)})
+    return str(safetensors.deserialize(sample)[0][1]["dtype"])  # type: ignore[no-untyped-call]
 
 
 class Spilled:

@@ -1,7 +1,9 @@
 """A checkpoint's model as one safetensors file, for programs that know nothing of cotune."""
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from math import prod
+from typing import Any
 
 import safetensors
 
@@ -20,11 +22,22 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
         }
     except safetensors.SafetensorError:
         return None
-    # The library writes bf16 only through PyTorch, which an operator's machine may lack.
+    return as_safetensors(tensors) if tensors else None
+
+
+def as_safetensors(tensors: Mapping[str, Mapping[str, Any]]) -> bytes:
+    """Each has a `dtype`, a `shape` and its bytes as `data`.
+
+    The library's writer holds all data twice, refuses tied weights, and needs PyTorch for bf16,
+    which an operator's machine may lack. The widest types go first, so that all are aligned.
+    """
+    widths = {name: len(it["data"]) // max(1, prod(it["shape"])) for name, it in tensors.items()}
     layout, contents, start = {}, [], 0
-    for name, tensor in tensors.items():
-        contents.append(tensor.pop("data"))
-        layout[name] = {**tensor, "data_offsets": (start, start := start + len(contents[-1]))}
+    for name in sorted(tensors, key=lambda name: (-widths[name], name)):
+        contents.append(tensors[name]["data"])
+        offsets = start, (start := start + len(contents[-1]))
+        layout[name] = {key: tensors[name][key] for key in ("dtype", "shape")}
+        layout[name]["data_offsets"] = offsets
     header = json.dumps({"__metadata__": {"format": "pt"}, **layout}).encode()
     header += b" " * (-len(header) % 8)
-    return b"".join([len(header).to_bytes(8, "little"), header, *contents]) if tensors else None
+    return b"".join([len(header).to_bytes(8, "little"), header, *contents])
