@@ -12,7 +12,8 @@ pod, rotating from chunk to chunk, and its own task. Each of a pod's 128 workers
 - **With two pods, payloads are swapped.** That is as many bytes as reducing and sending back, with
   one hop and one quantisation fewer.
 - **fp32 inside a pod.** bf16 there, or passing the encoded payloads down the tree, would halve the
-  bytes. But every worker would then code the whole gradient: 0.3 s, to save 0.12 s. Not built.
+  bytes. But every worker would then code the whole gradient: 0.3 s, to save 0.12 s. That took the link's speed for the
+  sockets', and was wrong: see [inside a pod](inside-a-pod.md).
 - **One connection for data and votes.** Frames are cut into records, so a vote or a cut of the grant
   passes at once. Whole frames would hold it for a minute at the lowest grants.
 

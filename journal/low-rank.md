@@ -121,3 +121,27 @@ Low rank saves 3 to 6% more, which is near the noise, but its whole runs took 21
 Sending only one factor a step, and a thin unbiased remainder beside the factors. The first gives up
 the extra iteration, which was worth more than the bytes; the second would have a variance some
 fifty times the gradient's at the 0.03 bits that it could be given.
+
+## Feedback that grew without bound
+
+The loss hid it, as clipping and Adam absorb a scale. But on whole runs the decoded sums had 2 to 1,200 times the energy
+of the true ones. The fit is least squares under row and column scales, so it need not shrink the residual without
+them; and the scales followed the results, so a loud row grew on its own errors.
+
+Held-out loss at the end of the recipe, and in brackets that ratio of energies. Real training, two pods emulated, one
+seed (`benchmarks/pod_lab.py` in e7c3954). Bits are 0.25, but 0.125 for `deep-lm` and 0.0625 for `lion-lm`.
+
+| | `ratings` | `lstm-words` | `lstm-lm` | `conv-lm` | `deep-lm` | `lion-lm` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32 bits | 0.207 | 3.354 | 1.423 | 1.514 | 1.511 | 1.752 |
+| before | 0.393 (1,232) | 3.524 (7.1) | 1.447 (6.7) | 1.516 (2.2) | 1.507 (9.3) | 1.818 (91) |
+| no scales | 0.267 (1.4) | 3.339 | 1.462 | 1.500 | 1.529 | 1.842 |
+| the last pass fitted without scales | 0.283 (1.1) | 3.346 | 1.470 | 1.506 | 1.512 | 1.841 |
+| every product shrunk to its best multiple | 0.304 (1.1) | 3.378 | 1.449 | 1.512 | 1.508 | 1.836 |
+| shrunk only if under 0.6 of it is true | 0.304 (1.1) | 3.373 | 1.443 | 1.509 | 1.494 | 1.818 |
+| the scales' square roots | 0.259 (1.4) | 3.347 | 1.457 | 1.500 | 1.503 | 1.834 |
+| **both of the last two** | 0.260 (1.4) | 3.342 (0.8) | 1.450 (0.8) | 1.504 (1.0) | 1.491 (0.8) | 1.836 (0.7) |
+
+The roots do most of the good. The guard makes it certain that no payload lengthens a residual, for a third more
+arithmetic in the encoder. Low rank still harms `ratings` (0.52 at 0.0625 bits), `student` (0.058 against 0.034) and
+`muon-lm` (1.91 against 1.69 at 0.125), and `lion-lm` did slightly better while it was unstable.

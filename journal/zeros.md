@@ -55,6 +55,12 @@ At first 32 and 16 bits also left out zeros from 25% on. The half-pruned matrix 
 ## What assumed equal sizes
 
 The pool of receive buffers kept one list for each exact size, and would have grown without bound.
-The pacer's guess at a round's bytes is now the last round's. It still keeps the two directions
-level, so a pod that sends far more than it gets may be paced at half its window; that was not
-measured. The tuner's `wire_bits` and the probe still take a gradient to be dense.
+The pacer's guess at a round's bytes is now the last round's. Keeping the two directions level in bytes
+did hurt a pod that sends more than it gets: in the queue of `tests/transport/test_pacing.py` it lost nothing alone, 20%
+among 4 senders, 31% among 40, and half its floor. They are now kept level in shares of the last round. The tuner's `wire_bits` and the probe still take a gradient to be dense.
+
+## A zero by chance
+
+A matrix of millions of values often has one exact zero, and masking then tripled its coding time at 4 bits. Up to 5% of
+zeros are now visited one by one, and a nearly empty bitmap is listed and not deflated. One zero costs 1.5 times the dense
+time, and 0.5% of them that move every step 1.9 times, down from 4.2.
