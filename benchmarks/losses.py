@@ -32,7 +32,7 @@ app = typer.Typer(help=__doc__)
 
 
 @app.command(hidden=True)
-def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
+def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, tuned: int) -> None:
     rank = int(os.environ["RANK"])
     os.environ["COTUNE_POD"] = str(2 * rank // WORKERS)
     (folder / f"{rank}.pid").write_text(str(os.getpid()))
@@ -40,8 +40,12 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
     from cotune.lab.workloads.script import Script
 
     options = {"accumulation": accumulation, "max_accumulation": accumulation, "min_bits": 4}
-    if slow_rank != NOBODY:  # So that both runs of a comparison have one setting.
-        options |= {"min_bits": 32, "max_local_steps": 1}
+    if not tuned:
+        # With one setting alone, as if pinned, the batch could not shrink.
+        options |= {
+            "min_bits": 16 if accumulation == 1 and slow_rank != NOBODY else 32,
+            "max_local_steps": 1,
+        }
     script = Script(find(WORKLOAD), seed, **options)
 
     for step in script.job.steps():
@@ -60,7 +64,7 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int) -> None:
 class Launch:
     """Under torchrun, or under a launcher that restarts single ranks."""
 
-    def __init__(self, folder: Path, torchrun: bool, seed: int, options: tuple[int, int]) -> None:
+    def __init__(self, folder: Path, torchrun: bool, seed: int, options: tuple[int, ...]) -> None:
         self.folder, self._torchrun = folder, torchrun
         folder.mkdir()
         cotune(folder.parent, "ticket", folder.name, "--out", folder / "ticket")
@@ -126,12 +130,14 @@ def cotune(folder: Path, *arguments: object) -> None:
 
 @contextlib.contextmanager
 def training(
-    torchrun: bool, seed: int, accumulation: int = 1, slow: int = NOBODY
+    torchrun: bool, seed: int, accumulation: int = 1, slow: int = NOBODY, tuned: bool = True
 ) -> Iterator[Launch]:
     with tempfile.TemporaryDirectory() as name:
         cotune(Path(name), "up", "--detach")
         try:
-            launch = Launch(Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow))
+            launch = Launch(
+                Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow, int(tuned))
+            )
             with contextlib.closing(launch):
                 launch.next_step(time.time())
                 yield launch
@@ -180,7 +186,13 @@ def faults(torchrun: bool = False, rounds: int = 4, seed: int = 1) -> None:
 
 
 @app.command()
-def minutely(torchrun: bool = False, minutes: int = 3, back_after: int = 30, seed: int = 1) -> None:
+def minutely(
+    torchrun: bool = False,
+    minutes: int = 3,
+    back_after: int = 30,
+    tuned: bool = True,
+    seed: int = 1,
+) -> None:
     """Time to the loss that a calm run has after so many minutes, with a kill in every minute."""
 
     def curve(launch: Launch) -> tuple[np.ndarray, np.ndarray]:
@@ -190,12 +202,12 @@ def minutely(torchrun: bool = False, minutes: int = 3, back_after: int = 30, see
         times = np.array([event.at - steps[0].at for event in steps[window - 1 :]])
         return times, np.convolve(losses, np.ones(window) / window, "valid")
 
-    with training(torchrun, seed) as launch:
+    with training(torchrun, seed, tuned=tuned) as launch:
         time.sleep(minutes * MINUTE_S)
         times, losses = curve(launch)
     target = losses.min()
     calm_s, draw = times[losses.argmin()], random.Random(seed)
-    with training(torchrun, seed) as launch:
+    with training(torchrun, seed, tuned=tuned) as launch:
         began, rank, back_at = time.time(), 0, 0
         for second in range(1, 2 * minutes * MINUTE_S):
             time.sleep(max(began + second - time.time(), 0))
@@ -218,15 +230,15 @@ def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
 
     Each is also given over the sum of the workers' own, which count their micro-batches alone.
     """
-    for slow in (WORKERS, WORKERS - 1):
-        with training(False, seed, accumulation, slow) as launch:
+    for slow in (NOBODY, WORKERS - 1):
+        with training(False, seed, accumulation, slow, tuned=False) as launch:
             time.sleep(12 + seconds)
             logs = [np.loadtxt(launch.folder / f"{rank}.samples") for rank in range(WORKERS)]
         own = sum(np.divide(*log[log[:, 2] > 0][1:, 2:].sum(axis=0)) for log in logs)
         at, samples = logs[0][logs[0][:, 0] > logs[0][-1, 0] - seconds][:, :2].T
         rate = samples[1:].sum() / np.ptp(at)
         figures = {"samples_a_second": round(rate, 1), "over_own": round(rate / own, 3)}
-        print(json.dumps({"accumulation": accumulation, "slow": slow < WORKERS} | figures))
+        print(json.dumps({"accumulation": accumulation, "slow": slow != NOBODY} | figures))
 
 
 @app.command()
