@@ -91,7 +91,9 @@ class JobLead:
         if ticket.controllers:
             self._calls.start(self._uplink.run())
 
-    def _enter(self, generation: int, restored_step: int, crew: tuple[int, ...]) -> None:
+    def _enter(
+        self, generation: int, restored_step: int, crew: tuple[int, ...], saving: bool = False
+    ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._uploads = Uploads(generation, self._trainer.shards)
         self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch)
@@ -102,7 +104,7 @@ class JobLead:
         self._relay_cut: Callable[[Cut], None] | None = None
         # Why the generation is to end at a commit, and whether that commit has gone out.
         self._regroup: tuple[StartCause, str] | None = None
-        self._stopping = self._saving = False
+        self._stopping, self._saving = False, saving
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
@@ -242,7 +244,10 @@ class JobLead:
         if not roster.running:
             return self._request_generation()
         if roster.leaving and not (self._saving or roster.closed):
-            self._end_generation("pre-empted", f"ranks {sorted(roster.leaving)} are being ended")
+            # After a step without a finite loss, the next few show whether the weights are sound.
+            if not self._lead.weights_in_doubt:
+                why = f"ranks {sorted(roster.leaving)} are being ended"
+                self._end_generation("pre-empted", why)
         elif (joiners := sorted(roster.joiners)) and not (self._saving or roster.closed):
             self._regroup = self._regroup or ("rejoined", f"ranks {joiners} have joined")
             if self._trained:
@@ -293,8 +298,8 @@ class JobLead:
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if muster.saving and step <= self._lead.checkpoint_step:
             return self._release(step)
-        self._pods, self._saving, carried = muster.pods, muster.saving, muster.carried(begin)
-        self._enter(generation, step, muster.crew)
+        self._pods, carried = muster.pods, muster.carried(begin)
+        self._enter(generation, step, muster.crew, muster.saving)
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:

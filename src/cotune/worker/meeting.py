@@ -37,6 +37,7 @@ class Door:
         self._placement, self._own, self._attend = placement, own, attend
         # By rank, the doors of those that lead or could.
         self.known: dict[int, Address] = {}
+        self._said_to_lead: int | None = None
         self.failure: OSError | None = None
 
     async def open(self) -> Server:
@@ -51,7 +52,9 @@ class Door:
     async def choose(self, last: int = 0, skip: Collection[int] = ()) -> Whereabouts | None:
         """Who leads, or is to; None if nobody that could has answered. `last` led before."""
         ranks = [*dict.fromkeys([last, 0, *sorted(self.known)])]
-        ranks = [rank for rank in ranks if rank != self._placement.rank and rank not in skip]
+        # One that is said to lead may share its rank with another process, or with this one.
+        skip = {*skip, self._placement.rank} - {self._said_to_lead}
+        ranks = [rank for rank in ranks if rank not in skip]
         found: list[Whereabouts | None] = []
         # Most workers need only the first two, which keeps them from all asking all the heirs.
         for some in (ranks[:2], ranks[2:]) if self._own().role == "waits" else (ranks,):
@@ -94,8 +97,8 @@ class Door:
         return None
 
     def _note(self, other: Whereabouts) -> None:
-        if other.lead and other.lead[0]:
-            self.known[other.lead[0]] = other.lead[1]
+        if other.lead and other.lead[0] and other.lead[1] != self.address:
+            self._said_to_lead, self.known[other.lead[0]] = other.lead
 
 
 def seen_from(first: Address, address: Address) -> Address:

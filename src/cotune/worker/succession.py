@@ -62,7 +62,7 @@ class Succession:
         self._followed = None
         while clock() < deadline:
             chosen = self._whereabouts() if self.lead else await self.door.choose(self._last)
-            if chosen and chosen.rank == self._placement.rank and not self.lead:
+            if chosen and chosen.door == self.door.address and not self.lead:
                 self._take_the_lead()
             elif chosen and chosen.role == "leads":
                 with contextlib.suppress(OSError):
@@ -97,7 +97,7 @@ class Succession:
 
     async def _lead_until_outdone(self, lead: JobLead) -> None:
         chosen = None
-        while not (chosen and chosen.role == "leads" and chosen.rank != self._placement.rank):
+        while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
             await asyncio.sleep(_LOOK_AROUND_S)
             chosen = await self.door.choose(skip=lead.connected)
             chosen = None if lead.is_ending else chosen

@@ -71,6 +71,16 @@ def test_a_pre_empted_job_saves_its_last_step_within_seconds(killed, elastic):
     assert not any(each.steps_done_again for each in regroups(world.events))
 
 
+def test_a_signal_just_after_a_bad_batch_takes_no_step_back():
+    for moment in range(10):
+        world = calm(checkpoint_every=600)
+        world.bad_batches.add((1, 10))
+        world.at(2 + moment / 10, lambda world=world: world.ranks[0].pre_empt(stays=True))
+        finish(world)
+        assert world.of(CheckpointAcknowledged)[0].step < 20
+        assert not any(each.steps_done_again for each in regroups(world.events))
+
+
 def test_a_replacement_stalls_no_step_while_the_controller_is_away():
     world = calm(steps=150)
     world.at(2, world.kill, 3, 6)
