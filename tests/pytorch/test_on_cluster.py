@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -99,6 +100,10 @@ def note_samples(folder):
         if result.applied:
             with (folder / f"{job.rank}.notes").open("a") as notes:
                 print(json.dumps([result.step, result.epoch, taken]), file=notes)
+        if job.rank == 1 and result.applied and (folder / "die").exists():
+            # Not from outside, which might come between a step's commit and its note.
+            (folder / "die").unlink()
+            os.kill(os.getpid(), signal.SIGKILL)
         if (folder / "stop").exists():
             job.stop()
         time.sleep(0.02)
@@ -131,7 +136,8 @@ def test_no_sample_is_lost_or_repeated_across_switches_and_a_lost_worker(cotune,
                 tmp_path, lambda m, s=setting: (m.setting.bits, m.setting.accumulation) == s
             )
             sent[setting] = np.median([step.transfers[0].sent_bytes for step in steps])
-        workers[1].kill()
+        (tmp_path / "die").touch()
+        workers[1].process.join()
         workers[1] = pair.start(1, note_samples, tmp_path)
         await_steps(tmp_path, lambda m: m.generation > 1 and len(m.transfers) == 2)
         (tmp_path / "stop").touch()
