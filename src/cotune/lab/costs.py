@@ -89,6 +89,8 @@ class Load(NamedTuple):
     coding_s: float
     # Each way, in the trees and in relaying.
     moved_bytes: float
+    # Of those, over the spine.
+    sealed_bytes: float
     # The share of the work that one chunk for each lane makes.
     wave: float
     calls: float
@@ -107,15 +109,17 @@ class Way(NamedTuple):
 def round_cost(
     stand_in: StandIn, bits: float, pod_sizes: Collection[int], alike: bool = False
 ) -> RoundCost:
-    """In the way that a real job's lead settles on, after its few steps of trial."""
     sizes = tuple(sorted(pod_sizes))
-    coded = cost_in(Way(bits, alike), stand_in, sizes)
-    is_large = VALUE_BYTES * stand_in.values >= LEAST_GRADIENT_BYTES
-    if alike or not (is_large and 1 < len(sizes) < sum(sizes)):
+    return cost_in(Way(bits, alike) if alike else best_way(stand_in, bits, sizes), stand_in, sizes)
+
+
+def best_way(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> Way:
+    """The one that a real job's lead settles on, after its few steps of trial."""
+    coded, plain = Way(bits), Way(bits, plain=True)
+    if VALUE_BYTES * stand_in.values < LEAST_GRADIENT_BYTES or not 1 < len(sizes) < sum(sizes):
         return coded
-    plain = cost_in(Way(bits, plain=True), stand_in, sizes)
-    saves = max(plain.least_s, stand_in.overlap_s) < (1 - WORTHWHILE_SHARE) * coded.least_s
-    return plain if saves else coded
+    coded_s, plain_s = (cost_in(way, stand_in, sizes).least_s for way in (coded, plain))
+    return plain if max(plain_s, stand_in.overlap_s) < (1 - WORTHWHILE_SHARE) * coded_s else coded
 
 
 @cache
@@ -124,9 +128,9 @@ def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
         return RoundCost(0.0, 0, 0.0, 0.0, 0.0, 0.0)
     hardware = stand_in.hardware
     loads = [load(way, stand_in, size, sizes) for size in set(sizes)]
-    first_s, coding_s, moved, wave, calls = map(max, zip(*loads, strict=True))
-    link_s, sockets_s = moved / hardware.link, 2 * moved / hardware.sockets
-    sockets_s += calls * hardware.call_s
+    first_s, coding_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
+    link_s, sealed_s = moved / hardware.link, 2 * sealed / min(hardware.sealed, hardware.sockets)
+    sockets_s = 2 * (moved - sealed) / hardware.sockets + sealed_s + calls * hardware.call_s
     working_s = coding_s + sockets_s / max(hardware.cores, 1) if hardware.cores else coding_s
     moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
     # The first wave of chunks has nothing to run beside, and nor has the last.
@@ -178,6 +182,7 @@ def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load
         first_s,
         first_s + adding_s + owned * owning_s + finishing_s,
         moved + relayed,
+        crossing / gateways,
         min(1.0, pod.lanes / chunks),
         chunks * (frames + 2),
     )

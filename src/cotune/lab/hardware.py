@@ -14,7 +14,7 @@ from cotune.worker.core.lead import PACKING_SPEED
 
 VALUE_BYTES = 4
 # Factoring makes three products with a matrix, and the last is twice as wide.
-_FACTORING_FLOPS_PER_RANK = 8
+FACTORING_FLOPS_PER_RANK = 8
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
@@ -31,8 +31,12 @@ class Hardware(Struct, frozen=True, kw_only=True):
     # Of low rank's factors as fp32, for all but those products.
     factoring: float = inf
     expanding: float = inf
+    # What factoring a matrix takes whatever its size, and so does expanding two payloads.
+    matrix_s: float = 0.0
     # Sent plus received, by the one thread that has the sockets.
     sockets: float = inf
+    # The same over the spine, where bytes are paced and encrypted.
+    sealed: float = inf
     # What handing over one piece of work, or one frame, takes whatever its size.
     call_s: float = 0.0
     # 0 if the exchange takes nothing from the processor that computes.
@@ -85,8 +89,9 @@ def _passes_over(hardware: Hardware, shape: tuple[int, ...], bits: float) -> Pas
     elif hardware.arithmetic < inf and (layout := layout_for(bits, shape)):
         product_s = layout.rank * prod(shape) / hardware.arithmetic
         factors = VALUE_BYTES * layout.entries
-        encode_s = _FACTORING_FLOPS_PER_RANK * product_s + factors / hardware.factoring
+        encode_s = FACTORING_FLOPS_PER_RANK * product_s + factors / hardware.factoring + 3 * pass_s
         decode_s = 2 * product_s + factors / hardware.expanding + pass_s
+        encode_s, decode_s = encode_s + hardware.matrix_s, decode_s + hardware.matrix_s / 2
     if bits < 16:
         encode_s += pass_s  # It first looks for zeros.
     feedback_s = 3 * pass_s + decode_s if flat_codec(bits, 1).feedback else 0.0

@@ -133,7 +133,7 @@ class _Loader:
 
     def _hardware(self, codec_speed: float | None) -> Hardware:
         stated = self._file.hardware.model_dump(exclude_none=True)
-        stated["call_s"] = stated.pop("call")
+        stated["call_s"], stated["matrix_s"] = stated.pop("call"), stated.pop("matrix")
         if "gigaflops" in stated:
             stated["arithmetic"] = 1e9 * stated.pop("gigaflops")
         if codec_speed:

@@ -76,7 +76,9 @@ class HardwareTable(Table):
     factoring: Rate | None = None
     expanding: Rate | None = None
     sockets: Rate | None = None
+    sealed: Rate | None = None
     call: Seconds = 0.0
+    matrix: Seconds = 0.0
     packing: Rate | None = None
     store: Rate | None = None
 

@@ -1,0 +1,184 @@
+"""The cost model beside the real exchange, at every rung, with a process for each worker.
+
+    python benchmarks/costs.py --json
+    python benchmarks/costs.py --probe --workers 2
+
+Small probes measure the hardware first, and the model is given nothing else. `worst_ratio` is the
+largest of real over modelled and modelled over real. The defaults need 20 GB of memory.
+"""
+
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
+import argparse
+import asyncio
+import itertools
+import json
+import multiprocessing
+import os
+import time
+from math import inf, prod
+from statistics import geometric_mean, median
+
+import numpy as np
+from costs_probes import Probes, as_table
+from msgspec.structs import asdict
+from xxhash import xxh3_64_intdigest
+
+from cotune.codecs.ladder import RUNGS
+from cotune.collective import TreeExchange, cores
+from cotune.collective.core.plan import Plan
+from cotune.collective.memory import Scratch
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.tickets import Ticket
+from cotune.lab.costs import StandIn, Way, best_way, cost_in
+from cotune.lab.hardware import transformer
+
+FORK = multiprocessing.get_context("fork")
+# A rung with feedback makes one of its two buffers in each.
+WARM_UPS = 2
+
+
+def shapes_of(size):
+    """Matrices, each with its bias, until there are about so many bytes."""
+    shapes = []
+    for matrix in itertools.cycle(transformer(size)):
+        if 4 * (sum(map(prod, shapes)) + prod(matrix) / 2) > size:
+            return tuple(shapes)
+        shapes += [matrix, matrix[:1]]
+
+
+class Worker:
+    """All workers read one gradient, which saves memory and changes no work."""
+
+    def __init__(self, rank, trial):
+        self.rank, self.trial = rank, trial
+        self.shapes, self.gradient = trial.shapes, trial.gradient
+
+    async def meet(self):
+        """Returns when the last worker came."""
+        trial = self.trial
+        trial.came[self.rank] = time.monotonic()
+        await asyncio.to_thread(trial.barrier.wait)
+        last = max(trial.came)
+        await asyncio.to_thread(trial.barrier.wait)
+        return last
+
+    async def run(self):
+        trial, options = self.trial, self.trial.options
+        cores.use(max(1, int(trial.cores)))
+        hardware = await Probes(self.rank, self.meet, trial.addresses).hardware(trial.cores)
+        if self.rank == 0:
+            trial.addresses["hardware"] = hardware
+        await self.meet()
+        stand_in = StandIn(self.gradient.nbytes, trial.addresses["hardware"])
+        sizes = tuple(sorted(map(trial.pod_of.count, range(options.pods))))
+        self.result, rows = Scratch(len(self.gradient)).values, []
+        for bits in () if options.probe else options.bits:
+            way = best_way(stand_in, bits, sizes)
+            if options.way:
+                way = Way(bits, options.way == "alike", options.way == "plain")
+            row = {"bits": bits, "plain": way.plain, "real_s": await self.time_rounds(way)}
+            rows.append(row | {"model_s": cost_in(way, stand_in, sizes).least_s})
+        return stand_in.hardware, rows
+
+    async def time_rounds(self, way):
+        trial, seconds = self.trial, []
+        ticket = Ticket(job="job", key=b"benchmark")
+        exchange = TreeExchange(ticket, self.rank, "127.0.0.1", self, self)
+        trial.addresses[self.rank] = exchange.address
+        await self.meet()
+        exchange.join(1, Plan(trial.pod_of, self.gradient.nbytes), dict(trial.addresses))
+        exchange.obey(Grant(inf, 0))
+        for step in range(1, 1 + WARM_UPS + trial.rounds):
+            began = await self.meet()
+            attempt = exchange.begin(Stamp(1, step, 0, 1), *way)
+            attempt.ready(len(self.shapes))
+            await attempt.finished()
+            seconds.append(await self.meet() - began)
+            exchange.commit()
+        trial.digests[self.rank] = xxh3_64_intdigest(self.result)
+        await self.meet()
+        exchange.close()
+        if len(set(trial.digests)) > 1:
+            raise RuntimeError("the workers' results differ")
+        return median(seconds[WARM_UPS:])
+
+    def on_message(self, peer, message):
+        pass
+
+    def on_link(self, peer):
+        pass
+
+    def on_trouble(self, stamp, peer, why):
+        raise SystemExit(why)
+
+
+class Trial:
+    """One size."""
+
+    def __init__(self, options, megabytes):
+        workers, self.options = options.workers, options
+        self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(1e3 / megabytes, 2, 21))
+        self.pod_of = [rank * options.pods // workers for rank in range(workers)]
+        self.cores = len(os.sched_getaffinity(0)) / workers
+        self.gradient = Scratch(sum(map(prod, self.shapes))).values
+        np.random.default_rng(0).random(dtype=np.float32, out=self.gradient)
+        self.gradient -= 0.5
+        self.gradient[self.gradient == 0] = 1e-3  # A dense gradient has no zeros.
+        self.barrier = FORK.Barrier(workers)
+        self.came, self.digests = (FORK.Array(kind, workers, lock=False) for kind in "dQ")
+
+    def run(self):
+        with FORK.Manager() as manager:
+            self.addresses = shared = manager.dict()
+
+            def work(rank):
+                shared["outcome", rank] = asyncio.run(Worker(rank, self).run())
+
+            running = [FORK.Process(target=work, args=(rank,)) for rank in range(len(self.pod_of))]
+            for process in running:
+                process.start()
+            while alive := [process for process in running if process.exitcode is None]:
+                alive[0].join(1)
+                if any(process.exitcode for process in running):
+                    for process in alive:
+                        process.kill()
+            if any(process.exitcode for process in running):
+                raise SystemExit("a worker failed, or ran out of memory")
+            return shared["outcome", 0]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    add = parser.add_argument
+    add("--workers", type=int, default=4, help="an even number")
+    add("--pods", type=int, default=2)
+    add("--megabytes", type=float, nargs="+", default=[40, 250, 1500])
+    add("--bits", type=float, nargs="+", default=RUNGS)
+    add("--way", choices=["coded", "plain", "alike"], help="by default, as a job would choose")
+    add("--probe", action="store_true", help="only print a scenario's [hardware] table")
+    add("--json", action="store_true")
+    options = parser.parse_args()
+    if options.workers % 2 or not 1 <= options.pods <= options.workers:
+        parser.error("the workers must be even in number, and no fewer than the pods")
+    if options.probe:
+        print(as_table(Trial(options, 1).run()[0]))
+        return
+    rows, probed = [], []
+    for megabytes in options.megabytes:
+        hardware, timed = Trial(options, megabytes).run()
+        probed.append({key: value for key, value in asdict(hardware).items() if value < inf})
+        rows += (timed := [{"megabytes": megabytes, **row} for row in timed])
+        for row in timed:
+            row["real_over_model"] = row["real_s"] / row["model_s"]
+        if not options.json:
+            print(as_table(hardware).replace("\n", ", "))
+            for row in timed:
+                print(", ".join(f"{key} {value:.4g}" for key, value in row.items()), flush=True)
+    ratios = [max(row["real_over_model"], 1 / row["real_over_model"]) for row in rows]
+    result = {"worst_ratio": max(ratios), "mean_ratio": geometric_mean(ratios)}
+    print(json.dumps(result | {"hardware": probed, "rows": rows} if options.json else result))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,163 @@
+"""Measures a worker's hardware, one speed at a time, on sizes and shapes of its own.
+
+All the workers of a machine run each probe at once, as they will share its cores and its memory.
+"""
+
+import asyncio
+from math import inf
+from statistics import median
+
+import numpy as np
+
+from cotune.codecs.codec import Into
+from cotune.codecs.factored import Factored, Layout
+from cotune.codecs.rotated import Rotated
+from cotune.collective import cores
+from cotune.collective.memory import Pool
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.labels import Kind, Label
+from cotune.core.tickets import Ticket
+from cotune.lab.hardware import FACTORING_FLOPS_PER_RANK, Hardware
+from cotune.transport.frames import Frame
+from cotune.transport.mesh import Mesh
+from cotune.transport.pacer import Pacer
+
+# Together they are far larger than a cache.
+BLOCKS, ROWS, COLUMNS = 24, 900, 1500
+FACTORS = Layout(ROWS, COLUMNS, rank=40, factor_bits=3)
+TINY_FACTORS = Layout(60, 100, rank=3, factor_bits=3)
+REPEATS = 5
+
+
+class Probes:
+    """`meet` returns once all workers have called it."""
+
+    def __init__(self, rank, meet, addresses):
+        self.rank, self.meet, self.addresses = rank, meet, addresses
+        noise = np.random.default_rng(rank).standard_normal(ROWS * COLUMNS, np.float32)
+        self.blocks = [noise.copy() for _ in range(BLOCKS)]
+        self.outs = [noise.copy() for _ in range(BLOCKS)]
+        self.size = BLOCKS * noise.nbytes
+
+    async def timed(self, work):
+        """Until the last worker is done. The first try only warms up."""
+        seconds = []
+        for _ in range(1 + REPEATS):
+            began = await self.meet()
+            await work()
+            seconds.append(await self.meet() - began)
+        return median(seconds[1:])
+
+    async def on_blocks(self, call):
+        return await self.timed(lambda: asyncio.to_thread(cores.each, call, range(BLOCKS)))
+
+    async def hardware(self, own_cores):
+        blocks, outs, size = self.blocks, self.outs, self.size
+        pass_s = await self.on_blocks(lambda n: np.add(blocks[n], outs[n], out=outs[n])) / 3
+        flat = Rotated(ROWS * COLUMNS, 4)
+        payload = flat.encode(blocks[0], 0)
+        encode_s = await self.on_blocks(lambda n: flat.encode(blocks[n], n))
+        decode_s = await self.on_blocks(lambda n: flat.decode(payload, outs[n], Into.ADD))
+        speeds = {"memory": size / pass_s, "encoding": size / encode_s, "decoding": size / decode_s}
+        speeds |= await self.low_rank(pass_s) | await self.links()
+        return Hardware(cores=own_cores, **speeds)
+
+    async def low_rank(self, pass_s):
+        """What the products, the passes and a tiny matrix's time leave is the factors' own."""
+        blocks, rank = self.blocks, FACTORS.rank
+        wide = blocks[0][: 4 * rank * ROWS].reshape(-1, ROWS)
+        product_s = await self.on_blocks(lambda n: wide @ blocks[n].reshape(ROWS, -1)) / 8
+        fixed_s = sum(await self.factored(TINY_FACTORS)) / 2
+        encode_s, decode_s = (each - fixed_s for each in await self.factored(FACTORS))
+        factors = 4 * BLOCKS * FACTORS.entries
+        factoring_s = encode_s - FACTORING_FLOPS_PER_RANK * product_s - 3 * pass_s
+        expanding_s = decode_s / 2 - 2 * product_s - pass_s
+        return {
+            "arithmetic": BLOCKS * ROWS * COLUMNS * rank / product_s,
+            "factoring": factors / max(factoring_s, encode_s / 20),
+            "expanding": factors / max(expanding_s, decode_s / 40),
+            "matrix_s": fixed_s / BLOCKS,
+        }
+
+    async def factored(self, layout):
+        """The times to encode, and to finish with two payloads."""
+        count = layout.rows * layout.columns
+        blocks, outs = ([each[:count] for each in arrays] for arrays in (self.blocks, self.outs))
+        codecs = [Factored(layout) for _ in blocks]
+        payloads = [codecs[0].encode(blocks[0], 0)] * 2
+        encode_s = await self.on_blocks(lambda n: codecs[n].encode(blocks[n], n))
+        return encode_s, await self.on_blocks(
+            lambda n: (codecs[n].add_up(payloads, outs[n]), codecs[n].follow(payloads))
+        )
+
+    async def links(self):
+        pacer = Pacer(1.0, 1.0, Ticket(job="", key=b"").spine_buffer)
+        pacer.obey(Grant(inf, 0))
+        large = [block.data.cast("B") for block in self.blocks]
+        small = [large[0][:64]] * 200
+        speeds = {}
+        for name, paced in ("sockets", None), ("sealed", pacer):
+            pair = Pair(self.rank)
+            self.addresses[self.rank] = pair.mesh.address
+            await self.meet()
+            pair.mesh.join(1, {self.rank ^ 1: paced}, dict(self.addresses))
+            speeds[name] = 2 * self.size / await self.timed(lambda pair=pair: pair.swap(large))
+            if not paced:
+                speeds["call_s"] = await self.timed(lambda pair=pair: pair.volley(small)) / 600
+            pair.mesh.close()
+        return speeds
+
+
+class Pair:
+    """One of the product's links, to the neighbouring rank."""
+
+    def __init__(self, rank):
+        self.rank, self.memory, self.arrived = rank, Pool(), asyncio.Queue()
+        self.mesh = Mesh(Ticket(job="probe", key=b"benchmark"), rank, "127.0.0.1", self)
+
+    async def swap(self, payloads):
+        label = Label(Kind.FILLER, self.rank, self.rank ^ 1)
+        for payload in payloads:
+            frame = Frame(Stamp(1, 1, 0, 1), label, payload, self.mesh.seed)
+            self.mesh.links[self.rank ^ 1].send_frame(frame)
+        for _ in payloads:
+            await self.arrived.get()
+
+    async def volley(self, payloads):
+        """Three calls for each: a job for a coding thread, a frame out and a frame in."""
+
+        async def one(payload):
+            await asyncio.wrap_future(cores.submit(lambda: None, 0))
+            await self.swap([payload])
+
+        await asyncio.gather(*map(one, payloads))
+
+    def place(self, stamp, label, size):
+        return self.memory.take(size)
+
+    def on_frame(self, peer, stamp, label, payload):
+        self.arrived.put_nowait(None)
+
+    def on_message(self, peer, message):
+        pass
+
+    def on_link(self, peer):
+        pass
+
+    def on_break(self, peer, why):
+        pass
+
+
+def as_table(hardware):
+    """For a scenario file."""
+    rates = "encoding", "decoding", "memory", "factoring", "expanding", "sockets", "sealed"
+    return "\n".join(
+        [
+            "[hardware]",
+            f"cores = {hardware.cores:g}",
+            *(f'{key} = "{getattr(hardware, key) / 1e9:.3g} GB/s"' for key in rates),
+            f"gigaflops = {hardware.arithmetic / 1e9:.0f}",
+            f'call = "{hardware.call_s * 1e3:.2g} ms"',
+            f'matrix = "{hardware.matrix_s * 1e3:.2g} ms"',
+        ]
+    )
