@@ -124,6 +124,20 @@ def await_steps(folder, where, count=15):
     return found
 
 
+def test_every_worker_of_a_revoked_job_stops_and_says_why(cotune, tmp_path):
+    pair = launcher(cotune, tmp_path, "leaked")
+    workers = [pair.start(rank, note_samples, tmp_path) for rank in (0, 1)]
+    try:
+        await_steps(tmp_path, lambda m: True)
+        cotune("revoke", "leaked")
+        for worker in workers:
+            with pytest.raises(RuntimeError, match="revoked the ticket of job 'leaked'"):
+                worker.result()
+    finally:
+        for worker in workers:
+            worker.kill()
+
+
 def test_no_sample_is_lost_or_repeated_across_switches_and_a_lost_worker(cotune, tmp_path):
     pair = launcher(cotune, tmp_path, "switched")
     workers = [pair.start(rank, note_samples, tmp_path) for rank in (0, 1)]

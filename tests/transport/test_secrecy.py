@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+from types import SimpleNamespace
 from unittest import mock
 
 import aiohttp
@@ -13,11 +14,14 @@ from hypothesis import strategies as st
 from cotune.cluster import create_cluster
 from cotune.cluster.certificates import issue_for_hosts
 from cotune.controller.web import origin, serve_web
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.transport import ask, sealing, serve
 from cotune.transport.certificates import issue
 from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
-from tests.collective.crew import crew, until
+from cotune.worker.core.round_messages import Source
+from cotune.worker.relay import Relay
+from tests.collective.crew import TICKET, crew, until
 from tests.controller.rig import free_addresses
 from tests.transport.tap import Tap
 
@@ -80,6 +84,31 @@ def test_gradients_and_votes_can_be_read_only_inside_a_pod(pods, readable):
     gradient = asyncio.run(run())
     assert len(tap.seen) > 480_000 and b"rank 1" not in tap.seen
     assert (gradient in tap.seen, KNOWN in tap.seen) == (readable, readable)
+
+
+def test_a_state_that_is_handed_over_shows_nothing_and_is_never_taken_changed():
+    async def read(_):
+        return shard
+
+    def relay():
+        place = SimpleNamespace(ticket=TICKET, host="127.0.0.1", patience=0)
+        return Relay(
+            SimpleNamespace(placement=place, tasks=SimpleNamespace(start=asyncio.create_task))
+        )
+
+    async def run():
+        with contextlib.closing(relay()) as giver, contextlib.closing(relay()) as taker:
+            source = Source(await tap.before(giver.listen()), True)
+            giver.start([None], read, (), None)
+            taker.start([source], None, (), None)
+            return await taker.get(0)
+
+    shard, tap = KNOWN * 300_000, Tap()
+    assert asyncio.run(run()) == shard
+    assert len(tap.seen) > len(shard) and KNOWN not in tap.seen
+    tap.flip = 1, len(shard) // 2
+    with pytest.raises(CotuneError, match="did not hand on shard 0"):
+        asyncio.run(run())
 
 
 def test_a_channel_shows_nothing_and_delivers_nothing_that_was_changed():

@@ -24,6 +24,7 @@ from cotune.lab.replay.process import run_workers
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.testbed.namespaces import Namespace
 from cotune.lab.testbed.skew import follow_offset
+from cotune.transport.certificates import context
 from cotune.worker.placement import Placement
 
 LENGTH = struct.Struct("=I")
@@ -64,6 +65,9 @@ def serve(niceness: int) -> None:
             os.read(woken, select.PIPE_BUF)
         else:
             order = msgspec.msgpack.decode(_read_frame(), type=Order)
+            # Made here, they are shared by a job's workers, which saves each some megabytes.
+            for listening in (False, True):
+                context(order.ticket.key, listening)
             child = os.fork() or _work(order, jobs[order.ticket.job], scenario.seed, niceness)
             os.setpgid(child, child)
             children += 1
