@@ -1,7 +1,7 @@
 """Live: what the step loop costs, and how long a job takes to restart, at several sizes.
 
 Workers are processes in two pods on loopback, under a real cluster. They compute nothing and sum
-eight values, so a step is all protocol. A killed process is replaced at once, by a fork.
+eight values, so a step is all protocol. For a restart all are killed, and forked again at once.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
@@ -109,14 +109,9 @@ async def measure(live, workers, checkpoint_mb):
             live.start(placement.rank, work, placement, checkpoint_mb)
         await leads_events(live, CheckpointAcknowledged)
         result = {"workers": workers, **await step_costs(live, workers)}
-        for name, lost in {
-            "worker": placements[-1:],
-            "lead": placements[:1],
-            "all": placements,
-        }.items():
-            result[f"restart_{name}_s"] = [
-                await restart_s(live, lost, checkpoint_mb) for _ in range(RESTARTS)
-            ]
+        result["restart_all_s"] = [
+            await restart_s(live, placements, checkpoint_mb) for _ in range(RESTARTS)
+        ]
     return result | {"violations": len(check(read_history(live.history)).violations)}
 
 
