@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 
 import numpy as np
+import psutil
 import pytest
 import torch
 from torch.nn.functional import cross_entropy
@@ -39,6 +40,8 @@ def loader_of(kind, rank, workers):
     if kind == "stream":
         torch.manual_seed(rank)
         return DataLoader(Stream(rank, workers), 2)
+    if kind == "loaded":
+        return DataLoader(range(SAMPLES), 2, True, num_workers=1, multiprocessing_context="fork")
     if kind == "dealt":
         return DataLoader(range(SAMPLES), 2, shuffle=True)
     return DataLoader(range(SAMPLES), 2, sampler=DistributedSampler(range(SAMPLES), workers, rank))
@@ -190,6 +193,30 @@ def test_a_signal_saves_the_last_step_and_the_job_resumes_at_another_size(cotune
     launch.run(script, *arguments)
     assert_each_sample_once(tmp_path)
     assert check(read_history(tmp_path / "history")).violations == []
+
+
+def dawdle(*_):
+    time.sleep(0.1)
+
+
+def test_a_signal_that_ends_the_loaders_processes_too_still_saves(cotune, tmp_path):
+    launch = launcher(cotune, tmp_path, "with-loaders")
+    arguments = tmp_path, "loaded", {"mode": "rate-only"}
+    workers = [launch.start(rank, script, *arguments, dawdle) for rank in (0, 1)]
+    try:
+        await_step(tmp_path, 5)
+        ranks = [psutil.Process(worker.process.pid) for worker in workers]
+        for process in (*(loader for rank in ranks for loader in rank.children()), *ranks):
+            process.terminate()
+        for worker in workers:
+            worker.process.join(60)
+    finally:
+        for worker in workers:
+            worker.kill()
+    launch.run(script, *arguments)
+    (back,) = regroups(read_history(tmp_path / "history"))
+    assert back.steps_done_again == 0
+    assert_each_sample_once(tmp_path)
 
 
 def stop_on_a_signal(folder):
