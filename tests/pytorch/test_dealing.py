@@ -1,11 +1,17 @@
 """Each sample comes once, whatever the quotas and however often a step is dropped."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
+import torch
 from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch.data import Batches
+from cotune.torch.schedule import Schedule
+from cotune.torch.state import Progress
+from cotune.torch.updates import Updater
+from tests.pytorch.toys import Line
 
 WORKERS, SAMPLES, SIZE = 4, 148, 3
 
@@ -48,3 +54,19 @@ def test_an_epoch_has_the_samples_of_one_with_equal_shares(kind, drop_last, seed
     expected = [sample for r in own for batch in loader(kind, r, drop_last) for sample in batch]
     assert sorted(sample for batch in taken for sample in batch) == sorted(expected)
     assert not drop_last or {len(batch) for batch in taken} == {SIZE}
+
+
+@pytest.mark.parametrize("smaller_steps", [1, 2, 3])
+def test_an_epoch_is_as_many_of_the_owners_steps_however_many_were_smaller(smaller_steps):
+    """Four workers with batches of 3. The rest of the epoch is spread over all of them."""
+    optimizer = torch.optim.SGD(Line().parameters())
+    schedule = Schedule(optimizer, None, None, "none", WORKERS * SIZE, True)
+    updater, progress, left = Updater(None, schedule, None, WORKERS, 1), Progress(), 120
+    while left:
+        working = WORKERS - (progress.step < smaller_steps)
+        samples = min(left, working * SIZE)
+        left, progress.step = left - samples, progress.step + 1
+        taken = min(working, samples)
+        tally = SimpleNamespace(count=samples, samples=samples, micro_batches=taken, more=left)
+        updater.count(progress, tally, working / WORKERS)
+    assert progress.batches_seen == 10

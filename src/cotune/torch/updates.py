@@ -105,7 +105,9 @@ class Updater:
         progress.schedule_batch = progress.schedule_batch or self.schedule.own_batch
         scale = self.schedule.own_batch / progress.schedule_batch
         batches = accumulation / self.own_accumulation * scale
-        if scale != 1 and self.schedule.batch_is_in_samples:
+        # After smaller batches, an epoch's rest may come as several short micro-batches.
+        ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1 and not progress.parted
+        if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
             batches = tally.samples / progress.schedule_batch
         before = progress.batches_seen
         progress.batches_seen += batches
