@@ -279,3 +279,12 @@ def test_an_epochs_short_last_step_is_a_whole_step_of_the_schedule():
     scheduler = CosineAnnealingLR(optimizer, 21)
     train(Job(model, optimizer, points(), accumulation=4, epochs=3, scheduler=scheduler), model)
     assert scheduler.last_epoch == 21
+
+
+def test_a_parameter_may_be_a_column_of_a_matrix():
+    digests = []
+    for column in torch.ones(4, 2)[:, 0], torch.ones(4):
+        model = nn.ParameterList([column])
+        job = Job(model, optim.SGD(model.parameters()), [0])
+        digests.append(job._learner.state.digest())
+    assert digests[0] == digests[1]

@@ -8,13 +8,13 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
 
 import msgspec
-import torch
 from torch import Tensor
 from xxhash import xxh3_64_intdigest
 
 from cotune.collective import cores
 from cotune.core.errors import InputError
 from cotune.torch import snapshots
+from cotune.torch.contents import raw
 from cotune.torch.recipe import Recipe
 from cotune.worker.trainer import ANY_STEP
 
@@ -209,8 +209,7 @@ class TrainingState:
             return self.own_digest()
 
     def own_digest(self) -> int:
-        flat = (weight.detach().reshape(-1).view(torch.uint8) for weight in self._weights)
-        return cores.digest(weight.numpy().data for weight in flat)
+        return cores.digest(map(raw, self._weights))
 
     def _saved_weights(self) -> AbstractContextManager[None]:
         return self.agreed.weights() if self.agreed else nullcontext()
