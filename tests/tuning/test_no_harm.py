@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, LinearLR
 from torch.utils.data import DataLoader
 
@@ -13,7 +14,7 @@ from cotune.controller.core.rules import LONGEST_TRIAL_S
 from cotune.controller.core.work import Pin
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.measurements import LinkSample, Measurement, Signals, Transfer
+from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.torch import Job
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import Decision
@@ -40,6 +41,8 @@ def declared(pods=TWO_PODS, scheduler=False, **options):
 class Run:
     """A job under `joint`, whose gradient is so noisy that a larger batch always looks good."""
 
+    monitored = True
+
     def __init__(self, spec, crossing_s, bad_share=0.0, seed=0, slowdown=None):
         self.capacity = GRADIENT_BYTES / crossing_s
         fleet = FleetSpec(tuple(LinkSpec(pod, self.capacity) for pod in (0, 1)))
@@ -61,7 +64,7 @@ class Run:
             world.now += step.step_s
             self.snapshots += job.commit(step, every=1e9)
             assert self.health.diverged(step) is None
-            for pod in (0, 1):
+            for pod in (0, 1) * self.monitored:
                 world.controller.link_sample(world.now, LinkSample(pod, 1.0, 0.0, 0.0))
             world.settle()
             world.tick()
@@ -124,6 +127,35 @@ def test_where_the_exchange_costs_no_time_a_job_trains_as_written(pods, options)
     assert set(Run(declared(pods, accumulation=2, **options), IDLE_S).train(100)) == {
         Setting(32, 2)
     }
+
+
+class NoisyRun(Run):
+    """Its update takes long, its link has no monitor, and its machine stalls now and then."""
+
+    monitored = False
+
+    def _measure(self, floor):
+        step = super()._measure(floor)
+        (transfer,) = step.transfers
+        compute_s, update_s = step.compute_s * self.speed, 0.1 * self.speed
+        busy_s = transfer.busy_s + (self.random.random() < 0.1) * compute_s
+        return replace(
+            step,
+            step_s=compute_s + update_s + busy_s,
+            compute_s=compute_s,
+            transfers=(replace(transfer, busy_s=busy_s),),
+            parts=Parts(compute_s, 0.0, 0.0, 0.0, busy_s, update_s),
+        )
+
+
+@pytest.mark.parametrize("speed", [0.02, 0.3])
+@pytest.mark.parametrize("options", [{"epochs": 50}, {"target_loss": 1.01}], ids=str)
+def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, options):
+    run = NoisyRun(declared(**options), IDLE_S)
+    run.speed = speed
+    assert set(run.train(150)) == {Setting(32, 1)}
+    run.capacity /= 1000
+    assert run.train(30)[-1].bits < 32
 
 
 def test_a_loss_that_levels_off_under_the_owners_schedule_changes_nothing():

@@ -77,6 +77,12 @@ class Belief:
         own = self.memory.timing
         return own if own.is_measured else self.family.heritage.timings.get(self.spec.recipe, own)
 
+    @property
+    def has_free_exchange(self) -> bool:
+        """It runs as written, nothing has failed, and the exchange costs most rounds no time."""
+        failures = self.memory.failures or self.family.heritage.failures
+        return self.timing.free_share.value > 0.5 and not failures
+
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
         if index is None:
@@ -163,7 +169,6 @@ class Belief:
         reach = np.maximum(self._harmless_reach, family.heritage.tried or -np.inf)
         failed = {failure.setting for failure in self.memory.failures}
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
-        compute_s = self.timing.compute_s(grid.accumulation)[self.default]
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,
@@ -174,7 +179,7 @@ class Belief:
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
             recipe=self.default,
-            recipe_compute_s=float(compute_s),
+            recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
             ruled_out=self._ruled_out(chance) + _UNAFFORDABLE * ~self._affordable(progress_left),
             unproven=self._can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
             may_try=np.array([each not in failed for each in grid.settings]),

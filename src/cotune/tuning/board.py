@@ -10,13 +10,12 @@ from cotune.tuning import queueing
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.damping import Momentum
 from cotune.tuning.outlook import Outlook
+from cotune.tuning.timing import is_free
 
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
 # Outweighs any gain in time, but not a failure of the owner's own setting.
 AS_WRITTEN = 10.0
-# A job trains as written until the exchange adds this share to its round, and again from half that.
-_FREE_EXCHANGE = 0.05
 
 
 @dataclass
@@ -53,11 +52,6 @@ def round_times(outlook: Outlook, pace: float) -> Reals:
     return queueing.round_time(outlook.own_s, outlook.hidden_s, pace * outlook.sent_bytes)
 
 
-def is_free(round_s: Reals, compute_s: Reals | float, is_at_recipe: Mask | bool) -> Mask:
-    """Whether the exchange costs the owner's own setting no time."""
-    return np.asarray(round_s <= compute_s * (1 + _FREE_EXCHANGE / (2 - np.asarray(is_at_recipe))))
-
-
 def costs(log_rounds: Reals, round_s: Reals, sent_bytes: Reals, price: Reals | float) -> Reals:
     """The logarithm of a job's time for a unit of progress, and what its bytes cost the others."""
     return log_rounds + np.log(round_s) + price * sent_bytes / round_s
@@ -75,7 +69,7 @@ class Board:
         # Jobs by links: whether the job crosses the link, and its share at the last equilibrium.
         self.uses = np.array([seat.uses for seat in seats])
         self.shares = np.zeros_like(self.uses)
-        self.progress_left, self.floor, self.recipe_compute_s = np.zeros((3, len(seats)))
+        self.progress_left, self.floor, self.recipe_work_s = np.zeros((3, len(seats)))
         self.ceiling = np.full(len(seats), np.inf)
         # What a second of each job's time is worth.
         self.value = np.full(len(seats), 1 / len(seats))
@@ -93,7 +87,7 @@ class Board:
         self.own_s[cells], self.hidden_s[cells] = outlook.own_s, outlook.hidden_s
         self.charges[cells] = outlook.reluctance + seat.barred()
         self.progress_left[row] = outlook.progress_left
-        self.recipe[row], self.recipe_compute_s[row] = outlook.recipe, outlook.recipe_compute_s
+        self.recipe[row], self.recipe_work_s[row] = outlook.recipe, outlook.recipe_work_s
 
     def setting(self, row: int) -> Setting:
         return self.seats[row].grid.settings[int(self.choice[row])]
@@ -120,6 +114,6 @@ class Board:
         recipe, each = self.recipe[rows], np.arange(len(sent))
         at_recipe = self.choice[rows] == recipe
         cost[each, recipe] -= AS_WRITTEN * is_free(
-            round_s[each, recipe], self.recipe_compute_s[rows], at_recipe
+            round_s[each, recipe], self.recipe_work_s[rows], at_recipe
         )
         return np.asarray(cost)

@@ -19,9 +19,9 @@ class Outlook(NamedTuple):
     hidden_s: Reals
     # Over each of the job's links, in one round.
     sent_bytes: Reals
-    # The owner's own setting, and the time of a round's compute there.
+    # The owner's own setting, and the time of a round's compute and update there.
     recipe: int
-    recipe_compute_s: float
+    recipe_work_s: float
     # Above 0 for a setting that is ruled out, and higher the more firmly.
     ruled_out: Reals
     # Can hurt, and goes beyond anything that the family has been through a trial of.

@@ -11,7 +11,7 @@ from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
 from cotune.tuning.assessing import assess
 from cotune.tuning.belief import LEAST_GAIN, Belief
-from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, is_free, round_times
+from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, round_times
 from cotune.tuning.granting import Granter
 from cotune.tuning.grants import spine_pods
 from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
@@ -20,6 +20,7 @@ from cotune.tuning.network import Network, Traffic
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
+from cotune.tuning.timing import is_free
 from cotune.tuning.trials import TRYING_SHARE, best_trial, shortest_trial
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
@@ -146,13 +147,14 @@ class SearchPolicy:
         Two steps pass before a change can land. So where the link is known to be crowded, and they
         would hold it for long, they are sent at a precision that is harmless.
         """
-        if belief.timing.is_measured:
-            return self._best_opening(now, belief)
         seat = self._seats[belief.spec.name]
+        is_monitored = self._network.is_monitored(now, seat.uses)
+        if belief.timing.is_measured and (is_monitored or not belief.has_free_exchange):
+            return self._best_opening(now, belief)
         distance = np.abs(seat.grid.knobs - seat.grid.knobs[belief.default])
         crowd = self._granter.shares.most_jobs(belief.spec)
         wait_s = crowd * self._pace_alone(now, seat) * seat.outlook.sent_bytes
-        is_known = crowd > 1 or self._network.is_monitored(now, seat.uses)
+        is_known = crowd > 1 or is_monitored
         delay = np.log(np.maximum(wait_s / self._fleet.control_interval, 1.0)) * is_known
         return seat.first_choice(delay + distance @ (0.1, 10, 10))
 
@@ -160,7 +162,7 @@ class SearchPolicy:
         seat = self._seats[belief.spec.name]
         outlook, (pace, price) = seat.outlook, self._terms(now, seat)
         round_s = round_times(outlook, pace)
-        if is_free(round_s[outlook.recipe], outlook.recipe_compute_s, is_at_recipe=True):
+        if is_free(round_s[outlook.recipe], outlook.recipe_work_s, is_at_recipe=True):
             round_s[outlook.recipe] *= math.exp(-AS_WRITTEN)
         return seat.first_choice(costs(outlook.log_rounds, round_s, outlook.sent_bytes, price))
 
@@ -168,6 +170,8 @@ class SearchPolicy:
         belief = self._beliefs.get(name)
         if not belief or not view.changeable or _forced(view.spec, view):
             return False
+        if belief.has_free_exchange and view.current.setting == belief.spec.default:
+            return False  # The planner goes by means, and one stall of a machine would move it.
         is_informed = belief.staleness < math.inf and belief.timing.is_measured
         return is_informed and not belief.memory.first_skipped
 

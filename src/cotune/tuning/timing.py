@@ -17,10 +17,15 @@ from msgspec import Struct, field
 from cotune.core.configuration import FULL_BITS
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
-from cotune.tuning.arrays import Grid, Reals
+from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.trace import Mean
 
 _MEMORY_ROUNDS = 8
+# A job trains as written until the exchange adds this share to its round, and again from half that.
+_FREE_EXCHANGE = 0.05
+# A tick of the kernel's scheduler. A wait so short says nothing of the link.
+_TICK_S = 0.004
+_FREE_MEMORY_S = 4.0
 
 
 class Times(NamedTuple):
@@ -47,6 +52,8 @@ class Timing(Struct, array_like=True):
     slack_s: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
     # Of late: a round's time, its crossing's, and its bytes.
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
+    # Of the last seconds' rounds: those at the owner's setting whose exchange cost no time.
+    free_share: Mean = field(default_factory=Mean)
 
     @property
     def is_measured(self) -> bool:
@@ -69,6 +76,9 @@ class Timing(Struct, array_like=True):
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
             mean.add(value, 2)
+        waited_s = parts.pod_s + parts.coding_s + parts.spine_s
+        free = setting == spec.default and is_free(step.step_s, step.step_s - waited_s, True)
+        self.free_share.add(float(free), max(_FREE_MEMORY_S / max(step.step_s, _TICK_S), 1))
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
             _add(self.overhead, setting.bits, sent / nominal)
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
@@ -115,6 +125,10 @@ class Timing(Struct, array_like=True):
         each_s = _between(self.micro_batch_s, accumulation, 1.0)
         return np.asarray(accumulation * np.maximum(each_s, 1e-6))
 
+    def work_s(self, accumulation: Reals) -> Reals:
+        """What a round would take with no exchange at all."""
+        return self.compute_s(accumulation) + _or_zero(self.update_s)
+
     def _coding_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         exact_pod_s = _or_zero(self.pod_s.get(FULL_BITS, Mean()))
         timed = {cost.bits: _timed_s(spec, cost, exact_pod_s) for cost in spec.costs}
@@ -124,6 +138,12 @@ class Timing(Struct, array_like=True):
         else:  # Some may hide behind the backward pass; the job will see.
             guess = np.array([timed.get(bits, 0.0) for bits in rungs.tolist()])
         return np.where(rungs < FULL_BITS, guess, _or_zero(self.coding_s.get(FULL_BITS, Mean())))
+
+
+def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | bool) -> Mask:
+    """Whether the exchange costs the owner's own setting no time."""
+    allowed_s = np.maximum(_FREE_EXCHANGE * work_s, _TICK_S) / (2 - np.asarray(is_at_recipe))
+    return np.asarray(round_s <= work_s + allowed_s)
 
 
 def nominal_bytes(spec: JobSpec, bits: float) -> float:

@@ -45,7 +45,7 @@ class _Recording:
             reluctance=0 * timed.reluctance,
             unproven=timed.unproven & False,
             ruled_out=fails * 1.0,
-            recipe_compute_s=0.0,
+            recipe_work_s=0.0,
             progress=progress,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )
