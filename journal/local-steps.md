@@ -75,3 +75,32 @@ the queue exposed, and starting the next round ahead of the commit would run ste
 A checkpoint could simply be one pod's present state. That loses what other pods have not yet sent, with no way to do it again, so
 it is the agreed state. A step that one pod skips first read as skipped there. Scripts count applied steps and set their rate by
 that, so the pods' rates differed for good after an epoch whose last batches reached only some of them.
+
+## What the product does
+
+`python benchmarks/local_steps.py NAME --seed 1`: real training by the product's own step, with the pods emulated, at a seed that
+chose nothing. Rounds have 8 steps; figures are again percent above exact training. Empty cells were not run.
+
+| | lion-lm | muon-lm | lstm-words | ratings | student |
+| --- | --- | --- | --- | --- | --- |
+| 2 pods, 4 bits, 2 late | 1.4 | 1.1 | 1.3 | 8.1 | 6.7 |
+| 2 pods, 4 bits, 8 late | 3.0 | 5.4 | 1.6 | 11.7 | 6.9 |
+| 2 pods, 1 bit, 2 late | 3.1 | 2.6 | 1.7 | 9.1 | 4.2 |
+| 4 pods, 4 bits, 2 late | 4.1 | 5.3 | 3.4 | 32 | 13 |
+| 8 pods, 4 bits, 2 late | | | | | 21 |
+
+So only the language models, on two pods and with a quick crossing, stay within 2%.
+
+**Time.** Live training, `benchmarks/step.py alone 1 1:8 --workers 4 --threads 2`: two pods, each a virtual machine with 8 AMD EPYC
+cores, joined at 100 Mb/s with 200 ms for a round trip. Seconds a step for each seed, run in turn. `alone` is the slower machine's;
+machines differed by up to a third.
+
+| gradient; tokens a worker | `alone` | 1 bit | 1 bit, 8 local steps |
+| --- | --- | --- | --- |
+| 15 MB; 512 | 0.21, 0.22, 0.21 | 0.62, 0.58, 0.62 | 0.28, 0.50, 0.30 |
+| 93 MB; 1,024 | 2.54, 2.70 | 3.88, 4.00 | 3.62, 3.59 |
+
+That is 1.3 to 1.5 times compute alone, and once 2.3, where we had hoped for 1.1. In that run the lead's own pod took 1.6 times as long to compute as in the
+others, and waited for nothing. The faster pod's own parts of the larger model's step come to 1.06 and 1.16 times its `alone`; we did not record
+the slower pod's. Workers use every core here, so the sum inside the pod and the coding take their time from the compute. Summing a pod at
+32, 16 or 8 bits made no difference over loopback; 16 is a guess for real links.
