@@ -31,7 +31,7 @@ def test_a_broken_build_is_caught(build, kind, faults):
 
     with build():
         seed = next(
-            seed for seed in range(200) if any(each.startswith(kind) for each in breaches(seed))
+            seed for seed in range(1000) if any(each.startswith(kind) for each in breaches(seed))
         )
     assert breaches(seed) == []
 
