@@ -12,7 +12,7 @@ their speed varies: repeats of one run differ by up to 8%.
 
 **Sum first:** partial sums go up in 4 unbiased bits, the owner factors their sum, and its payloads come down.
 **Factor first:** each worker multiplies its own gradient and residual by the shared factor, and the pod sums three
-thin fp32 products in turn. The loser is `benchmarks/factor_first.py` in e7c3954, with the real codec and no sockets.
+thin fp32 products in turn. The loser is `benchmarks/factor_first.py` in f89c4f9, with the real codec and no sockets.
 
 Bits a value, up and down, against 64 before; and one core's nanoseconds a value in pods of 4 and 16, for 768 x 3,072:
 

@@ -129,7 +129,7 @@ of the true ones. The fit is least squares under row and column scales, so it ne
 them; and the scales followed the results, so a loud row grew on its own errors.
 
 Held-out loss at the end of the recipe, and in brackets that ratio of energies. Real training, two pods emulated, one
-seed (`benchmarks/pod_lab.py` in e7c3954). Bits are 0.25, but 0.125 for `deep-lm` and 0.0625 for `lion-lm`.
+seed (`benchmarks/pod_lab.py` in f89c4f9). Bits are 0.25, but 0.125 for `deep-lm` and 0.0625 for `lion-lm`.
 
 | | `ratings` | `lstm-words` | `lstm-lm` | `conv-lm` | `deep-lm` | `lion-lm` |
 | --- | --- | --- | --- | --- | --- | --- |
