@@ -54,6 +54,8 @@ def context(key: Key, listening: bool) -> ssl.SSLContext:
     # Only a node has a listener's certificate, and any node is trusted at any address.
     made.check_hostname = False
     made.verify_mode = ssl.CERT_REQUIRED
+    # With X25519, a handshake took four times as long on Debian's OpenSSL 3.0.
+    made.set_ecdh_curve("prime256v1")
     made.load_verify_locations(cadata=credentials.authority)
     return made
 
