@@ -23,7 +23,8 @@ class Opening:
         """Returns the digest."""
         carried, live, checkpoint = start.carried, self._holdings.live, start.checkpoint
         stored = checkpoint.shards if checkpoint and not carried else ()
-        holds_it = carried and live and live.position == carried.position
+        is_live = carried and carried.shards is None
+        holds_it = carried and is_live and live and live.position == carried.position
         digest = await self._trainer.resume() if holds_it else 0
 
         async def read(index: int) -> bytes:
