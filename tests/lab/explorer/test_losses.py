@@ -7,6 +7,7 @@ from cotune.history.results.regroups import regroups
 from cotune.lab.explorer.cluster import Restless
 from cotune.lab.explorer.network import CONTROLLER
 from cotune.lab.explorer.schedule import judge
+from cotune.worker.core import lead
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 
 
@@ -79,6 +80,21 @@ def test_a_signal_just_after_a_bad_batch_takes_no_step_back():
         finish(world)
         assert world.of(CheckpointAcknowledged)[0].step < 20
         assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_signal_during_a_divergence_saves_no_copy_that_may_have_led_to_it(monkeypatch, seed):
+    monkeypatch.setattr(lead, "COPY_EVERY_S", 0)
+    world = calm(seed=seed, checkpoint_every=600)
+    world.poison[1, 10] = 2
+
+    def signal_once_it_shows():
+        if world.front[1] < 14:
+            return world.at(0.01, signal_once_it_shows)
+        world.ranks[0].pre_empt(stays=True)
+
+    world.at(0, signal_once_it_shows)
+    finish(world)
 
 
 def test_a_replacement_stalls_no_step_while_the_controller_is_away():

@@ -34,7 +34,8 @@ def _two_sides(world: World) -> list[str]:
         return []
     crews = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(crews):
-        if before.cause != "pre-empted" and len({*before.absent, *after.absent}) == len(world.pods):
+        follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
+        if follows and len({*before.absent, *after.absent}) == len(world.pods):
             return [f"two sides: generation {after.generation} has no rank of the one before"]
     newest, late = 0, []
     for event in world.of(StepMeasured):

@@ -39,10 +39,11 @@ class Muster:
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:
-        """Weights whose loss was not finite may be trained on, to see, but are never saved."""
+        """After a loss that was not finite, either may be trained on, to see, but neither saved."""
+        if self.saving and self.setbacks:
+            return None, None
         live, copy = self._inventory.live, self._inventory.copy
-        is_sound = not (self.saving and self.setbacks)
-        return live.position if live and is_sound else None, copy.position if copy else None
+        return live.position if live else None, copy.position if copy else None
 
     def carried(self, begin: Begin) -> Held | None:
         if begin.carried is None:
