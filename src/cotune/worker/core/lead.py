@@ -117,6 +117,8 @@ class Lead:
         self._committed_setting: Setting | None = None
         self._cut_version = 0
         self._copied_at, self._lacks_copy, self._hurried = 0.0, False, False
+        # A copy may hold the start of the divergence that led back to it, so is not copied again.
+        self._trusted_from = 0
         self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
 
     @property
@@ -229,7 +231,7 @@ class Lead:
     def _copy_due(self, now: float, step: int, before: Configuration, after: Configuration) -> bool:
         """A trial's copy is of the step before it, and stays for as long as it lasts."""
         assert self._spec
-        if self._snapshots.unhealthy_step >= max(step - 1, 0):
+        if self._snapshots.unhealthy_step >= max(step - 1, 0) or step < self._trusted_from:
             return False
         if before.risky or after.risky:
             return after.risky and (self._lacks_copy or not before.risky)
@@ -404,6 +406,8 @@ class Lead:
         wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
         self._lacks_copy = not (self._request and self._request.live == entry.carried is not None)
         self._copied_at, self._hurried = now, False
+        is_suspect = entry.carried and self._request and self._request.cause == "diverged"
+        self._trusted_from = configuration.effective_step + HEALTHY_STEPS if is_suspect else 0
         self._request = None
         self._phase = "running"
         self._generation = configuration.generation
