@@ -5,21 +5,33 @@
 
 Each live history is set beside a simulation under the same policy and seed. Besides the result,
 it compares the parts of a mean step, which show where any gap comes from.
+
+A job that really trained must have had a fixed setting. It is simulated for as many steps as it
+took, on the scenario's `[hardware]`, with its model's shapes and a micro-batch's time alone here.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
 
 import argparse
 import json
+import time
 from collections.abc import Sequence
+from functools import cache
+from math import prod
 from pathlib import Path
 from statistics import fmean
 
+from msgspec.structs import replace
+
+from cotune.core.gradients import Shapes
 from cotune.history.events import Event, StepMeasured
 from cotune.history.files import read_history
 from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
-from cotune.lab.scenario.loading import load
+from cotune.lab.costs import StandIn
+from cotune.lab.scenario.loading import GRADIENTS_IN_A_CHECKPOINT, load
+from cotune.lab.scenario.model import ModelJob, ReplayJob, Scenario, ScenarioJob
+from cotune.lab.scenario.recording import Recording, Row, Run
 from cotune.lab.simulator.simulation import simulate
 
 
@@ -34,16 +46,58 @@ def figures(events: Sequence[Event]) -> dict[str, float | None]:
         "steps": len(steps),
         "step_s": fmean(step.step_s for step in steps),
         "compute_s": fmean(step.compute_s for step in steps),
+        "update_s": fmean(step.parts.update_s for step in steps),
         "crossing_s": fmean(crossing),
         "tenants_kept": outcome.tenants_kept,
         "free_capacity_used": outcome.free_capacity_used,
     }
 
 
+@cache
+def alone(model: str, workers: int) -> tuple[Shapes, float, float]:
+    """A workload's shapes, and the time of a micro-batch and of its backward pass."""
+    import torch
+
+    from cotune.lab.workloads.catalogue import find
+
+    torch.set_num_threads(1)
+    workload, times = find(model), []
+    network, size = workload.seeded_model(0), max(1, workload.batch_size // workers)
+    for start in range(0, 30 * size, size):
+        network.zero_grad()
+        began = time.perf_counter()
+        loss, _ = workload.loss(network, workload.batch(range(start, start + size)))
+        turned = time.perf_counter()
+        loss.backward()
+        times.append((time.perf_counter() - began, time.perf_counter() - turned))
+    whole_s, backward_s = map(fmean, zip(*times[5:], strict=True))
+    shapes = tuple(tuple(each.shape) for each in network.parameters() if each.requires_grad)
+    return shapes, whole_s, backward_s
+
+
+def twin(job: ModelJob, scenario: Scenario, history: Sequence[Event]) -> ReplayJob:
+    steps = [step.measurement for step in Timeline.of(history).jobs[job.name].steps]
+    setting, (shapes, compute_s, backward_s) = steps[-1].setting, alone(job.model, job.workers)
+    size, updates = 4 * sum(map(prod, shapes)), sum(step.setting.local_steps for step in steps)
+    run = Run.of(setting, [Row(1, job.target_loss + 1), Row(updates, job.target_loss)])
+    return ReplayJob(
+        **{key: getattr(job, key) for key in ScenarioJob.__struct_fields__},
+        recording=Recording(job.model, (run,)),
+        stand_in=StandIn(size, scenario.hardware, shapes, overlap_s=backward_s),
+        compute=compute_s,
+        compute_jitter=0.0,
+        loss_noise=0.0,
+        checkpoint_bytes=GRADIENTS_IN_A_CHECKPOINT * size,
+    )
+
+
 def compare(scenario: Path, folder: Path) -> dict[str, object]:
     history = read_history(folder)
     fleet = Timeline.of(history).started.fleet
-    live, simulated = figures(history), figures(simulate(load(scenario, fleet.seed), fleet.policy))
+    loaded = load(scenario, fleet.seed)
+    jobs = (twin(job, loaded, history) if isinstance(job, ModelJob) else job for job in loaded.jobs)
+    live = figures(history)
+    simulated = figures(simulate(replace(loaded, jobs=tuple(jobs)), fleet.policy))
     ratios = {
         name: round(ours / theirs, 3)
         for name in live

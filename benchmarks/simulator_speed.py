@@ -1,8 +1,12 @@
-"""How long the simulator takes over 30 minutes of 40 jobs with 256 workers each, on one core."""
+"""How long the simulator takes over 30 minutes of 40 jobs with 256 workers each, on one core.
+
+`--crowd 4096` instead runs so many of Larkspur's jobs at once, on a spine grown alike.
+"""
 
 import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
 
 import argparse
+import itertools
 import json
 import time
 from pathlib import Path
@@ -18,10 +22,18 @@ VIRTUAL_S = 1800.0
 COMPUTE_FACTOR = 4
 
 
+def crowded(scenario, count):
+    turns = zip(range(count), itertools.cycle(scenario.jobs))
+    jobs = tuple(replace(job, name=f"{job.name}-{number}", start=0.0) for number, job in turns)
+    spine = scenario.network.spine * count / len(scenario.jobs)
+    return replace(scenario, jobs=jobs, network=replace(scenario.network, spine=spine))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--policies", nargs="+", default=["joint", "fixed:2:4"])
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--crowd", type=int)
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     larkspur = load(LARKSPUR)
@@ -30,6 +42,8 @@ def main() -> None:
         for job in larkspur.jobs
     )
     scenario = replace(larkspur, jobs=jobs, deadline=VIRTUAL_S)
+    if options.crowd:
+        scenario = crowded(larkspur, options.crowd)
     figures = {}
     for policy in options.policies:
         seconds = []

@@ -8,6 +8,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.inputs import files
 from cotune.core.inputs.units import parse_bytes, parse_rate, parse_seconds
+from cotune.lab.costs import step_cost
 from cotune.lab.scenario.faults import Target
 from cotune.lab.scenario.generator import KINDS, generate
 from cotune.lab.scenario.loading import load
@@ -183,3 +184,25 @@ def test_one_pod_is_offered_no_local_steps_and_one_worker_no_codec(tmp_path):
     jobs = sample(tmp_path, job="pods = [1]", rest=alone, recording=recording).jobs
     for job, bits in zip(jobs, [(4, 16), (32,)], strict=True):
         assert job.spec().offered == job.offered == tuple(Setting(each, 2) for each in bits)
+
+
+def test_hardware_is_stated_once_and_a_jobs_own_codec_speed_still_counts(tmp_path):
+    table = '[hardware]\nencoding = "2 GB/s"\nmemory = "30 GB/s"\ngigaflops = 50\ncall = "1 ms"'
+    plain = sample(tmp_path)
+    (tmp_path / "other.toml").write_text(f'like = "sample.toml"\n{table}')
+    for scenario in load(tmp_path / "other.toml"), sample(tmp_path, rest=table):
+        hardware = scenario.jobs[0].stand_in.hardware
+        assert (hardware.memory, hardware.arithmetic, hardware.call_s) == (30e9, 50e9, 0.001)
+        assert (hardware.encoding, scenario.hardware.encoding) == (1e15, 2e9)
+        assert scenario.network == plain.network
+
+
+def test_scaling_a_scenario_changes_no_cost_but_the_spines_bytes(tmp_path):
+    table = '[hardware]\ncores = 2\nmemory = "30 GB/s"\ngigaflops = 50\ncall = "1 ms"'
+    whole = sample(tmp_path, rest=table)
+    jobs = whole.jobs[0], whole.scaled(100).jobs[0]
+    costs = [step_cost(job.stand_in, Setting(0.5, 1), [4, 4]) for job in jobs]
+    assert costs[0].exchange.spine_bytes == 100 * costs[1].exchange.spine_bytes
+    assert costs[0].exchange.least_s == pytest.approx(costs[1].exchange.least_s)
+    assert costs[0].closing_s == pytest.approx(costs[1].closing_s)
+    assert jobs[0].spec().costs == jobs[1].spec().costs != ()

@@ -17,14 +17,26 @@ from cotune.lab.scenario.loads import Background, Burst
 from cotune.lab.scenario.model import ModelJob, ReplayJob, Scenario, Topology
 from cotune.lab.scenario.recording import Recording
 from cotune.lab.scenario.recording_csv import read_recording
-from cotune.lab.scenario.schema import BackgroundTable, FaultTable, JobTable, ScenarioTable
+from cotune.lab.scenario.schema import (
+    BackgroundTable,
+    FaultTable,
+    JobTable,
+    Opening,
+    ScenarioTable,
+    VariantTable,
+)
 
 GRADIENTS_IN_A_CHECKPOINT = 3
 
 
 def load(path: Path, seed: int | None = None) -> Scenario:
     """`seed` replaces the file's own."""
-    return _Loader(path, read_toml(path, ScenarioTable), seed).scenario()
+    if read_toml(path, Opening).like is None:
+        return _Loader(path, read_toml(path, ScenarioTable), seed).scenario()
+    variant = read_toml(path, VariantTable)
+    changes = {"name": variant.name or path.stem, "hardware": variant.hardware}
+    file = read_toml(other := path.parent / variant.like, ScenarioTable)
+    return _Loader(other, file.model_copy(update=changes), seed).scenario()
 
 
 class _Loader:
@@ -58,6 +70,7 @@ class _Loader:
             deadline=file.deadline,
             ended_jobs_kept=file.ended_jobs_kept,
             network=self._network,
+            hardware=self._hardware(None),
             backgrounds=tuple(self._background(*each) for each in enumerate(file.background)),
             jobs=tuple(jobs.values()),
             faults=tuple(sorted(faults, key=attrgetter("at"))),

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Setting
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
 from cotune.lab.costs import StandIn, coding_cores, rung_costs
+from cotune.lab.hardware import Hardware
 from cotune.lab.scenario.faults import ScheduledFault
 from cotune.lab.scenario.loads import Background, LoadCurve
 from cotune.lab.scenario.recording import Recording
@@ -119,6 +120,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     jobs: tuple[ReplayJob | ModelJob, ...]
     # In order of time, random ones included.
     faults: tuple[ScheduledFault, ...]
+    # A job's own `codec_speed` is not in it.
+    hardware: Hardware = Hardware()
     scale: float = 1.0
 
     def scaled(self, factor: float) -> "Scenario":

@@ -3,7 +3,7 @@
 import itertools
 from typing import Annotated, Any, Literal, Self, get_args
 
-from pydantic import AfterValidator, Field, StringConstraints, model_validator
+from pydantic import AfterValidator, ConfigDict, Field, StringConstraints, model_validator
 
 from cotune.core.inputs.files import (
     AnyCase,
@@ -192,6 +192,21 @@ class RandomFaultsTable(Table):
     targets: Annotated[tuple[Annotated[NodeKind, AnyCase], ...], Field(min_length=1)] = get_args(
         NodeKind
     )
+
+
+class Opening(Table):
+    """Tells the two kinds of file apart."""
+
+    model_config = ConfigDict(extra="ignore")
+    like: str | None = None
+
+
+class VariantTable(Table):
+    """Another scenario, on other hardware."""
+
+    like: str
+    name: Name | None = None
+    hardware: HardwareTable
 
 
 class ScenarioTable(Table):
