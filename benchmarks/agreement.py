@@ -19,11 +19,12 @@ from collections.abc import Sequence
 from functools import cache
 from math import prod
 from pathlib import Path
-from statistics import fmean
+from statistics import fmean, median
 
 from msgspec.structs import replace
 
 from cotune.core.gradients import Shapes
+from cotune.core.measurements import Parts
 from cotune.history.events import Event, StepMeasured
 from cotune.history.files import read_history
 from cotune.history.results import results
@@ -45,8 +46,11 @@ def figures(events: Sequence[Event]) -> dict[str, float | None]:
         "slowest_job_s": outcome.worst_job and outcome.worst_job.time_to_loss_s,
         "steps": len(steps),
         "step_s": fmean(step.step_s for step in steps),
-        "compute_s": fmean(step.compute_s for step in steps),
-        "update_s": fmean(step.parts.update_s for step in steps),
+        "median_step_s": median(step.step_s for step in steps),
+        **{
+            part: fmean(getattr(step.parts, part) for step in steps)
+            for part in Parts.__struct_fields__
+        },
         "crossing_s": fmean(crossing),
         "tenants_kept": outcome.tenants_kept,
         "free_capacity_used": outcome.free_capacity_used,
