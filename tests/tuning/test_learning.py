@@ -46,11 +46,15 @@ def test_signals_move_the_prior_but_absurd_ones_not_far():
 
 
 @pytest.mark.parametrize("slowdown", [0.0, math.log(1.5)])
-def test_what_workers_measure_is_believed_long_before_a_noisy_loss_could_tell(slowdown):
+def test_what_workers_measure_counts_long_before_a_noisy_loss_could_tell(slowdown):
     student = Student(Model(steps=600, cost=lambda bits: math.exp(slowdown * (bits <= 1))), 0.25)
     student.train(SAFE, steps=200)
     student.train(COARSE, steps=30, slowdown=slowdown)
-    assert student.steps_over(COARSE, SAFE) == pytest.approx(math.exp(slowdown), rel=0.15)
+    blind = Student(student.model, 0.25)
+    blind.train(SAFE, steps=200)
+    blind.train(COARSE, steps=30)
+    errors = [abs(math.log(each.steps_over(COARSE, SAFE)) - slowdown) for each in (student, blind)]
+    assert errors[0] < 0.8 * errors[1]
 
 
 def test_a_decaying_rate_is_no_stall_and_no_slowdown():

@@ -89,6 +89,13 @@ def test_a_trap_is_left_for_good(tmp_path, trap, faults):
         assert sum(step.measurement.step_s for step in steps) < 120
 
 
+def test_a_rung_far_slower_than_any_prior_allows_is_found_out_by_a_check(tmp_path):
+    model = Model(cost=lambda bits: 12 if bits < 4 else 1)
+    group = {"count": 3, "gradient": "20 GB", "codec_speed": "1000 GB/s"}
+    checked = play(tmp_path, model=model, jobs=(group,))[0].geomean_s
+    assert checked < 0.6 * play(tmp_path, "joint-no-trials", model, jobs=(group,))[0].geomean_s
+
+
 def test_a_trial_that_blows_the_loss_up_is_undone_and_not_made_again():
     bench, undone = Bench(spec()), []
     for step in range(200):

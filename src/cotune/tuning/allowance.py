@@ -47,7 +47,8 @@ def affordable(
     share = _TOLERANCE * final_loss / max(np.fmax(slope, usual_slope / 2), 1e-30)
     budget = min(share, _LARGEST_SHARE) * (trace.progress + progress_left)
     for block in trace.blocks:
-        if block.slowdown.count > FEWEST_ROUNDS:  # No prior argues with a bad reading.
+        # No prior argues with a bad reading.
+        if block.slowdown.count and spec.needs_evidence(block.setting):
             is_as_coarse = grid.bits <= block.setting.bits
             worst = np.where(is_as_coarse, np.maximum(worst, block.slowdown.value), worst)
     harm = -np.expm1(-np.maximum(worst, 0.0)) * can_hurt

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from cotune.core.configuration import Reason, Setting
-from cotune.core.jobs import JobSpec, StartCause
+from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.allowance import affordable, is_finite
 from cotune.tuning.arrays import Grid, Mask, Reals, knobs
@@ -32,6 +32,8 @@ _DEVIATIONS = 1.5
 _UNAFFORDABLE = 100
 # A job that waits for its loss to fall moves only for this much gain.
 _INERTIA = 0.5
+# Healthy runs of the corpus rest for up to this share of their length so far.
+_LONGEST_REST = 0.3
 # For this long after a trial begins, no checkpoint is published and the job can be taken back.
 _RISKY_S = 60.0
 # So does one that has only just moved, though less so with each round.
@@ -46,8 +48,8 @@ class Belief:
         self.grid = grid = Grid(spec.offered)
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
-        self._can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
-        self._harmless_reach = grid.knobs[~self._can_hurt].max(axis=0, initial=-np.inf)
+        self.can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
+        self._harmless_reach = grid.knobs[~self.can_hurt].max(axis=0, initial=-np.inf)
         self._departures = (grid.knobs != knobs([spec.default])).sum(axis=1)
         self._codes = np.array([hash(each) for each in grid.settings], dtype=float)
         # Of each setting: its slowdown over the owner's, and the most that this may be.
@@ -123,8 +125,11 @@ class Belief:
             self.spec.finite or self.spec.target_loss is None
         ):
             return  # The owner's own run may well level off.
+        # Rough curves rest for longer, and at a precise rung a rest is far likelier than a stall.
         roughness = self.family.fit.roughness if self.family.fit else 0.0
-        stall = self._losses().find_stall(self.spec.target_loss, roughness)
+        is_precise = memory.setting is not None and memory.setting.bits >= HARMLESS_BITS
+        least_share = _LONGEST_REST if is_precise else min(roughness, _LONGEST_REST)
+        stall = self._losses().find_stall(self.spec.target_loss, least_share)
         spent = Counter[Setting]()
         for block in trace.blocks[stall.onset :] if stall else ():
             spent[block.setting] += block.batches
@@ -136,7 +141,7 @@ class Belief:
             del trace.blocks[stall.onset :]
             trace.revise([])
             for setting, batches in spent.items():
-                if batches * 4 >= spent.total():
+                if batches * 4 >= spent.total() and not self.family.has_passed(setting, stall.loss):
                     self._fail(setting, "stalled", stall.loss)
 
     def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
@@ -181,7 +186,7 @@ class Belief:
             recipe=self.default,
             recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
             ruled_out=self._ruled_out(chance) + _UNAFFORDABLE * ~self._affordable(progress_left),
-            unproven=self._can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
+            unproven=self.can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
             may_try=np.array([each not in failed for each in grid.settings]),
             progress=progress,
             progress_left=progress_left,

@@ -38,9 +38,10 @@ class Seat:
         return RULED_OUT * bars + self.lack_of_evidence()
 
     def first_choice(self, costs: Reals) -> Setting:
-        """A generation never opens with a trial."""
+        """A generation never opens with a trial, nor with rounds that would take long to leave."""
+        costs = costs + RULED_OUT / 4 * (self.grid.local_steps > 4)
         charges = self.outlook.reluctance + self.barred() + RULED_OUT / 2 * self.outlook.unproven
-        return self.grid.settings[(costs + charges).argmin()]
+        return self.grid.settings[int((costs + charges).argmin())]
 
     def lack_of_evidence(self) -> Reals:
         """Does not hold for a trial. Without one, the time saved must outweigh any likely harm."""

@@ -90,12 +90,21 @@ class Family:
         if not self.heritage.failures:
             return np.zeros(len(grid))
         if grid.settings not in self._suspicions:
-            healthy: dict[Setting, float] = {}
-            for history in self.all_histories():
-                for setting, loss in lowest_falling(history.trace).items():
-                    healthy[setting] = min(loss, healthy.get(setting, loss))
-            self._suspicions[grid.settings] = suspicion(grid, self.heritage.failures, healthy)
+            self._suspicions[grid.settings] = suspicion(
+                grid, self.heritage.failures, self._healthy()
+            )
         return self._suspicions[grid.settings]
+
+    def has_passed(self, setting: Setting, loss: float) -> bool:
+        """Whether any job's loss has been seen to fall from below this one, under the setting."""
+        return self._healthy().get(setting, math.inf) < loss
+
+    def _healthy(self) -> dict[Setting, float]:
+        healthy: dict[Setting, float] = {}
+        for history in self.all_histories():
+            for setting, loss in lowest_falling(history.trace).items():
+                healthy[setting] = min(loss, healthy.get(setting, loss))
+        return healthy
 
     def all_histories(self) -> Iterable[History]:
         return [*self.histories.values(), *(History(*each) for each in self.heritage.traces)]

@@ -23,7 +23,7 @@ from cotune.tuning.trace import PROGRESS_OFFSET
 _SMOOTHEST, _ROUGHEST = 0.03, 2.0
 # Workers' own measurement of a slowdown is off for good by this much, and this share of itself;
 # it forgets over about this many steps. journal/measuring-harm.md has the measurements.
-SIGNAL_BIAS, _SIGNAL_SHARE, _SIGNAL_STEPS = 0.06, 0.5, 16
+SIGNAL_BIAS, _SIGNAL_SHARE, SIGNAL_STEPS = 0.08, 0.6, 16
 # Two points whose mean stands for a whole block's.
 _GAUSS_POINTS = 0.5 + np.array([[-1], [1]]) / math.sqrt(12)
 
@@ -104,7 +104,7 @@ class Fit:
         smooth[losses, losses] += np.diag((self._noise * self._strays)[has_loss])
         bias = np.hypot(SIGNAL_BIAS, _SIGNAL_SHARE * seen.slowdown[told])
         shared = seen.same_recipe * (1 + 1.0 * seen.same_setting) / 2
-        chance = np.diag(_SIGNAL_STEPS / seen.slowdown_count[told]) / 4
+        chance = np.diag(SIGNAL_STEPS / seen.slowdown_count[told]) / 4
         smooth[reports, reports] += np.outer(bias, bias) * (shared[np.ix_(told, told)] + chance)
         rough = np.zeros_like(smooth)
         rough[losses, losses] = (

@@ -19,6 +19,8 @@ FEWEST_ROUNDS = 6
 class Trial(Struct, array_like=True):
     setting: Setting
     rounds_left: int
+    # It is expected to lose, and is made in case that is wrong.
+    is_check: bool = False
     begun: bool = False
 
 

@@ -64,7 +64,7 @@ class Observations:
         ceilings = np.where(self.earlier * self.has_loss, self.loss + margin, np.inf).min(axis=1)
         self.loss = np.minimum(self.loss, ceilings + margin)
         self.slowdown = column(lambda _, block: block.slowdown.value)
-        self.is_lossy = column(lambda _, block: block.setting.bits <= HARMLESS_BITS)
+        self.is_lossy = column(lambda _, block: block.setting.bits < HARMLESS_BITS)
         self.slowdown_count = column(lambda _, block: block.slowdown.count)
 
         same_setting = self.points.code[:, None] == self.points.code

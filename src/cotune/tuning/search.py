@@ -21,7 +21,7 @@ from cotune.tuning.outlook import Outlook
 from cotune.tuning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
 from cotune.tuning.timing import is_free
-from cotune.tuning.trials import TRYING_SHARE, best_trial, shortest_trial
+from cotune.tuning.trials import TRYING_SHARE, best_trial, check_trial, shortest_trial
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
@@ -222,10 +222,8 @@ class SearchPolicy:
                 row, index = planner.board.row[name], belief.grid.index[trial.setting]
                 extra, outlook = planner.extra_costs(row), self._seats[name].outlook
                 best = int((extra + self._seats[name].lack_of_evidence()).argmin())
-                if (
-                    extra[index] - extra[best]
-                    > 3 * max(outlook.doubt[[index, best]]) + 0.1 + belief.inertia()
-                ):
+                bearable = 3 * outlook.doubt[[index, best]].max() + 0.1 + belief.inertia()
+                if extra[index] - extra[best] > (RULED_OUT / 2 if trial.is_check else bearable):
                     belief.memory.trial = None
                 elif index != planner.board.choice[row] and planner.move(row, index):
                     yield name, _trying(trial.setting)
@@ -240,12 +238,16 @@ class SearchPolicy:
             if belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
                 continue
             outlook, extra = self._seats[name].outlook, planner.extra_costs(row)
+            check = (
+                None if trials else check_trial(belief, outlook, planner.costs(row), len(relatives))
+            )
             if trying > TRYING_SHARE * len(beliefs) or not self._levers.trials:
                 # What is only in doubt can wait, but not what looks better and needs evidence.
                 extra[extra > 0] = RULED_OUT
             extra[board.choice[row]] = RULED_OUT
             left = sum(self._seats[each.spec.name].outlook.progress_left for each in relatives)
             trial = best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
+            trial = check if check and self._levers.trials else trial
             is_settled = trial and belief.inertia() < 3 * LEAST_GAIN
             if trial and is_settled and planner.move(row, belief.grid.index[trial.setting]):
                 belief.begin_trial(trial)

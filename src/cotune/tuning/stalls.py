@@ -71,7 +71,8 @@ class Losses:
         is_up = lowest[-len(self._trace.stay) - 1 :] > self._best + fall / 2
         return bool(fall > abs(self._best) / 10 and is_up[-1] and not is_up[0])
 
-    def find_stall(self, target: float | None, roughness: float) -> Stall | None:
+    def find_stall(self, target: float | None, least_share: float) -> Stall | None:
+        """A stall is sure only once it has lasted for `least_share` of the run."""
         phase, loss, steps, samples = self._phase, self._loss, self._steps, self._samples
         # Under a decaying rate, progress slows by design.
         if steps.sum() < WARM_UP_STEPS / 2 or self._trace.is_cooling or self.awaited_steps():
@@ -89,7 +90,7 @@ class Losses:
         healthy, ripple = _HEALTHY_SHARE * slope, BLOCK_PHASE / 4 * slope[:, None]
         fall, spread = _line(phase, loss, after / (self._noise + ripple**2))
         is_long = after @ steps > WARM_UP_STEPS / 10 * self.patience
-        is_long &= after @ samples > min(roughness, 0.3) * samples.sum()
+        is_long &= after @ samples > least_share * samples.sum()
         log_odds = healthy * (healthy * spread / 2 - fall) * (fall < healthy * spread / 4)
         is_sure = is_long & (log_odds > _LOG_ODDS)
         if not log_odds.max(initial=0.0) > 0.5:

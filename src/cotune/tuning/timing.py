@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from cotune.core.configuration import FULL_BITS
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Mask, Reals
@@ -102,9 +102,9 @@ class Timing(Struct, array_like=True):
         sent = np.array([nominal_bytes(spec, bits) for bits in rungs.tolist()])
         sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
         coding_s = self._coding_s(spec, rungs)[grid.rung_of]
-        pod_s = _scaled(self.pod_s, rungs, lambda bits: _pod_bits(spec, bits))[grid.rung_of]
+        pod_s = self._pod_s(spec, rungs)[grid.rung_of]
         compute_s, update_s = self.compute_s(grid.accumulation), _or_zero(self.update_s)
-        local_s = self.local_s.value if self.local_s.count else update_s + pod_s
+        local_s = self.local_s.value if self.local_s.count else update_s + self._in_pod_s(spec)
         is_local = grid.local_steps > 1
         local_round_s = grid.local_steps * (compute_s + local_s) + coding_s
         round_s = np.where(is_local, local_round_s, compute_s + update_s + pod_s + coding_s)
@@ -128,6 +128,20 @@ class Timing(Struct, array_like=True):
     def work_s(self, accumulation: Reals) -> Reals:
         """What a round would take with no exchange at all."""
         return self.compute_s(accumulation) + _or_zero(self.update_s)
+
+    def _in_pod_s(self, spec: JobSpec) -> float:
+        """A guess at the sum inside a pod that each local step makes, with nothing to hide it."""
+        pod_size, bits = min(spec.pod_sizes.values(), default=1), Setting(1.0, 1, 2).gradient_bits
+        coding = (c.each_s + c.shared_s / pod_size for c in spec.costs if c.bits == bits)
+        pod_s = self._pod_s(spec, np.array([bits]))[0]
+        return float(pod_s + (pod_size > 1) * sum(coding) / spec.cores)
+
+    def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
+        """A pod whose time did not fall with the rung moves fp32 at all of them."""
+        coarsest, finest = min(self.pod_s, default=0), max(self.pod_s, default=0)
+        if coarsest < finest / 4 and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
+            return _between(self.pod_s, rungs, 0.0)
+        return _scaled(self.pod_s, rungs, lambda bits: _pod_bits(spec, bits))
 
     def _coding_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         exact_pod_s = _or_zero(self.pod_s.get(FULL_BITS, Mean()))
