@@ -31,7 +31,7 @@ from cotune.storage.checkpoints import Store, StoreError
 from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement
 
-RECORDING = Path(__file__).parents[1] / "scenarios" / "recordings" / "lm.csv"
+RECORDING = Path(__file__).parents[1] / "scenarios" / "recordings" / "lion-lm.csv"
 SCENARIO = f"""
 [network]
 spine = "100 Mb/s"
@@ -43,7 +43,7 @@ workers = 4
 gradient = "500 kB"
 compute = "30 ms"
 recording = "{RECORDING}"
-target_loss = 2.2
+target_loss = 2.13
 restart = "1 s"
 """
 CHECKPOINT_EVERY_S = 3.0

@@ -30,7 +30,7 @@ SHARDS = 16
 CHECKPOINT_EVERY_S = 600.0
 # The jobs that send over a link at one moment.
 CROWD = 8
-RECORDING = Path(__file__).parent.parent / "scenarios" / "recordings" / "lm.csv"
+RECORDING = Path(__file__).parent.parent / "scenarios" / "recordings" / "lion-lm.csv"
 
 
 def tenants_load(pod, at):
@@ -44,7 +44,7 @@ class StandInJob:
         self.random = rng = random.Random(ticket.job)
         self.pods = sorted(rng.sample(range(pods), min(pods, rng.choice((2, 2, 4)))))
         self.micro_batch_s = math.exp(rng.uniform(math.log(0.05), math.log(1.0)))
-        offered = tuple(recording.by_setting)
+        offered = tuple(recording.in_one_pod.by_setting)
         self.spec = JobSpec(
             name=ticket.job,
             offered=offered,
@@ -52,7 +52,7 @@ class StandInJob:
             default=max(offered, key=lambda each: (each.bits, -each.accumulation)),
             gradient_bytes=GRADIENT_BYTES,
             pod_sizes=dict.fromkeys(self.pods, WORKERS // len(self.pods)),
-            target_loss=rng.uniform(2.0, 2.2),
+            target_loss=rng.uniform(1.87, 2.13),
             family=f"family-{rng.randrange(10)}",
         )
         self.lead = Lead(ticket.control_interval)
@@ -126,10 +126,10 @@ class StandInJob:
         free = min(1 - tenants_load(pod, time.time()) for pod in self.pods) * CAPACITY
         busy_s = sent / min(free / CROWD, configuration.grant.ceiling) * rng.uniform(0.7, 1.3)
         compute_s = self.micro_batch_s * setting.accumulation
-        row = self.recording.by_setting[setting].row_reaching(cursor.best_loss)
+        row = max(1, self.recording.by_setting[setting].row_reaching(cursor.best_loss))
         errors = {
             run.setting.bits: run.codec_errors[min(row, len(run.steps) - 1)] * rng.uniform(0.7, 1.3)
-            for run in self.recording.runs
+            for run in self.recording.in_one_pod.runs
             if run.setting.accumulation == setting.accumulation and run.steps
         }
         scales = self.recording.by_setting[setting].noise_scales

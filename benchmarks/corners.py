@@ -1,7 +1,7 @@
 """Writes scenarios that each push one thing to an extreme, to find where the tuner breaks.
 
     python benchmarks/corners.py DIR
-    python benchmarks/suite.py DIR/*.toml --policies best-fixed
+    python benchmarks/suite.py DIR/*.toml --policy best-fixed
 
 The generator draws typical fleets. These are the unusual ones: odd grids, odd loss curves, odd
 hardware and odd links, each a small change to one plain scenario.

@@ -22,7 +22,7 @@ from cotune.lab.simulator.simulation import Simulation
 from cotune.tuning.search import SearchPolicy
 
 RECORDINGS = Path(__file__).resolve().parents[1] / "scenarios" / "recordings"
-TARGETS = {"lm": 2.0, "mlp": 0.45, "wide-lm": 1.8}
+TARGETS = {"lion-lm": 1.87, "clicks": 0.52, "conv-lm": 1.85}
 GROUP = 5
 
 

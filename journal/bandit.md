@@ -40,6 +40,21 @@ with a slow codec.
 **Choice.** The strongest one ships, although textbook Thompson sampling (1.42 times `joint` here) would
 meet the target and this one (1.09) does not.
 
+**On the corpus.** Those constants came from three recordings, so they were swept again: random combinations on 36 to 40
+generated fleets of the open corpus, about 1,500 simulations a round, with each change's effect from a regression
+(to about 0.8%).
+
+| change | time |
+| --- | --- |
+| opening at 1 bit x2, not 2 bits x4 | -6% |
+| 20 updates a pull, not 10 | -2% |
+| an 8% bonus for the held arm; a milder prior against coarse rungs; dropping an arm sooner | about -1% each |
+| second round, with local steps: a narrower prior on the batch's effect | -1% |
+| second round: 24 other changes, such as opening with local steps | -0.4% to +9% |
+
+With local steps its regression for the step's time blamed the wrong term, and it never took them up in a test where
+they are far quicker. It now times a step by its measured parts. A draw below zero also used to make the slowest arm the best.
+
 ## `independent`
 
 Its first version flipped between accumulation 1 and 4 on a grid with nothing between, paid five idle steps

@@ -10,7 +10,7 @@ from cotune.core.inputs import files
 from cotune.core.inputs.units import parse_bytes, parse_rate, parse_seconds
 from cotune.lab.costs import step_cost
 from cotune.lab.scenario.faults import Target
-from cotune.lab.scenario.generator import KINDS, generate
+from cotune.lab.scenario.generator import KINDS, generate, indexed
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
 from cotune.lab.testbed.jobs import workload_command
@@ -158,6 +158,15 @@ def test_a_file_past_the_size_limit_is_refused(tmp_path):
 )
 def test_every_shipped_scenario_loads(path):
     assert load(path).jobs
+
+
+@pytest.mark.parametrize("folder", ["", "set-aside"])
+def test_the_whole_corpus_is_recorded_with_targets_that_its_exact_runs_reach(folder):
+    models = [read() for read in indexed(RECORDINGS[0].parent / folder).values()]
+    assert len(models) == (6 if folder else 13)
+    for model in models:
+        (exact,) = (run for run in model.runs if run.setting == Setting(32, 1))
+        assert exact.lowest_loss < model.target_loss and model.loss_noise > 0
 
 
 def test_generated_scenarios_load_and_depend_on_their_seed_alone(tmp_path):

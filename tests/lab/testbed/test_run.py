@@ -15,7 +15,7 @@ from cotune.lab.testbed import sandbox
 from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
 
-RECORDING = Path(__file__).parents[3] / "scenarios/recordings/lm.csv"
+RECORDING = Path(__file__).parents[3] / "scenarios/recordings/lion-lm.csv"
 SCENARIO = f"""
 deadline = "200 s"
 [network]
@@ -30,7 +30,7 @@ workers = 4
 gradient = "0.3 GB"
 compute = "100 ms"
 recording = "{RECORDING}"
-target_loss = 3.0
+target_loss = 3.73
 checkpoint = {{ size = "0.1 GB", every = "1 s" }}
 restart = "0 s"
 """

@@ -1,5 +1,7 @@
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from cotune.lab.scenario.loading import load
 from cotune.lab.testbed.layout import berths
 from cotune.lab.testbed.sizing import Machine, fit
@@ -15,7 +17,10 @@ def notes(*arguments, **options):
 
 def test_the_automatic_scale_distorts_nothing_and_a_given_one_may():
     assert "distorts" not in notes(LARKSPUR, SERVER)
-    assert "distorts" not in notes(LARKSPUR, LAPTOP)
+    # Two cores cannot carry enough bytes for the two lowest rungs, and the run says so.
+    assert "transfer is under 10 packets" in notes(LARKSPUR, LAPTOP)
+    coarse = replace(LARKSPUR, jobs=[replace(job, min_bits=0.125) for job in LARKSPUR.jobs])
+    assert "distorts" not in notes(coarse, LAPTOP)
     assert "queue holds under 64 packets" in notes(LARKSPUR, SERVER, scale=2000)
 
 

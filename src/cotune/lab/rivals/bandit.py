@@ -36,7 +36,7 @@ EXPECTED_CRITICAL_BATCH = 8.0
 # The loss falls about linearly in log(progress + this), by the whole way over PHASE_SPAN.
 PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 # Prior mean and deviation of each effect on the fall per step, as shares of the fall.
-BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.06), (-0.06, 0.03), (0.0, 0.03)
+BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.02), (-0.06, 0.03), (0.0, 0.03)
 LOCAL_EFFECT = (-0.06, 0.03)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
