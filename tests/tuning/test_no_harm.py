@@ -158,15 +158,16 @@ def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, op
     assert run.train(30)[-1].bits < 32
 
 
-def test_a_loss_that_levels_off_under_the_owners_schedule_changes_nothing():
-    run = Run(declared(scheduler=True, target_loss=1.1), IDLE_S)
+@pytest.mark.parametrize("scheduler", [True, False])
+def test_a_loss_that_levels_off_on_an_idle_link_changes_nothing(scheduler):
+    run = Run(declared(scheduler=scheduler, target_loss=1.1), IDLE_S)
     assert set(run.train(1500, floor=3.5)) == {Setting(32, 1)}
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed):
     clean = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S).train(100)
-    assert max(each.accumulation for each in clean) >= 16
+    assert max(each.accumulation for each in clean) == 32
     run = Run(
         declared(target_loss=1.01, min_bits=4, max_local_steps=1),
         CONGESTED_S,
@@ -182,7 +183,7 @@ def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed
 
 def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
     run = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S)
-    assert run.train(60)[-1].accumulation >= 16
+    assert run.train(60)[-1].accumulation == 32
     run.bad_share = 1.0
     with pytest.raises(AssertionError, match="training diverged"):
         run.train(15)

@@ -122,7 +122,7 @@ class Belief:
                 )
             return
         if memory.setting == self.spec.default and (
-            self.spec.finite or self.spec.target_loss is None
+            self.spec.finite or self.spec.target_loss is None or self.has_free_exchange
         ):
             return  # The owner's own run may well level off.
         # Rough curves rest for longer, and at a precise rung a rest is far likelier than a stall.
