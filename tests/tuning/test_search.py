@@ -4,6 +4,7 @@ import math
 from itertools import pairwise
 from statistics import geometric_mean, median
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.tuning.damping import MoveBudget
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import JobView
 from tests.tuning.toy import Model, play, settings_of, spec
@@ -40,6 +42,12 @@ def test_the_fleet_sends_less_as_the_link_fills_and_never_moves_as_a_herd(tmp_pa
     assert outcome.herding.largest_move_with_priority <= 0.2
 
 
+@pytest.mark.parametrize(("urgent", "moved"), [(False, 4), (True, 8)])
+def test_only_urgent_moves_may_take_more_than_a_tenth_of_a_links_jobs(urgent, moved):
+    budget = MoveBudget(np.ones((40, 1)), np.zeros(40, bool))
+    assert sum(budget.take(row, True, False, urgent) for row in range(40)) == moved
+
+
 def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(tmp_path):
     heavy, light = {"count": 6, "gradient": "20 GB"}, {"count": 6, "compute": "60 ms"}
 
@@ -48,7 +56,7 @@ def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(t
 
     joint = time_under("joint")
     assert min(time_under("precision-only"), time_under("accumulation-only")) > 1.18 * joint
-    assert time_under("selfish") > joint > time_under("oracle") / 1.02
+    assert time_under("selfish") > 1.02 * joint > time_under("oracle")
 
 
 def test_accumulation_moves_one_doubling_at_a_time(tmp_path):
