@@ -82,6 +82,24 @@ return. A snapshot's shard took three copies of itself to make, and takes one.
 
 ## fp32 beside gloo
 
-On loopback two pods still take about 1.5 times gloo's time at 128 MB, and one pod 1.1 to 1.2. Neither removing the
+On loopback two pods still take 1.5 to 1.7 times gloo's time at 128 MB, and one pod 1.1 to 1.2. Neither removing the
 pacing nor adding on the sockets' thread changed that. With two pods of two, each worker checksums three gradients, which
-gloo does not, and adds a third more. Between machines the order is reversed: see the table below.
+gloo does not, and adds a third more. Between machines the order is reversed: a 442 MB step at 32 bits took 9.5 s
+on two pods of four, and DDP's 16.6 s, in one run each.
+
+## What it came to
+
+`benchmarks/step.py` at 0.125 bits on two pods of four machines, with 80 of the spine's 100 Mb/s taken by UDP. Contenders
+took turns, on fresh seeds, before the spine was encrypted. Seconds a step, as the mean of 4 steps (2 at 1.5 GB):
+
+| | 442 MB | peak, GB | 1.5 GB | peak, GB |
+| --- | --- | --- | --- | --- |
+| compute alone | 6.43, 6.31, 6.52 | 4.2 | 20.7 | 10.8 |
+| **this design** | 7.65, 8.21, 7.58 | 5.1 | 24.3, 24.2 | 14.0 |
+| a134c3f | 9.98, 9.97, 9.66 | 6.2 | 33.5, 32.8 | 17.6 |
+| 55aeccb | 10.44, 10.53 | 5.7 | 32.5 | 16.0 |
+
+That is 1.19, 1.30 and 1.16 times compute alone, and 1.17 at 1.5 GB, for which there was no time for three rounds. Of the
+1.4 s that are left at 442 MB, bursts take 0.2 to 0.4, coding after the backward pass 0.25, and the lookahead, norms and digest
+0.2. The rest shows as a slower slowest worker, and is not explained. The tied table is a quarter of this gradient and the
+last to be ready, so its whole exchange is exposed.
