@@ -26,6 +26,7 @@ These were weighed by reasoning, and only the first of each row was built.
 
 `python benchmarks/losses.py`, with the command in each row. Live training is `deep-lm` on 4 workers in 2 pods, on one
 machine of 6 cores; live replay is 40 jobs of 32 workers on 8 cores, on a spine 70 to 95% full. Median, and the worst.
+The replay ran on the recordings that came before the present corpus, and most runs before links were encrypted.
 No committed step was done again in any of them, and `cotune check` found no breach.
 
 | from a fault to the end of the next step | one rank is restarted (`faults`) | torchrun (`faults --torchrun`) |

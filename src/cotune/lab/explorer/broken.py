@@ -267,7 +267,7 @@ BUILDS = [
     (verdict_not_resent, "liveness", ("reset",)),
     (last_step_not_offered, "lost work", ("kill",)),
     (oldest_state_carried, "lost work", ("isolate",)),
-    (carried_behind_checkpoint, "checkpoints", ("diverge", "kill", "isolate")),
+    (carried_behind_checkpoint, "checkpoints", ("diverge", "bad_batch")),
     (both_sides_go_on, "two sides", ("halve",)),
     (let_go_before_saved, "lost work", ("pre_empt_all",)),
     (undo_ignored, "undo", ("fail_over",)),
