@@ -20,7 +20,7 @@ from math import inf, prod
 from statistics import geometric_mean, median
 
 import numpy as np
-from costs_probes import Probes, as_table
+from costs_probes import Probes, Quiet, as_table, typical
 from msgspec.structs import asdict
 from xxhash import xxh3_64_intdigest
 
@@ -36,6 +36,8 @@ from cotune.lab.hardware import transformer
 FORK = multiprocessing.get_context("fork")
 # A rung with feedback makes one of its two buffers in each.
 WARM_UPS = 2
+# Before and after each rung.
+PROBES = 2
 
 
 def shapes_of(size):
@@ -47,7 +49,7 @@ def shapes_of(size):
         shapes += [matrix, matrix[:1]]
 
 
-class Worker:
+class Worker(Quiet):
     """All workers read one gradient, which saves memory and changes no work."""
 
     def __init__(self, rank, trial):
@@ -63,23 +65,31 @@ class Worker:
         await asyncio.to_thread(trial.barrier.wait)
         return last
 
+    async def probe(self, times):
+        """Workers time alike, from when the last of them came, so all get the same figures."""
+        return [await self.probes.hardware(self.trial.cores) for _ in range(times)]
+
     async def run(self):
+        """A shared machine's speed drifts, so each rung is judged by the probes next to it."""
         trial, options = self.trial, self.trial.options
         cores.use(max(1, int(trial.cores)))
-        hardware = await Probes(self.rank, self.meet, trial.addresses).hardware(trial.cores)
-        if self.rank == 0:
-            trial.addresses["hardware"] = hardware
-        await self.meet()
-        stand_in = StandIn(self.gradient.nbytes, trial.addresses["hardware"])
+        self.probes = Probes(self.rank, self.meet, trial.addresses)
+        await self.probes.connect()
+        probed = (await self.probe(10 if options.probe else 1 + PROBES))[1:]
         sizes = tuple(sorted(map(trial.pod_of.count, range(options.pods))))
         self.result, rows = Scratch(len(self.gradient)).values, []
-        for bits in () if options.probe else options.bits:
-            way = best_way(stand_in, bits, sizes)
+        for bits in [] if options.probe else [*options.bits] * trial.turns:
+            way = best_way(StandIn(self.gradient.nbytes, typical(probed)), bits, sizes)
             if options.way:
                 way = Way(bits, options.way == "alike", options.way == "plain")
-            row = {"bits": bits, "plain": way.plain, "real_s": await self.time_rounds(way)}
-            rows.append(row | {"model_s": cost_in(way, stand_in, sizes).least_s})
-        return stand_in.hardware, rows
+            real_s = await self.time_rounds(way)
+            probed += await self.probe(PROBES)
+            stand_in = StandIn(self.gradient.nbytes, typical(probed[-2 * PROBES :]))
+            model_s = cost_in(way, stand_in, sizes).least_s
+            row = {"bits": bits, "plain": way.plain, "real_s": real_s, "model_s": model_s}
+            rows.append(row | {"real_over_model": real_s / model_s})
+        rows.sort(key=lambda row: (-row["bits"], row["real_over_model"]))
+        return typical(probed), rows[trial.turns // 2 :: trial.turns]
 
     async def time_rounds(self, way):
         trial, seconds = self.trial, []
@@ -103,22 +113,15 @@ class Worker:
             raise RuntimeError("the workers' results differ")
         return median(seconds[WARM_UPS:])
 
-    def on_message(self, peer, message):
-        pass
-
-    def on_link(self, peer):
-        pass
-
-    def on_trouble(self, stamp, peer, why):
-        raise SystemExit(why)
-
 
 class Trial:
     """One size."""
 
     def __init__(self, options, megabytes):
         workers, self.options = options.workers, options
-        self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(1e3 / megabytes, 2, 21))
+        self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(300 / megabytes, 2, 7))
+        # Through all the rungs; each one's middle ratio counts.
+        self.turns = 3 if megabytes < 500 else 1
         self.pod_of = [rank * options.pods // workers for rank in range(workers)]
         self.cores = len(os.sched_getaffinity(0)) / workers
         self.gradient = Scratch(sum(map(prod, self.shapes))).values
@@ -169,8 +172,6 @@ def main():
         hardware, timed = Trial(options, megabytes).run()
         probed.append({key: value for key, value in asdict(hardware).items() if value < inf})
         rows += (timed := [{"megabytes": megabytes, **row} for row in timed])
-        for row in timed:
-            row["real_over_model"] = row["real_s"] / row["model_s"]
         if not options.json:
             print(as_table(hardware).replace("\n", ", "))
             for row in timed:

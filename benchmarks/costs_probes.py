@@ -4,15 +4,22 @@ All the workers of a machine run each probe at once, as they will share its core
 """
 
 import asyncio
+import itertools
+from functools import partial
 from math import inf
 from statistics import median
+from unittest import mock
 
 import numpy as np
+from msgspec.structs import asdict
 
+from cotune.codecs.chunks import split
 from cotune.codecs.codec import Into
 from cotune.codecs.factored import Factored, Layout
 from cotune.codecs.rotated import Rotated
-from cotune.collective import cores
+from cotune.collective import TreeExchange, cores
+from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Arrays
 from cotune.collective.memory import Pool
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.labels import Kind, Label
@@ -25,8 +32,9 @@ from cotune.transport.pacer import Pacer
 # Together they are far larger than a cache.
 BLOCKS, ROWS, COLUMNS = 24, 900, 1500
 FACTORS = Layout(ROWS, COLUMNS, rank=40, factor_bits=3)
+# For each, a worker has two jobs of coding, a frame out and a frame in.
+CRUMBS, CALLS_PER_CRUMB = 100, 4
 TINY_FACTORS = Layout(60, 100, rank=3, factor_bits=3)
-REPEATS = 5
 
 
 class Probes:
@@ -38,15 +46,28 @@ class Probes:
         self.blocks = [noise.copy() for _ in range(BLOCKS)]
         self.outs = [noise.copy() for _ in range(BLOCKS)]
         self.size = BLOCKS * noise.nbytes
+        self.pairs = {}
+
+    async def connect(self):
+        pacer = Pacer(1.0, 1.0, Ticket(job="", key=b"").spine_buffer)
+        pacer.obey(Grant(inf, 0))
+        for name, paced in ("sockets", None), ("sealed", pacer):
+            pair = self.pairs[name] = Pair(self.rank)
+            self.addresses[self.rank] = pair.mesh.address
+            await self.meet()
+            pair.mesh.join(1, {self.rank ^ 1: paced}, dict(self.addresses))
+            await self.meet()
+        self.crumbs = Crumbs(self.rank)
+        self.addresses[self.rank] = self.crumbs.address
+        await self.meet()
+        self.crumbs.join(1, Plan([0, 0], 1), {0: self.addresses[self.rank & ~1]})
+        await self.meet()
 
     async def timed(self, work):
-        """Until the last worker is done. The first try only warms up."""
-        seconds = []
-        for _ in range(1 + REPEATS):
-            began = await self.meet()
-            await work()
-            seconds.append(await self.meet() - began)
-        return median(seconds[1:])
+        """Until the last worker is done."""
+        began = await self.meet()
+        await work()
+        return await self.meet() - began
 
     async def on_blocks(self, call):
         return await self.timed(lambda: asyncio.to_thread(cores.each, call, range(BLOCKS)))
@@ -91,24 +112,47 @@ class Probes:
         )
 
     async def links(self):
-        pacer = Pacer(1.0, 1.0, Ticket(job="", key=b"").spine_buffer)
-        pacer.obey(Grant(inf, 0))
         large = [block.data.cast("B") for block in self.blocks]
-        small = [large[0][:64]] * 200
-        speeds = {}
-        for name, paced in ("sockets", None), ("sealed", pacer):
-            pair = Pair(self.rank)
-            self.addresses[self.rank] = pair.mesh.address
-            await self.meet()
-            pair.mesh.join(1, {self.rank ^ 1: paced}, dict(self.addresses))
-            speeds[name] = 2 * self.size / await self.timed(lambda pair=pair: pair.swap(large))
-            if not paced:
-                speeds["call_s"] = await self.timed(lambda pair=pair: pair.volley(small)) / 600
-            pair.mesh.close()
+        speeds = {"call_s": await self.timed(self.crumbs.round) / CRUMBS / CALLS_PER_CRUMB}
+        for name, pair in self.pairs.items():
+            speeds[name] = 2 * self.size / await self.timed(partial(pair.swap, large))
         return speeds
 
 
-class Pair:
+class Crumbs(TreeExchange):
+    """Two workers sum chunks of almost nothing, which leaves what a chunk costs at any size."""
+
+    def __init__(self, rank):
+        shapes, values = ((16, 64), (16,)) * CRUMBS, np.ones(1040 * CRUMBS, np.float32)
+        ticket, buffers = Ticket(job="probe", key=b"benchmark"), Arrays(shapes, values, -values)
+        super().__init__(ticket, rank % 2, "127.0.0.1", buffers, Quiet())
+        self.steps = itertools.count(1)
+
+    def _chunks(self):
+        return split(self._buffers.shapes, 1024)
+
+    async def round(self):
+        with mock.patch("cotune.collective.work._LEAST_CODED", 0):
+            attempt = self.begin(Stamp(1, next(self.steps), 0, 1), 8.0)
+            attempt.ready(2 * CRUMBS)
+            await attempt.finished()
+
+
+class Quiet:
+    def on_message(self, peer, message):
+        pass
+
+    def on_link(self, peer):
+        pass
+
+    def on_break(self, peer, why):
+        pass
+
+    def on_trouble(self, stamp, peer, why):
+        raise SystemExit(why)
+
+
+class Pair(Quiet):
     """One of the product's links, to the neighbouring rank."""
 
     def __init__(self, rank):
@@ -123,29 +167,18 @@ class Pair:
         for _ in payloads:
             await self.arrived.get()
 
-    async def volley(self, payloads):
-        """Three calls for each: a job for a coding thread, a frame out and a frame in."""
-
-        async def one(payload):
-            await asyncio.wrap_future(cores.submit(lambda: None, 0))
-            await self.swap([payload])
-
-        await asyncio.gather(*map(one, payloads))
-
     def place(self, stamp, label, size):
         return self.memory.take(size)
 
     def on_frame(self, peer, stamp, label, payload):
         self.arrived.put_nowait(None)
 
-    def on_message(self, peer, message):
-        pass
 
-    def on_link(self, peer):
-        pass
-
-    def on_break(self, peer, why):
-        pass
+def typical(probed):
+    """Each speed's median."""
+    return Hardware(
+        **{key: median(getattr(its, key) for its in probed) for key in asdict(probed[0])}
+    )
 
 
 def as_table(hardware):

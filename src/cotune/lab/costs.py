@@ -31,6 +31,8 @@ UPDATE_PASSES = 29
 LOOKAHEAD_PASSES = 11
 # A round of local steps finds the changes (3), pulls (6), agrees (5) and hashes (1).
 MERGE_PASSES = 15
+# One receives, and one makes large writes.
+SOCKET_THREADS = 2
 
 
 class StandIn(Struct, frozen=True):
@@ -130,11 +132,14 @@ def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
     loads = [load(way, stand_in, size, sizes) for size in set(sizes)]
     first_s, coding_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
     link_s, sealed_s = moved / hardware.link, 2 * sealed / min(hardware.sealed, hardware.sockets)
-    sockets_s = 2 * (moved - sealed) / hardware.sockets + sealed_s + calls * hardware.call_s
-    working_s = coding_s + sockets_s / max(hardware.cores, 1) if hardware.cores else coding_s
+    sockets_s = 2 * (moved - sealed) / hardware.sockets + sealed_s
+    # A call holds the interpreter, so coding waits for it.
+    working_s = coding_s + calls * hardware.call_s
+    if hardware.cores:
+        working_s += sockets_s * min(1.0, SOCKET_THREADS / hardware.cores)
     moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
     # The first wave of chunks has nothing to run beside, and nor has the last.
-    least_s = busiest_s + wave * (moving_s + coding_s - busiest_s)
+    least_s = busiest_s + wave * max(moving_s + coding_s - busiest_s, 0.0)
     end_s = wave * (least_s - first_s) / 2
     taken_s = working_s if hardware.cores else 0.0
     if not way.alike:

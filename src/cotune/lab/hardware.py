@@ -33,7 +33,7 @@ class Hardware(Struct, frozen=True, kw_only=True):
     expanding: float = inf
     # What factoring a matrix takes whatever its size, and so does expanding two payloads.
     matrix_s: float = 0.0
-    # Sent plus received, by the one thread that has the sockets.
+    # Sent plus received.
     sockets: float = inf
     # The same over the spine, where bytes are paced and encrypted.
     sealed: float = inf
