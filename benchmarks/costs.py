@@ -25,6 +25,7 @@ from msgspec.structs import asdict
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import RUNGS
+from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.memory import Scratch
@@ -34,10 +35,6 @@ from cotune.lab.costs import StandIn, Way, best_way, cost_in
 from cotune.lab.hardware import transformer
 
 FORK = multiprocessing.get_context("fork")
-# A rung with feedback makes one of its two buffers in each.
-WARM_UPS = 2
-# Before and after each rung.
-PROBES = 2
 
 
 def shapes_of(size):
@@ -75,7 +72,7 @@ class Worker(Quiet):
         cores.use(max(1, int(trial.cores)))
         self.probes = Probes(self.rank, self.meet, trial.addresses)
         await self.probes.connect()
-        probed = (await self.probe(10 if options.probe else 1 + PROBES))[1:]
+        probed = (await self.probe(10 if options.probe else 3))[1:]
         sizes = tuple(sorted(map(trial.pod_of.count, range(options.pods))))
         self.result, rows = Scratch(len(self.gradient)).values, []
         for bits in [] if options.probe else [*options.bits] * trial.turns:
@@ -83,8 +80,8 @@ class Worker(Quiet):
             if options.way:
                 way = Way(bits, options.way == "alike", options.way == "plain")
             real_s = await self.time_rounds(way)
-            probed += await self.probe(PROBES)
-            stand_in = StandIn(self.gradient.nbytes, typical(probed[-2 * PROBES :]))
+            probed += await self.probe(1)
+            stand_in = StandIn(self.gradient.nbytes, typical(probed[-3:]))
             model_s = cost_in(way, stand_in, sizes).least_s
             row = {"bits": bits, "plain": way.plain, "real_s": real_s, "model_s": model_s}
             rows.append(row | {"real_over_model": real_s / model_s})
@@ -99,7 +96,9 @@ class Worker(Quiet):
         await self.meet()
         exchange.join(1, Plan(trial.pod_of, self.gradient.nbytes), dict(trial.addresses))
         exchange.obey(Grant(inf, 0))
-        for step in range(1, 1 + WARM_UPS + trial.rounds):
+        # A rung with feedback makes one of its two buffers in each of its first rounds.
+        warm_ups = 1 + (way.bits <= MOST_BITS_WITH_FEEDBACK)
+        for step in range(1, 1 + warm_ups + trial.rounds):
             began = await self.meet()
             attempt = exchange.begin(Stamp(1, step, 0, 1), *way)
             attempt.ready(len(self.shapes))
@@ -111,7 +110,7 @@ class Worker(Quiet):
         exchange.close()
         if len(set(trial.digests)) > 1:
             raise RuntimeError("the workers' results differ")
-        return median(seconds[WARM_UPS:])
+        return median(seconds[warm_ups:])
 
 
 class Trial:
@@ -119,7 +118,7 @@ class Trial:
 
     def __init__(self, options, megabytes):
         workers, self.options = options.workers, options
-        self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(300 / megabytes, 2, 7))
+        self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(250 / megabytes, 1, 7))
         # Through all the rungs; each one's middle ratio counts.
         self.turns = 3 if megabytes < 500 else 1
         self.pod_of = [rank * options.pods // workers for rank in range(workers)]
