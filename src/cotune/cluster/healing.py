@@ -35,6 +35,16 @@ async def learn_jobs(garage: Garage, node_ids: Collection[str]) -> None:
         await _fetch_rows(garage, node_ids, _JOB_TABLES)
 
 
+async def reach(garage: Garage, node_ids: Collection[str]) -> None:
+    """Return once each has answered. The first write to a peer that has restarted is lost."""
+    for node in node_ids:
+        while True:
+            with contextlib.suppress(GarageError):
+                await _on(garage, node, "GetNodeInfo")
+                break
+            await asyncio.sleep(_POLL_S)
+
+
 async def catch_up(garage: Garage, blocks: Blocks, node_ids: Collection[str]) -> list[str]:
     """Get as many rows as any of these nodes has, and their blocks. Return what `mend` does.
 

@@ -23,7 +23,7 @@ from cotune.cluster.garage import (
     run_garage,
 )
 from cotune.cluster.gate import Gate
-from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending
+from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending, reach
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
@@ -35,6 +35,7 @@ _POLL_S = 0.1
 _CALM_S = 1.0
 _RETRY_S = 1.0
 _AUDIT_S = 60.0
+_REACHING_S = 3.0
 _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
@@ -235,6 +236,10 @@ class StoreSupervisor:
         if buckets := await _buckets_of(garage, access.key_id):
             return await _allow(garage, access.key_id, buckets[0])
         await self._require_all_to_know_jobs()
+        # A node that missed the key would refuse the job for minutes. A frozen one is not awaited.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_REACHING_S):
+                await reach(garage, [self._ids[number] for number in self._connected])
         if (buckets := await _buckets_of(garage, access.key_id)) is None:
             key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
             await garage.call("ImportKey", key)
