@@ -25,6 +25,33 @@ from tests.pytorch.toys import (
 )
 
 
+class Optimistic(torch.optim.Optimizer):
+    """It keeps earlier gradients without copying them."""
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            state, gradient = self.state[parameter], parameter.grad
+            earlier = state.setdefault("earlier", [gradient])
+            parameter -= 0.1 * (3 * gradient - state.get("last", gradient) - earlier[0])
+            state["last"], earlier[:] = gradient, [earlier[-1], gradient]
+
+
+def test_an_optimizer_may_keep_a_gradient():
+    ours, stock = classifier(), classifier()
+    job = Job(
+        ours,
+        Optimistic(ours.parameters(), {}),
+        points(),
+        epochs=1,
+        accumulation=4,
+        max_grad_norm=0.5,
+    )
+    train(job, ours)
+    right = plain_pytorch(stock, Optimistic(stock.parameters(), {}), epochs=1)
+    np.testing.assert_allclose(weights(ours), right, atol=1e-6)
+
+
 @pytest.fixture(params=["cotune", "ddp"])
 def pair(request, tmp_path):
     return Launcher(tmp_path, request.param)

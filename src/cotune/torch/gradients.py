@@ -1,5 +1,6 @@
 """Gathers a model's gradients into one flat fp32 array, as the backward pass produces them."""
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -91,6 +92,13 @@ class Gradients:
             alike = parameter.dtype == view.dtype and parameter.is_contiguous()
             parameter.grad = view if alike else torch.empty_like(parameter).copy_(view)
 
+    def take_back(self) -> None:
+        """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
+        start = self.total.ctypes.data
+        lent = range(start, start + self.total.nbytes)
+        for state in self._optimizer.state.values():
+            _copy_lent(state, lent)
+
     @torch.no_grad()
     def offer_weights(self) -> None:
         for parameter, view in zip(self.parameters, self._local_views, strict=True):
@@ -143,3 +151,13 @@ class Gradients:
     def _views(self, flat: Floats) -> list[Tensor]:
         parts = torch.split(torch.from_numpy(flat), [each.numel() for each in self.parameters])
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
+
+
+def _copy_lent(held: object, lent: range) -> None:
+    if not isinstance(held, dict | list | deque):
+        return
+    for key, value in list(held.items() if isinstance(held, dict) else enumerate(held)):
+        if not isinstance(value, Tensor):
+            _copy_lent(value, lent)
+        elif value.layout == torch.strided and value.data_ptr() in lent:
+            held[key] = value.clone()

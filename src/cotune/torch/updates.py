@@ -84,6 +84,7 @@ class Updater:
         factor = self.schedule.factor(accumulation / own, noise_scale)
         with self.schedule.applied(progress.samples_seen, factor) as lr:
             self.lookahead.step(skipped.setting.bits)
+        self.gradients.take_back()
         return replace(
             skipped,
             outcome="applied",
