@@ -138,7 +138,7 @@ class NoisyRun(Run):
         step = super()._measure(floor)
         (transfer,) = step.transfers
         compute_s, update_s = step.compute_s * self.speed, 0.1 * self.speed
-        busy_s = transfer.busy_s + (self.random.random() < 0.1) * compute_s
+        busy_s = transfer.busy_s + (self.random.random() < 0.1 or step.step < 4) * compute_s
         return replace(
             step,
             step_s=compute_s + update_s + busy_s,

@@ -78,7 +78,11 @@ class Timing(Struct, array_like=True):
             mean.add(value, 2)
         waited_s = parts.pod_s + parts.coding_s + parts.spine_s
         free = setting == spec.default and is_free(step.step_s, step.step_s - waited_s, True)
-        self.free_share.add(float(free), max(_FREE_MEMORY_S / max(step.step_s, _TICK_S), 1))
+        rounds_a_second = 1 / max(step.step_s, _TICK_S)
+        if not self.free_share.count and setting == spec.default:
+            # First rounds open connections, so a second of them does not count against the link.
+            self.free_share.add(1.0, count=rounds_a_second)
+        self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
             _add(self.overhead, setting.bits, sent / nominal)
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
