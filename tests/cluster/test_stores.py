@@ -141,8 +141,9 @@ def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, mon
     async def first_node():
         return (await rig.reports())[0]
 
-    async def lacks(count):
-        return (await first_node()).missing_blocks == count
+    async def lacks(count, of=""):
+        report = await first_node()
+        return report.missing_blocks == count and of in report.detail
 
     async def run():
         access, data = (await issue_ticket(rig.cluster, "unlucky")).store, os.urandom(8_050_000)
@@ -154,7 +155,8 @@ def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, mon
         with pytest.raises(StoreRefused, match="has all of its blocks"):
             await asyncio.wait_for(Store(access, patience=1800).get(shard), 60)
 
-        await eventually(lambda: lacks(1))
+        # Until its next audit, it may still name a block that an earlier test cut short.
+        await eventually(lambda: lacks(1, shard.key))
         line = next(line for line in (await health(rig.cluster)).lines() if "store:0" in line)
         assert "cannot finish healing" in line
         assert f"{shard.key} of job unlucky" in line
