@@ -34,7 +34,8 @@ BLOCKS, ROWS, COLUMNS = 24, 900, 1500
 FACTORS = Layout(ROWS, COLUMNS, rank=40, factor_bits=3)
 # For each, a worker has two jobs of coding, a frame out and a frame in.
 CRUMBS, CALLS_PER_CRUMB = 100, 4
-TINY_FACTORS = Layout(60, 100, rank=3, factor_bits=3)
+# Large enough that numpy lets go of the interpreter, as it does for real matrices.
+TINY_FACTORS = Layout(200, 120, rank=5, factor_bits=3)
 
 
 class Probes:

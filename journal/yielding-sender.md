@@ -58,10 +58,31 @@ retransmission timeout, my first guess, changed nothing.
   and held the flow at its floor. Capped at ten segments, they save a third and cost nothing.
 - **Timing from the write on a fast link** took a busy receiver for a queue. Writes of 64 kB or more
   use the kernel's round trip, which is fresh by then.
-- **Reaching the floor on an overfull link** is unsolved. Two jobs beside UDP at 100 to 140% get a quarter
-  of `min_share`, about two segments a round trip, which points at TCP's own window under loss. Linear
-  timeouts (0.25) and writing at the floor whatever is in flight (0.26) changed nothing, and BBR was
-  worse (0.08 to 0.19). More connections for each gateway are untried.
+- **Reaching the floor on an overfull link**: see below.
+
+## A link that UDP floods
+
+Two jobs beside UDP at 100 to 140% get a quarter of `min_share`, and forty get 84%. Linear timeouts (0.25), writing at
+the floor whatever is in flight (0.26) and BBR (0.08 to 0.19) did not help. Nor did single packets, evenly spaced at
+the floor (0.25 to 0.27). A trace of that run shows why: our window stood at 21 to 28 segments, and the kernel's at 4 to 7.
+
+To take 5% of a full FIFO is to make it drop about 5% of all packets, ours among them. A round trip passes four full
+queues, 38 ms. TCP then carries about 1.22 segments / (38 ms x √0.05), or 0.2 MB/s a connection, whatever the link's speed.
+Plain sockets, with none of our code, do no better. Share of `min_share` that arrives at loads of 1.0 and 1.2, live,
+one run of 4 s each (`python benchmarks/flood.py --megabits N --load 1.0 1.2`):
+
+| link | 1 cubic connection | 4 | 16 | 1 BBR | UDP that ignores losses |
+| --- | --- | --- | --- | --- | --- |
+| 20 Mb/s | 0.12, 0.00 | 0.17, 0.06 | 0.52, 0.10 | 0.07, 0.02 | 1.00, 1.00 |
+| 100 Mb/s | 0.69, 0.12 | 1.00, 0.95 | 1.00, 0.92 | 1.00, 0.62 | 1.00, 0.99 |
+| 1 Gb/s | 0.21, 0.18 | 0.33, 0.31 | 0.75, 0.46 | 0.13, 0.13 | 0.93, 0.89 |
+
+The middle row flatters TCP: there the emulated tenants send four frames as one, and a lone frame fits where they do
+not. At 20 Mb/s all frames are alike, a steady flood refills each slot as it frees, and 32 to 74% of TCP's are sent again.
+
+So the share cannot be had over our connections. By the formula, 5% of 100 Gb/s needs about 3,000, and Larkspur has 160.
+It needs a transport of our own over UDP, which ignores losses up to the floor and left tenants 0.93 to 0.97 at
+20 Mb/s; or a queue of the fleet's own in the switch, for which `dscp` marks its packets. Neither was built or tried.
 
 ## The token bucket
 

@@ -5,10 +5,11 @@ import random
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
+from statistics import median
 from typing import Literal, TypeAlias
 
 from cotune.lab.scenario.loads import summed_changes
-from cotune.lab.scenario.model import Scenario, Topology
+from cotune.lab.scenario.model import ReplayJob, Scenario, Topology
 from cotune.lab.simulator.clock import Clock, Timer
 from cotune.lab.simulator.sharing import Channel, Flow, share
 from cotune.transport.pacing import insistence
@@ -25,7 +26,8 @@ REWEIGH_UNTIL = 0.3
 # Real senders never split a link exactly, which is what lets equal jobs fall into taking turns.
 WEIGHT_NOISE = 0.2
 # Sharing the links anew at each start and end takes time that grows with the square of the flows.
-# So with a crowd of jobs, more than a few flows start and end on beats: this many to a transfer.
+# So with a crowd of jobs, more than a few flows start and end on beats: this many to a transfer,
+# or to the typical job's micro-batch if that is longer.
 CROWD = 512
 FEW_FLOWS = 64
 BEATS_PER_TRANSFER = 30
@@ -58,6 +60,8 @@ class Spine:
         self._flows: dict[Flow, None] = {}
         self._crowded = len(scenario.jobs) > CROWD
         self._longest_beat_s = scenario.control_interval / BEATS_PER_INTERVAL
+        computes = [job.compute for job in scenario.jobs if isinstance(job, ReplayJob)]
+        self._micro_batch_s = median(computes or [0.0])
         # While a beat lasts: what the fleet sends over each link.
         self._beat_rates: dict[Link, float] = {}
         self._random = random.Random(f"{scenario.seed}/spine")
@@ -138,7 +142,9 @@ class Spine:
         self._beat_rates = {link: _fleet_rate(link) for link in self._links}
         mean_rate = sum([flow.rate for flow in self._flows]) / len(self._flows)
         shortest_s = min([flow.size for flow in self._flows]) / mean_rate
-        beat_s = min(shortest_s / BEATS_PER_TRANSFER, self._longest_beat_s)
+        beat_s = min(
+            max(shortest_s, self._micro_batch_s) / BEATS_PER_TRANSFER, self._longest_beat_s
+        )
         self._next_change = self._clock.after(beat_s, self._end_beat, beat_s)
 
     def _end_beat(self, beat_s: float) -> None:
