@@ -30,3 +30,6 @@ the LSTMs, `resnet`, `conv-lm` and `clicks`. Hindsight picks the lucky runs and 
 **What is coarse.** The slowdown is kept as a mean for each row, with independent noise from step to step, so its
 real wandering within a row is lost. It was measured from the start of a run, so the first readings after a switch are
 better in replay than in a real job.
+
+**What is missing.** 20 of the 1,344 runs were not finished, so those settings are not offered. They were the slow ones.
+Eight are of `ratings` at 0.25 bits and below, where it mostly fails, so that recording is a little kinder than its model.
