@@ -7,7 +7,7 @@ target   the time from the first step to the target held-out loss, over DDP's; j
 
 The slow link is a `fleet_cap`, which DDP does not obey. DDP's time there is therefore the least
 that it could be: its time when idle, or the time that its bytes would take, if that is more.
-Exits with 1 if a limit is passed. docs/corpus.md holds the figures.
+Exits with 1 if a limit is passed. docs/figures.md holds the figures.
 """
 
 import json

@@ -5,7 +5,7 @@ best_peer_over_joint           the same for each model's best of DDP, post-local
 annealed_best_peer_over_joint  the same for the shortest schedule that ends within 2% of the owner's
 step_time_over_ddp             a step at a pinned 32 bits over DDP's in fp32, on a fast, idle spine
 
-docs/peers.md describes the method and holds the figures.
+docs/figures.md describes the method and holds the figures.
 """
 
 import argparse

@@ -53,3 +53,25 @@ Simulated: one job under `joint`, whose cheapest rung stalls or diverges at abou
 every replica killed at each of 15 moments. No run of the 60 entered the bad setting again. With a controller
 that loads no memory, all 44 runs with a fault after the lesson did, and took up to 1,869 s instead of 1,257.
 `tests/control/test_joint_failover.py` keeps four of these, and the broken build.
+
+## Changing a configuration
+
+Each job has a log of numbered entries: `generation`, `change`, `deferral`, `checkpoint` and `finish`.
+
+1. The leader writes version v + 1 for a step S. It tells the lead once a majority of replicas hold it.
+2. The lead takes it if it has not yet announced step S. A lower ceiling is obeyed on arrival.
+3. Otherwise the lead reports a miss. If the missed entry is still the last, the leader saves a deferral:
+   the same version at a later step, with twice the margin.
+4. The version is pending until a round has committed under it. A job has at most one pending.
+
+S is the first step not yet announced, plus the steps that fit into one ledger write and the lead's
+reporting delay (at most a quarter of a control interval). With steps of a second or a minute, that is the
+very next step.
+
+So that a pending version cannot lead back into a divergence, no version that keeps the setting is written
+while a job's last step was skipped or its loss is not finite, and a diverged job first runs on to commit any
+that it has heard of. One that was saved but never reached the lead is still run after the restart, until
+the next plan replaces it.
+
+Every worker keeps the last steps that had no finite loss, and gives them to the next lead. So a divergence
+reaches the ledger even if no controller was up and the lead then died, provided that one worker lives.

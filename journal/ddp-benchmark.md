@@ -28,7 +28,7 @@ time over the link model's was 1.13 for DDP, 1.10 for post-local SGD and 1.11 fo
 - Post-local SGD often wins by exchanging once or twice, or not at all: a second worker adds little to these models.
 - A wrong guess was that one seed would do. `gru-waves`' annealed winner, at twice the owner's rate, ended at 0.057 on
   two other seeds, against a goal of 0.037. A sweep now ends with a final on two more seeds, which has been run for
-  DiLoCo, for DDP in the mid-curve race, and for `skip-gram`'s peers. The table in docs/peers.md is from before it.
+  DiLoCo, for DDP in the mid-curve race, and for `skip-gram`'s peers.
 
 Mid-curve race, live training, seed 1, each beside DiLoCo on one machine
 (`peers.py --races mid-curve --contenders diloco joint joint@FOLDER`), in seconds:
@@ -100,3 +100,36 @@ DDP's ring crosses the spine 1.5 times with four workers, so we expected a large
 run on a 32-vCPU machine that other work was loading gave 258 s for the better of two DDP heats and
 129 s for `joint`: a ratio of 2.0, no larger. With half the compute a step, the update and the
 exchange's fixed costs weigh twice as much, and DDP spreads its own over four micro-batches.
+
+## The method of `peers.py`
+
+**The suite** is `lion-lm`, `lstm-words` and `resnet`, and `vit`, `gru-waves` and `skip-gram` of those set aside.
+
+**The mid-curve race** is at a constant rate, to the loss that exact training has at three quarters of the owner's
+budget. The rate is whichever of 1, 1/2, 1/4 and 1/8 of the owner's peak serves exact training best.
+
+**The annealed race** is to within 2% of where the owner's exact recipe ends, as a mean of three seeds. Each contender
+runs whole schedules of different lengths until the goal lies between two, and its time is interpolated.
+`skip-gram`'s constant rate is made to fall over the last fifth. Needing over six budgets is a miss.
+
+**The spine** keeps Larkspur's ratio of bytes to compute: when it is empty, a gradient in fp32 takes 12 micro-batches
+to cross. The benchmark times its own micro-batches to size it, up to the 2 Gb/s that the testbed can emulate. UDP tenants with strict priority fill 70, 85, 95, 80 and
+90% of it for 2 s each, over and over.
+
+**The clock** starts at the first step and stops during evaluations. Copies of the weights, 2.5% of the batches apart,
+show when the target was first met.
+
+| peer | what is swept, beside the learning rate and a stock Nesterov form of the optimizer |
+| --- | --- |
+| `ddp` | fp32, fp16 or PowerSGD at ranks 1 to 64, spared its two opening steps in fp32; accumulation 1 to 32 |
+| `post-local` | PyTorch's `PeriodicModelAverager`, every 8 to 1,024 steps |
+| `diloco` | Streaming DiLoCo in 4 bits with error feedback: period, steps in flight, fragments, outer rate and momentum, how arriving weights are merged, and whether its own or the shared weights are judged |
+
+**The sweep** really trains, at seeds that the races do not use, and takes times from a model of the link.
+`benchmarks/peers_found/` holds each goal and every trial, the winner first. cotune's learning rate is not swept.
+
+- Each job has its own share of a spine. On a shared one, a peer that sends in bursts (`ddp`, `post-local`) could borrow
+  the others' idle time. `diloco`, which sends all the time, could not.
+- `gru-waves` gets about 10 Mb/s, where a queue holds few packets and TCP suffers. That flatters `ddp_over_joint`.
+- With one worker in a pod, nobody gains from adding inside a pod first.
+- The goals were found with Python 3.11.7, whose standard library is some models' data. To find them anew, delete a model's files in `benchmarks/peers_found/` and sweep it.

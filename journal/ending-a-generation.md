@@ -62,7 +62,7 @@ one micro-batch each, all that quotas can do is to leave the slow worker out.
 ## Wrong guesses
 
 - Survivors were once left to restart from the checkpoint, as no later step would vouch for their state. But that state
-  needs no vouching until it is saved. The worry does hold for a signal: see [rounds](../docs/rounds.md#checkpoints).
+  needs no vouching until it is saved. The worry does hold for a signal: see [faults](../docs/architecture.md#faults).
 - A worker forgot a state that it had just loaded until the opening round had committed. After local steps only one
   worker holds it, so that one's death in between lost the step.
 - A replacement's arrival ended the generation while no controller could start the next, and so stalled a running job.

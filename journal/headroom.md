@@ -2,7 +2,7 @@
 
 **Problem.** The goals ask `joint` to be 1.35 times faster than `best-fixed`, 1.67 times faster than the
 better single knob, 1.25 times faster than `selfish` and twice as fast as `bandit`. It is 1.13, 1.39, 1.03 and 1.15
-on seeds 1000 to 1039; [docs/tuning.md](../docs/tuning.md) has a later draw. The last two miss their floors as well.
+on seeds 1000 to 1039; [docs/figures.md](../docs/figures.md) has the present figures. The last two miss their floors as well.
 
 **What is left to gain.** The oracle knows every recording and the future load. Give it a spine a thousand times
 as fast, with no other tenant, and no scheduler of the link can do better with the same choices. Simulated, on the

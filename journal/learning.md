@@ -47,4 +47,4 @@ on that insurance.
   0.125 bits took 201 s. It opened too coarse, trusted the first slow steps, and changed rung a dozen
   times, dropping the error-feedback residual each time. With priors from recordings of our own ladder and
   a charge for leaving a low-rank rung (`5779f3e`, `12dc27a`) it took 203 to 218 s (live training; machines differ
-  by about 15%). [docs/peers.md](../docs/peers.md) has the present figures.
+  by about 15%). [docs/figures.md](../docs/figures.md) has the present figures.

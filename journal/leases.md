@@ -22,3 +22,20 @@ still answering heartbeats. A lead that has stopped hearing the controller hangs
 - Freeing a share can strand a pending version whose ceiling others have since taken. It may not be skipped, and
   may never fit. The job is now ended first, since a version pending at a job's end need not run.
 - The random schedules found the opposite too: a pending ceiling below the room that a start waits for never started.
+
+## The rules
+
+A job holds its share of a link on a lease, which its lead renews at least every 5 s while all ranks are
+there. A lapse changes only the controller's books: workers that are cut off train on as they were.
+
+| the lead | its share is free | the job reads |
+| --- | --- | --- |
+| reports the job's end, or an error | at once | its outcome |
+| exits in any other way, so that its host closes the connection | after 2 s | `failed` |
+| falls silent, lacks a rank, or dies while no replica leads | after 120 s | `out-of-reach`, within 15 s |
+
+If a lapsed job returns, all jobs on the link are cut until they fit its cap again.
+
+A second launch asks the first to stop, and reads `waiting-for-copy` until it has, or its lease has lapsed. It
+does not wait if one of its workers comes from the first, or if the ceiling is as high as the link, which two
+copies cannot pass either. So on a capped link, losing rank 0's machine and every worker costs two minutes.

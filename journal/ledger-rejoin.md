@@ -57,3 +57,15 @@ removed self. The supervisor checks the ID at the member's first answer and kill
 prevent it. The model does not cover this, and no soak has shown it.
 
 A few rejoins in each soak still take 6 s, probably the same lost announcement by another path.
+
+## The rules
+
+**Saved** means that a majority of the replicas in the cluster file have synced the write. etcd's own
+acknowledgement is not enough, as its majority shrinks while a replica rejoins.
+
+**No etcd member is ever restarted on its own disk** (`storage/rejoin.py`).
+
+- While the others have a quorum, a returning replica removes its old member, copies the ledger as a learner, and
+  only then votes. It keeps its old copy until the new one is whole.
+- With no quorum, every replica stops and reports its copy. The freshest claims a new epoch, all promise to run no
+  older one, and it starts a new etcd cluster from its copy. The others join as above.

@@ -104,3 +104,19 @@ That is 1.3 to 1.5 times compute alone, and once 2.3, where we had hoped for 1.1
 others, and waited for nothing. The faster pod's own parts of the larger model's step come to 1.06 and 1.16 times its `alone`; we did not record
 the slower pod's. Workers use every core here, so the sum inside the pod and the coding take their time from the compute. Summing a pod at
 32, 16 or 8 bits made no difference over loopback; 16 is a guess for real links.
+
+## A round
+
+1. Each pod sends how far its weights are from the **agreed weights**, which are the same everywhere.
+2. It takes H steps. Each is summed and voted on inside the pod alone, at 16 bits unless the rung is 32.
+3. The lead commits the round as soon as the changes have crossed. At its next step, each pod moves toward
+   where the mean of the pods was when they sent: all the way if crossings are quick, and [halfway](local-steps.md) if they take the whole round.
+4. At the round's end, the agreed weights move by the mean change. Each pod counts by its share of the micro-batches.
+
+A round in which no pod takes a step **settles** the job: all then hold the agreed weights. That happens at the end of
+each epoch and of the job, and costs one crossing that nothing hides. Going back to H = 1 settles it too, and then
+gives all workers the lead's optimizer state, at 16 bits unless the rung is 32. For Adam that is as many bytes as a gradient
+in fp32. Small parts of `state` that were equal on all ranks at first go with it. Such rounds have `updates` in their
+measurement, and replay and the simulator leave them out.
+
+A worker holds three more copies of the trained weights. Step 3 depends on the network, so two runs from one seed differ.

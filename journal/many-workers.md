@@ -12,7 +12,7 @@ second and tens of megabytes, and the same run must also survive on two cores.
 | One fork server, with `gc.freeze()` | 8 MB a worker. But starting all 10,240 took about 190 s, when the scenario asks for 60. The server used a quarter of a core; its kernel stack was in `dup_mmap` and `anon_vma_clone`, waiting for locks that all its children share with the kernel's memory scanners |
 | Run a job once in the server before forking, so that children touch less | 8.6 to 6.5 MB for a lone lead. Not kept: it leaves a used event loop and sockets in every child |
 | Fill the allocator's free pools before forking | 0.1 MB less. Not kept |
-| One fork server for each 1,000 processes | **Chosen**; `docs/scale.md` has the start-up time |
+| One fork server for each 1,000 processes | **Chosen**; it starts at least 170 a second |
 
 ## Sharing the cores
 

@@ -33,3 +33,34 @@ better in replay than in a real job.
 
 **What is missing.** 20 of the 1,344 runs were not finished, so those settings are not offered. They were the slow ones.
 Eight are of `ratings` at 0.25 bits and below, where it mostly fails, so that recording is a little kinder than its model.
+
+## The recipes
+
+| name | model | trained | optimizer | schedule | steps x batch | noise scale | target | final loss | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `muon-lm` | byte transformer, 2 x 256 | 1.7 M | Muon, AdamW | stable, decay | 400 x 8 | 5 | 2.05 | 1.701 | 61 |
+| `lion-lm` | the same, on 32 bytes | 1.7 M | Lion | linear | 2,000 x 4 | 36 | 2 | 1.796 | 84 |
+| `vit` † | vision transformer, 2 x 256 | 1.6 M | AdamW | cosine | 500 x 32 | 11 | 2.9 | 2.427 | 52 |
+| `lstm-lm` | byte LSTM, 384 | 0.8 M | RMSprop | constant | 700 x 16 | 12 | 1.6 | 1.425 | 25 |
+| `lstm-words` | word LSTM, 256 | 2.6 M | plain SGD | linear | 800 x 16 | 24 | 3.6 | 3.343 | 45 |
+| `gru-waves` † | GRU, 256; forecasts noisy tones | 0.2 M | Adam | one-cycle | 300 x 256 | < 0.1 | 0.045 | 0.0366 | 35 |
+| `resnet` | BatchNorm ResNet; a tenth of labels random | 1.1 M | Nesterov SGD | one-cycle | 600 x 64 | 7 | 1.8 | 0.968 | 33 |
+| `denoiser` † | convolutional autoencoder | 0.2 M | Adam | cosine | 250 x 256 | < 0.1 | 0.006 | 0.005055 | 31 |
+| `conv-lm` | gated causal convolutions, 3 x 256 | 1.3 M | momentum SGD | stable, decay | 3,000 x 2 | 16 | 1.8 | 1.525 | 79 |
+| `ratings` | matrix factorisation, 40,000 rows | 2.6 M | AdamW | linear | 1,200 x 4,096 | > 100 | 0.33 | 0.2063 | 20 |
+| `clicks` | 32,000 rows under a perceptron | 1.3 M | Adagrad | constant | 3,000 x 128 | > 100 | 0.55 | 0.5008 | 48 |
+| `skip-gram` † | word vectors, 16,384 rows | 4.2 M | Adam | constant | 1,200 x 512 | > 100 | 0.635 | 0.6155 | 31 |
+| `minilm-lines` | all-MiniLM-L6-v2, 3 layers; a line's module | 17 M | AdamW | cosine | 200 x 32 | > 100 | 2.1 | 1.814 | 118 |
+| `t5-names` | t5-small, 2 + 2 layers; docstring to name | 15 M | Adafactor | constant | 200 x 16 | 11 | 4.1 | 3.608 | 143 |
+| `resnet18-tune` † | resnet-18; characters | 11 M | momentum SGD | cosine | 250 x 64 | 9 | 2 | 1.373 | 76 |
+| `gpt2-lora` | distilgpt2, 3 layers; LoRA 8; docstrings | 0.07 M | AdamW | linear | 150 x 4 | 2 | 5.4 | 5.242 | 91 |
+| `smol-lora` | SmolLM2-135M, 6 layers; LoRA 32; source | 2.0 M | AdamW | cosine | 200 x 4 | 0.6 | 5.8 | 5.327 | 133 |
+| `dino-lora` † | dinov2-small, 4 layers; LoRA 16; characters | 0.5 M | AdamW | stable, decay | 400 x 16 | 5 | 3.4 | 2.522 | 79 |
+| `student` | perceptron, 384; imitates a random one | 0.2 M | AdamW | cosine | 400 x 4,096 | 0.3 | 0.045 | 0.03348 | 37 |
+
+Losses are held out. The last four columns come from `python benchmarks/recipes.py NAME`: real training at seed 0 and
+32 bits, with two pods emulated on one core. The noise scale is a rough estimate of the critical batch, in units of
+the recipe's own; below 1, the batch is past it. Pretrained models that lost layers spend their first steps recovering.
+
+Each learning rate was compared with about three times it and a third of it, and ends within 10% of the best of
+those. `gru-waves` and `denoiser` use the highest rate that was tried, and `t5-names`, `resnet18-tune` and `dino-lora` the lowest.

@@ -34,9 +34,9 @@ _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] =
 _TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
     "sent_bytes": ("Sent over the spine", lambda totals: totals.sent_bytes),
     "saved_bytes": ("Against the owner's setting", lambda totals: totals.saved_bytes),
-    "saved_seconds": ("Against it; errs low", lambda totals: totals.saved_s),
+    "saved_seconds": ("Against it; a prediction", lambda totals: totals.saved_s),
     "forecast_bytes": ("What tuning would have saved", lambda totals: totals.forecast_bytes),
-    "forecast_seconds": ("The same; errs low", lambda totals: totals.forecast_s),
+    "forecast_seconds": ("The same, in time", lambda totals: totals.forecast_s),
     "harm_ratio": ("Extra batches, as workers measured them", lambda totals: totals.harm),
 }
 _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {

@@ -1,4 +1,4 @@
-"""One worker's side of rounds of local steps, on the user's thread. docs/local-steps.md has more.
+"""One worker's side of rounds of local steps, on the user's thread. docs/pytorch.md has more.
 
 A pod hears of the others only when a round ends, and then of their steps in the round before. So it
 goes by its own progress, and stops at the end of an epoch or of the job. A round in which no pod

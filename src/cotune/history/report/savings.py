@@ -8,8 +8,8 @@ from cotune.history.report.formats import duration, size, worker_time
 
 ASSUMPTIONS = (
     "Savings are predicted, and count the extra batches that a setting needs. They assume that "
-    "the other jobs stay as they were, and that the links go on as they did on average. Times err "
-    "low: they take the most harm that the evidence allows or, if that saves less, let the "
+    "the other jobs stay as they were, and that the links go on as they did on average. Times are "
+    "rough: they take the most harm that the evidence allows or, if that saves less, let the "
     "owner's setting have the fleet's part of the links to itself."
 )
 _NOTHING_S = 0.05

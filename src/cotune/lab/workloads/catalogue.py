@@ -6,7 +6,7 @@ from cotune.core.errors import InputError
 from cotune.lab.workloads import attention, convolutional, dense, hub, recurrent, tables
 from cotune.lab.workloads.workload import Workload
 
-# The corpus, by kind. docs/corpus.md describes each.
+# The corpus, by kind.
 KINDS = {
     "transformer": (attention.MUON_LM, attention.LION_LM, attention.VIT),
     "recurrent": (recurrent.LSTM_LM, recurrent.LSTM_WORDS, recurrent.GRU_WAVES),
