@@ -26,6 +26,9 @@ sum of single jobs' claims, so it says nothing of that.
 
 ## Errors of the chosen design
 
+These are on the recordings before the corpus. On the corpus the claim can also be too high, so it no longer says that it
+errs low: see [the figures](../docs/figures.md#savings).
+
 ```sh
 python benchmarks/savings.py scenarios/{small,dozen,larkspur}.toml \
     scenarios/live/{binding-grants,faults,tenants-tcp,full-size,spikes}.toml
