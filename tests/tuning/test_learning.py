@@ -98,8 +98,8 @@ def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
     student.train(COARSE, until=0.4)
     assert not student.belief.memory.failures
     student.train(COARSE, steps=120 / 1.2)
-    assert dict(student.belief.objections())[COARSE].code == "stalled"
-    assert SAFE not in dict(student.belief.objections())
+    assert dict(student.belief.hazards.objections())[COARSE].code == "stalled"
+    assert SAFE not in dict(student.belief.hazards.objections())
 
 
 @pytest.mark.parametrize("noise", [0.02, 0.25])
@@ -108,7 +108,7 @@ def test_ordinary_noise_rules_out_nothing(noise):
         student = Student(Model(), noise, seed=seed)
         for turn, until in enumerate(np.linspace(0.1, 1, 7)):
             student.train((SAFE, Setting(2.0, 2))[turn % 2], until)
-        assert not list(student.belief.objections())
+        assert not list(student.belief.hazards.objections())
 
 
 def test_what_was_learned_survives_in_a_few_kilobytes():
@@ -134,7 +134,7 @@ def test_what_the_first_release_learned_is_kept():
     trace, mean = [[block], 0.0, 0.01, 3.0], [8.0, 10]
     job = [[], trace, None, mean, {}, mean, [failure], {}, None, None, None, 0, None, 30, 12.0]
     belief = Knowledge(Levers()).admit(spec(), b"\x01" + msgpack.encode(job))
-    assert dict(belief.objections())[COARSE].code == "diverged"
+    assert dict(belief.hazards.objections())[COARSE].code == "diverged"
     assert (belief.memory.step, belief.memory.trace.loss) == (30, 2.5)
 
     policy = make_policy("joint", FleetSpec((LinkSpec(0, 1e9), LinkSpec(1, 1e9))))

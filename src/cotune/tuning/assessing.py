@@ -27,7 +27,7 @@ def assess(
     if only:
         shown = {best, *(grid.index[each] for each in only if each in grid.index)}
     else:
-        shown, objections = set(range(len(costs))), dict(belief.objections())
+        shown, objections = set(range(len(costs))), dict(belief.hazards.objections())
         for history in belief.family.all_histories():
             rounds = own if history.trace is belief.memory.trace else shared
             for block in history.trace.blocks:

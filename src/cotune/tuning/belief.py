@@ -1,43 +1,35 @@
 """What the tuner believes about one job, and the outlook that it hands to the planner."""
 
 import math
-from collections import Counter
-from collections.abc import Iterator
 
 import numpy as np
 
-from cotune.core.configuration import Reason, Setting
-from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.allowance import affordable, is_finite
-from cotune.tuning.arrays import Grid, Mask, Reals, knobs
-from cotune.tuning.failures import Failure, FailureKind
+from cotune.tuning.arrays import Grid, Mask, knobs
+from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family
 from cotune.tuning.fit import estimate
+from cotune.tuning.hazards import Hazards
 from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory, Observer, Trial
 from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.slowdown import Points
-from cotune.tuning.stalls import Losses, lowest_falling
 from cotune.tuning.timing import Timing
 from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
 
 # Each knob that leaves the owner's recipe must save this share of the job's time.
 LEAST_GAIN = 0.015
-# A failure costs this share of a run, and a setting this likely to fail is ruled out.
-_FAILURE_COST, _RULED_OUT = 0.3, 0.8
 # The harm still possible is this many deviations above the harm expected.
 _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
-# A job that waits for its loss to fall moves only for this much gain.
-_INERTIA = 0.5
-# Healthy runs of the corpus rest for up to this share of their length so far.
-_LONGEST_REST = 0.3
+# The gain that a move must show while the job waits for its loss to fall, and just after a move.
+_INERTIA, _HASTE = 0.5, 0.2
 # For this long after a trial begins, no checkpoint is published and the job can be taken back.
 _RISKY_S = 60.0
-# So does one that has only just moved, though less so with each round.
-_HASTE = 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
 
@@ -57,14 +49,10 @@ class Belief:
         self._progress_made: list[float] = grid.batches.tolist()
         # What the last outlook took in: the family's failures and fits, and the job's own rounds.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
-        self._checked_at = 0
-        # The settings of a stretch in which the loss seems to have stood still.
-        self._flat: set[Setting] = set()
         memory.trace.pods = max(len(spec.pod_sizes), 1)
         family.join(spec.name, spec.recipe, memory.trace)
         family.heritage.timings.setdefault(spec.recipe, memory.timing)
-        for failure in memory.failures:
-            family.blame(failure)
+        self.hazards = Hazards(spec, grid, family, memory)
 
     @property
     def staleness(self) -> float:
@@ -104,57 +92,12 @@ class Belief:
                 self.family.note_tried(trial.setting)
                 memory.trial = None
 
-    def check_for_stall(self) -> None:
-        memory, trace = self.memory, self.memory.trace
-        if abs(memory.step - self._checked_at) < 2 + (0 if memory.trial else memory.step / 30):
-            return
-        self._checked_at = memory.step
-        if (
-            memory.setting
-            and self.spec.needs_evidence(memory.setting)
-            and self._losses().has_blown_up()
-        ):
-            if not any(each.setting == memory.setting for each in memory.failures):
-                self._fail(
-                    memory.setting,
-                    "diverged",
-                    min(b.loss.value for b in trace.blocks if b.loss.count),
-                )
-            return
-        if memory.setting == self.spec.default and (
-            self.spec.finite or self.spec.target_loss is None or self.has_free_exchange
-        ):
-            return  # The owner's own run may well level off.
-        # Rough curves rest for longer, and at a precise rung a rest is far likelier than a stall.
-        roughness = self.family.fit.roughness if self.family.fit else 0.0
-        is_precise = memory.setting is not None and memory.setting.bits >= HARMLESS_BITS
-        least_share = _LONGEST_REST if is_precise else min(roughness, _LONGEST_REST)
-        stall = self._losses().find_stall(self.spec.target_loss, least_share)
-        spent = Counter[Setting]()
-        for block in trace.blocks[stall.onset :] if stall else ():
-            spent[block.setting] += block.batches
-        self._unseen += spent.keys() != self._flat
-        self._flat = set(spent)
-        last_failed = max((each.step for each in memory.failures), default=0)
-        if stall and stall.is_sure and abs(memory.step - last_failed) > 2 * FEWEST_ROUNDS:
-            # Those rounds made no progress, so the fit must not take them for the curve's end.
-            del trace.blocks[stall.onset :]
-            trace.revise([])
-            for setting, batches in spent.items():
-                if batches * 4 >= spent.total() and not self.family.has_passed(setting, stall.loss):
-                    self._fail(setting, "stalled", stall.loss)
+    def check_losses(self) -> None:
+        self._unseen += self.hazards.check(self.has_free_exchange)
 
     def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
-        memory, failure = self.memory, None
-        if cause == "diverged" and (culprit := memory.first_skipped or memory.setting or given):
-            failure = self._fail(culprit, "diverged", memory.trace.loss)
-        elif (
-            cause == "lost-worker"
-            and (trial := memory.trial)
-            and (trial.begun or trial.setting == given)
-        ):
-            failure = self._fail(trial.setting, "interrupted", memory.trace.loss)
+        failure = self.hazards.restarted(cause, given)
         self._observer.rewind(step)
         self._alarms = -1
         return failure
@@ -170,24 +113,21 @@ class Belief:
         self._progress_made = (grid.batches * np.exp(-slowdown)).tolist()
         self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
 
-        chance, progress_left = family.suspicion_of(grid), self._progress_left()
+        progress_left = self._progress_left()
         reach = np.maximum(self._harmless_reach, family.heritage.tried or -np.inf)
-        failed = {failure.setting for failure in self.memory.failures}
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             doubt=doubt,
-            reluctance=doubt**2
-            + LEAST_GAIN * self._departures
-            + self._losses().patience * _FAILURE_COST * chance / (1.1 - chance),
+            reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
             recipe=self.default,
             recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
-            ruled_out=self._ruled_out(chance) + _UNAFFORDABLE * ~self._affordable(progress_left),
+            ruled_out=self.hazards.ruled_out() + _UNAFFORDABLE * ~self._affordable(progress_left),
             unproven=self.can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
-            may_try=np.array([each not in failed for each in grid.settings]),
+            may_try=self.hazards.may_try(),
             progress=progress,
             progress_left=progress_left,
         )
@@ -199,37 +139,14 @@ class Belief:
         if self.spec.needs_evidence(trial.setting) and memory.risky_s < -_RISKY_S:
             memory.risky_s = _RISKY_S
 
-    def has_diverged(self, setting: Setting) -> bool:
-        return any(
-            (each.setting, each.kind) == (setting, "diverged") for each in self.memory.failures
-        )
-
     def inertia(self) -> float:
         """The further gain that any move must show, while the last has yet to show its effect."""
         trace = self.memory.trace
         rounds = sum(block.rounds for block in trace.stay)
         is_opening = len(trace.stay) == len(trace.blocks)
-        haste = (
-            _HASTE
-            * math.exp(-rounds / (FEWEST_ROUNDS / 2 + self.memory.step / 30))
-            * (not is_opening)
-        )
-        return max(haste, _INERTIA * min(self._losses().awaited_steps() / 10, 1.0))
-
-    def objections(self) -> Iterator[tuple[Setting, Reason]]:
-        """Why each setting that is ruled out is so."""
-        failures = [*self.family.heritage.failures, *self.memory.failures]
-        direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
-        chance = self.family.suspicion_of(self.grid)
-        names = " and ".join(sorted(map(str, direct)))
-        for index in np.flatnonzero(self._ruled_out(chance) + (chance > _RULED_OUT)):
-            setting = self.grid.settings[index]
-            related = Reason("suspect", f"{setting} may share the fault of {names}")
-            yield setting, direct.get(setting, related)
-
-    def _losses(self) -> Losses:
-        stalls = [each.loss for each in self.memory.failures if each.kind == "stalled"]
-        return Losses(self.memory.trace, stalls)
+        settling = FEWEST_ROUNDS / 2 + self.memory.step / 30
+        haste = 0.0 if is_opening else _HASTE * math.exp(-rounds / settling)
+        return max(haste, _INERTIA * min(self.hazards.losses.awaited_steps() / 10, 1.0))
 
     def _points_ahead(self) -> Points:
         """A choice lasts a while, so it is made for a phase a little ahead."""
@@ -244,28 +161,6 @@ class Belief:
             errors[grid.rung_of],
             each * trace.pods,
         )
-
-    def _ruled_out(self, chance: Reals) -> Reals:
-        """Should all be ruled out, suspects come before failures, and old ones before new."""
-        memory, index = self.memory, self.grid.index
-        bars = np.zeros(len(chance))
-        bars[[index[each] for each in self._flat & index.keys() - {memory.setting}]] = 1.0
-        if stalls := [
-            each.loss for each in self.family.heritage.failures if each.kind == "stalled"
-        ]:
-            # It may have stalled unnoticed in a setting that it left before any fall showed.
-            falling = lowest_falling(memory.trace)
-            for block in memory.trace.blocks:
-                is_unseen = falling.get(block.setting, math.inf) > max(stalls)
-                if is_unseen and block.loss.value < max(stalls) and block.setting in index:
-                    at = index[block.setting]
-                    bars[at] = max(
-                        bars[at], chance[at] * (block.setting != memory.setting) > 1 - _RULED_OUT
-                    )
-        for age, failure in enumerate(memory.failures):
-            if failure.kind != "interrupted" and failure.setting in index:
-                bars[index[failure.setting]] = 2 + age
-        return bars
 
     def _affordable(self, progress_left: float) -> Mask:
         spec, memory, fit = self.spec, self.memory, self.family.fit
@@ -289,11 +184,3 @@ class Belief:
         if math.isnan(left):
             left = max(made, _USUAL_PROGRESS)
         return max(left, LEAST_GAIN * made)
-
-    def _fail(self, setting: Setting, kind: FailureKind, loss: float) -> Failure:
-        memory = self.memory
-        failure = Failure(self.spec.name, setting, kind, memory.step, loss)
-        others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
-        memory.failures, memory.trial = [*others, failure], None
-        self.family.blame(failure)
-        return failure

@@ -54,7 +54,7 @@ class Granter:
             if reason is None and grant is not held.grant:
                 reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
-                undo = held.risky and belief.has_diverged(held.setting)
+                undo = held.risky and belief.hazards.has_diverged(held.setting)
                 yield Decision(
                     seat.name, setting, grant, reason, risky and not undo, "evidence", undo
                 )

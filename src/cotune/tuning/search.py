@@ -71,7 +71,11 @@ class SearchPolicy:
         if view:
             self._restarted.add(job)
         self._seats[job].outlook, self._is_reseated = self._outlook(belief), True
-        setting = _forced(belief.spec, view) or self._opening(now, belief)
+        setting = _forced(belief.spec, view)
+        if view and cause in ("lost-worker", "rejoined") and not failure:
+            held = view.current.setting  # It goes on from where it was.
+            setting = setting or (held if held in belief.grid.index else None)
+        setting = setting or self._opening(now, belief)
         why = "its owner's recipe" if setting == belief.spec.default else "best by what is known"
         reason = Reason("opening", f"{setting} is {why}")
         if failure:
@@ -89,12 +93,7 @@ class SearchPolicy:
         planner = self._planner = self._survey(now, board)
         tunable = {name for name, view in jobs.items() if self._is_tunable(name, view)}
         moves = dict(self._continue_trials(planner, tunable))
-        free = [s.name in tunable and not self._beliefs[s.name].memory.trial for s in board.seats]
-        for move in planner.improve(now, np.array(free), self._network.news_at(board.uses)):
-            seat, index = board.seats[move.row], board.choice[move.row]
-            moves[seat.name] = self._explain(board, move)
-            if seat.outlook.unproven[index]:
-                self._beliefs[seat.name].begin_trial(shortest_trial(seat.grid, seat.outlook, index))
+        moves.update(self._improve(now, planner, tunable))
         idle = [name for name in renewed if name in tunable and name not in moves]
         moves.update(self._begin_trials(planner, idle))
         return list(self._granter.decisions(planner, jobs, moves, self._beliefs))
@@ -209,11 +208,22 @@ class SearchPolicy:
         rows = [(b.spec.weight, b.memory.trained_s, *b.memory.timing.traffic) for b in beliefs]
         weights, trained_s, share, rate = np.array(rows).T
         # A job that its ceiling holds back shows nothing of how full the link is.
-        share *= rate < 0.8 * board.ceiling * share
+        share *= rate / board.ceiling < 0.8 * share
         traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
         return planner
+
+    def _improve(
+        self, now: float, planner: Planner, jobs: set[str]
+    ) -> Iterator[tuple[str, Reason]]:
+        board = planner.board
+        free = [s.name in jobs and not self._beliefs[s.name].memory.trial for s in board.seats]
+        for move in planner.improve(now, np.array(free), self._network.news_at(board.uses)):
+            seat, index = board.seats[move.row], board.choice[move.row]
+            if seat.outlook.unproven[index]:
+                self._beliefs[seat.name].begin_trial(shortest_trial(seat.grid, seat.outlook, index))
+            yield seat.name, self._explain(board, move)
 
     def _continue_trials(self, planner: Planner, jobs: set[str]) -> Iterator[tuple[str, Reason]]:
         """A trial is proposed until it begins, and dropped once it is known to lose."""
@@ -238,25 +248,24 @@ class SearchPolicy:
             if belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
                 continue
             outlook, extra = self._seats[name].outlook, planner.extra_costs(row)
-            check = (
-                None if trials else check_trial(belief, outlook, planner.costs(row), len(relatives))
-            )
+            may_check = self._levers.trials and not trials
+            check = may_check and check_trial(belief, outlook, planner.costs(row), len(relatives))
             if trying > TRYING_SHARE * len(beliefs) or not self._levers.trials:
                 # What is only in doubt can wait, but not what looks better and needs evidence.
                 extra[extra > 0] = RULED_OUT
             extra[board.choice[row]] = RULED_OUT
             left = sum(self._seats[each.spec.name].outlook.progress_left for each in relatives)
-            trial = best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
-            trial = check if check and self._levers.trials else trial
-            is_settled = trial and belief.inertia() < 3 * LEAST_GAIN
-            if trial and is_settled and planner.move(row, belief.grid.index[trial.setting]):
+            trial = check or best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
+            if not trial or belief.inertia() > 3 * LEAST_GAIN:
+                continue
+            if planner.move(row, belief.grid.index[trial.setting]):
                 belief.begin_trial(trial)
                 trying += 1
                 yield name, _trying(trial.setting)
 
     def _explain(self, board: Board, move: Move) -> Reason:
         belief, new = self._beliefs[board.seats[move.row].name], board.setting(move.row)
-        if objection := dict(belief.objections()).get(move.old):
+        if objection := dict(belief.hazards.objections()).get(move.old):
             return Reason(objection.code, f"{objection.text}; {new} is next best")
         if new == belief.spec.default and move.gain > 0.999:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")

@@ -50,8 +50,8 @@ class Losses:
         )
         self._noise = trace.loss_variance / self._samples + 1e-30
         self._margin = 2 * np.sqrt(self._noise) + np.abs(self._loss) / 200
-        self._best = (self._loss + self._margin).min(initial=np.inf)
-        self.patience = 1 + sum(loss < self._best + abs(self._best) / 20 for loss in stalled_at) / 2
+        self.best = (self._loss + self._margin).min(initial=np.inf)
+        self.patience = 1 + sum(loss < self.best + abs(self.best) / 20 for loss in stalled_at) / 2
 
     def awaited_steps(self) -> int:
         """For how long the job has waited, at its present setting, for a loss that has yet to fall
@@ -59,17 +59,17 @@ class Losses:
         if len(self._loss) < 2:
             return 0
         steps, lowest = sum(block.steps for block in self._trace.stay), self._loss - self._margin
-        if lowest[0] < self._best:
+        if lowest[0] < self.best:
             return steps * (steps < 1.5 * WARM_UP_STEPS * self.patience)
         is_patient = steps < max(WARM_UP_STEPS, self._steps.sum()) / 4 * self.patience
-        return steps * bool(is_patient and lowest[-1] > self._best)
+        return steps * bool(is_patient and lowest[-1] > self.best)
 
     def has_blown_up(self) -> bool:
         """Whether the loss has given back half of a clear fall, under the present setting."""
         lowest = self._loss - self._margin
-        fall = lowest[0] - self._best if len(lowest) else 0.0
-        is_up = lowest[-len(self._trace.stay) - 1 :] > self._best + fall / 2
-        return bool(fall > abs(self._best) / 10 and is_up[-1] and not is_up[0])
+        fall = lowest[0] - self.best if len(lowest) else 0.0
+        is_up = lowest[-len(self._trace.stay) - 1 :] > self.best + fall / 2
+        return bool(fall > abs(self.best) / 10 and is_up[-1] and not is_up[0])
 
     def find_stall(self, target: float | None, least_share: float) -> Stall | None:
         """A stall is sure only once it has lasted for `least_share` of the run."""
@@ -96,7 +96,7 @@ class Losses:
         if not log_odds.max(initial=0.0) > 0.5:
             return None
         onset = int(np.where(is_sure | ~is_sure.any(), log_odds, 0.0).argmax())
-        level = min(np.average(loss[onset:], weights=samples[onset:]), self._best)
+        level = min(np.average(loss[onset:], weights=samples[onset:]), self.best)
         return Stall(int(self._index[onset]), float(level), bool(is_sure[onset]))
 
 

@@ -1,0 +1,139 @@
+"""One job's failures: noticing them, and what they and its relatives' mean for each setting."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from cotune.core.configuration import Reason, Setting
+from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
+from cotune.tuning.arrays import Grid, Mask, Reals
+from cotune.tuning.failures import Failure, FailureKind
+from cotune.tuning.family import Family
+from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory
+from cotune.tuning.stalls import Losses, lowest_falling
+
+# Healthy runs of the corpus rest for up to this share of their length so far. So that is what
+# finding a stall costs.
+_LONGEST_REST = 0.3
+# A setting this likely to fail is named as a suspect.
+_SUSPECT = 0.8
+
+
+class Hazards:
+    def __init__(self, spec: JobSpec, grid: Grid, family: Family, memory: JobMemory) -> None:
+        self._spec, self._grid, self._family, self._memory = spec, grid, family, memory
+        self._checked_at = 0
+        # The settings of a stretch in which the loss seems to have stood still.
+        self._flat: set[Setting] = set()
+        for failure in memory.failures:
+            family.blame(failure)
+
+    @property
+    def losses(self) -> Losses:
+        stalls = [each.loss for each in self._memory.failures if each.kind == "stalled"]
+        return Losses(self._memory.trace, stalls)
+
+    def has_diverged(self, setting: Setting) -> bool:
+        return (setting, "diverged") in ((f.setting, f.kind) for f in self._memory.failures)
+
+    def check(self, has_free_exchange: bool) -> bool:
+        """Judge the newest losses. Returns whether a setting came under suspicion, or out of it."""
+        spec, memory, setting = self._spec, self._memory, self._memory.setting
+        gap = 2 + (0 if memory.trial else memory.step / 30)
+        if setting is None or abs(memory.step - self._checked_at) < gap:
+            return False
+        self._checked_at, losses, flat_before = memory.step, self.losses, self._flat
+        may_level_off = spec.finite or spec.target_loss is None or has_free_exchange
+        if spec.needs_evidence(setting) and losses.has_blown_up():
+            if not self.has_diverged(setting):
+                self._fail(setting, "diverged", losses.best)
+        elif setting != spec.default or not may_level_off:
+            self._check_for_stall(setting, losses)
+        return self._flat != flat_before
+
+    def restarted(self, cause: StartCause, given: Setting | None) -> Failure | None:
+        """What a restart counts against, if anything. The job was last `given` that setting."""
+        memory, trial = self._memory, self._memory.trial
+        if cause == "diverged" and (culprit := memory.first_skipped or memory.setting or given):
+            return self._fail(culprit, "diverged", memory.trace.loss)
+        if cause == "lost-worker" and trial and (trial.begun or trial.setting == given):
+            return self._fail(trial.setting, "interrupted", memory.trace.loss)
+        return None
+
+    def charges(self) -> Reals:
+        """What each setting's chance of failing adds to the logarithm of the job's time."""
+        chance = self._family.suspicion_of(self._grid)
+        return _LONGEST_REST * self.losses.patience * chance / (1.1 - chance)
+
+    def may_try(self) -> Mask:
+        failed = {failure.setting for failure in self._memory.failures}
+        return np.array([each not in failed for each in self._grid.settings])
+
+    def ruled_out(self) -> Reals:
+        """Should all be ruled out, suspects come before failures, and old ones before new."""
+        memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
+        suspects = (self._flat | self._left_unproven()) - {memory.setting}
+        bars[[index[each] for each in suspects if each in index]] = 1.0
+        for age, failure in enumerate(memory.failures):
+            if failure.kind != "interrupted" and failure.setting in index:
+                bars[index[failure.setting]] = 2 + age
+        return bars
+
+    def objections(self) -> Iterator[tuple[Setting, Reason]]:
+        """Why each setting that is ruled out, or nearly so, is."""
+        failures = [*self._family.heritage.failures, *self._memory.failures]
+        direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
+        chance, names = (
+            self._family.suspicion_of(self._grid),
+            " and ".join(map(str, sorted(direct))),
+        )
+        why = (
+            f"may share the fault of {names}" if names else "was in use while the loss stood still"
+        )
+        for index in np.flatnonzero(self.ruled_out() + (chance > _SUSPECT)):
+            setting = self._grid.settings[index]
+            yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
+
+    def _check_for_stall(self, present: Setting, losses: Losses) -> None:
+        memory, family = self._memory, self._family
+        # Rough curves rest for longer, and at a precise rung a rest is far likelier than a stall.
+        least_share = min(family.fit.roughness if family.fit else 0.0, _LONGEST_REST)
+        if present.bits >= HARMLESS_BITS:
+            least_share = _LONGEST_REST
+        stall, spent = losses.find_stall(self._spec.target_loss, least_share), Counter[Setting]()
+        for block in memory.trace.blocks[stall.onset :] if stall else ():
+            spent[block.setting] += block.batches
+        self._flat = set(spent)
+        last_failed = max((each.step for each in memory.failures), default=0)
+        if stall and stall.is_sure and abs(memory.step - last_failed) > 2 * FEWEST_ROUNDS:
+            # Those rounds made no progress, so the fit must not take them for the curve's end.
+            del memory.trace.blocks[stall.onset :]
+            memory.trace.revise([])
+            for setting, batches in spent.items():
+                if batches * 4 >= spent.total() and not family.has_passed(setting, stall.loss):
+                    self._fail(setting, "stalled", stall.loss)
+
+    def _left_unproven(self) -> set[Setting]:
+        """Those that may have stalled unnoticed: they were run past a stall, with no fall seen."""
+        family, trace = self._family, self._memory.trace
+        stalls = [each.loss for each in family.heritage.failures if each.kind == "stalled"]
+        if not stalls:
+            return set()
+        falling, level = lowest_falling(trace), max(stalls)
+        chance = dict(zip(self._grid.settings, family.suspicion_of(self._grid), strict=True))
+        return {
+            block.setting
+            for block in trace.blocks
+            if block.loss.value < level < falling.get(block.setting, math.inf)
+            if chance.get(block.setting, 0.0) > 1 - _SUSPECT
+        }
+
+    def _fail(self, setting: Setting, kind: FailureKind, loss: float) -> Failure:
+        memory = self._memory
+        failure = Failure(self._spec.name, setting, kind, memory.step, loss)
+        others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
+        memory.failures, memory.trial = [*others, failure], None
+        self._family.blame(failure)
+        return failure
