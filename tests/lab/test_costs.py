@@ -1,13 +1,20 @@
+import asyncio
+import json
+import math
+import subprocess
+import sys
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
 from cotune.codecs.chunks import split
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Grant, Setting
 from cotune.lab.costs import StandIn, Way, checkpoint_cost, cost_in, load, round_cost, step_cost
 from cotune.lab.hardware import Hardware, passes
+from tests.collective.crew import crew
 
 MEGABYTE = ((512, 512),)
 CODEC = Hardware(encoding=1e9, decoding=1e9)
@@ -88,3 +95,28 @@ def test_a_checkpoint_is_packed_by_those_who_upload_it():
     anywhere, in_one = (checkpoint_cost(stand_in, 8 * 10**9, pods, pod) for pod in (None, 0))
     assert (anywhere.pause_s, anywhere.upload_s, anywhere.copy_s) == (1, 10, 2)
     assert (in_one.pause_s, in_one.upload_s) == (2, 20)
+
+
+@pytest.mark.parametrize("pod_of", [[0, 0], [0, 0, 1, 1]], ids=["one pod", "two"])
+def test_a_replay_reports_its_coding_and_only_the_crossing_that_outlasts_it(pod_of):
+    stand_in = StandIn(400_000, Hardware(encoding=1e7, decoding=1e7))
+    cost = round_cost(stand_in, 8, Counter(pod_of).values())
+
+    async def run():
+        async with crew(pod_of, ((8,),), stand_in, Grant(250_000, 0)) as members:
+            began = asyncio.get_running_loop().time()
+            head, *_ = await members.round(1, 8.0)
+            return head, asyncio.get_running_loop().time() - began
+
+    head, whole_s = asyncio.run(run())
+    assert head.codec_s >= cost.codec_s > 0.1
+    assert head.spine_s + head.codec_s <= whole_s
+    assert (head.spine_s > 0.1) == bool(cost.spine_bytes)
+
+
+def test_the_benchmark_runs_on_the_real_exchange():
+    script = Path(__file__).parents[2] / "benchmarks" / "costs.py"
+    options = "--workers", "2", "--megabytes", "1", "--bits", "0.25", "--json"
+    printed = subprocess.run([sys.executable, script, *options], capture_output=True, check=True)
+    result = json.loads(printed.stdout)
+    assert 1 <= result["worst_ratio"] < math.inf and len(result["rows"]) == 1
