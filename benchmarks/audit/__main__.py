@@ -17,7 +17,7 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks.audit.plan import HOSTS, OPERATOR, PODS, Plan
+from benchmarks.audit.plan import HOSTS, OPERATOR, PODS, STORES, Plan
 
 SELF = [sys.executable, "-m", "benchmarks.audit"]
 START_UP_S = 15
@@ -47,7 +47,13 @@ def hosts(options) -> int:
             f"nsenter -t 1 -n ip link set port{number} master hub up && ip link set lo up && "
             f'ip address add {address}/24 dev eth0 && ip link set eth0 up && exec "$@"'
         )
-        own = [options.folder, f"--number={number}", f"--data={options.folder}/cluster-{number}"]
+        data = options.folder / f"cluster-{number}"
+        data.mkdir(mode=0o700)
+        if number in STORES:  # A disk of its own, which can fill up.
+            subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "disk", data], check=True
+            )
+        own = [options.folder, f"--number={number}", f"--data={data}"]
         command = ["unshare", "--net", "sh", "-c", wire, "sh", *SELF, "host", *own, *shared]
         processes.append(subprocess.Popen(command, env=environment))
     return max(processes[number].wait() for number in (*PODS, OPERATOR))
@@ -81,7 +87,7 @@ def main() -> int:
     parser.add_argument("verb", choices=verbs, metavar="run|judge|host")
     parser.add_argument("folder", type=Path, help="for the record")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=float, default=180, help="how long the jobs train")
+    parser.add_argument("--seconds", type=float, default=300, help="how long the jobs train")
     parser.add_argument("--json", action="store_true")
     one = parser.add_argument_group("host", "It also needs 64 hex digits in $AUDIT_SECRET.")
     one.add_argument("--number", type=int)

@@ -11,7 +11,7 @@ import numpy as np
 import torch
 
 from benchmarks.audit.plan import TOO_LATE, JobPlan, log
-from benchmarks.audit.samples import MICRO_BATCH, SIDE, digest, gradient_of
+from benchmarks.audit.samples import MICRO_BATCH, SIDE, corner_of, digest, gradient_of
 from cotune.torch import Job
 
 COMPUTE_S = 0.03
@@ -22,15 +22,15 @@ POISONED_COMPUTE_S = 0.15
 class Bookmark:
     """Rides in each checkpoint, so that the script sees every restore."""
 
-    def __init__(self, note):
-        self.step, self._note = 0, note
+    def __init__(self, note, weights):
+        self.step, self.seen, self._note, self._weights = 0, 0, note, weights
 
     def state_dict(self):
-        return {"step": self.step}
+        return {"step": self.step, "seen": self.seen}
 
     def load_state_dict(self, state):
-        self.step = state["step"]
-        self._note("restore", step=self.step)
+        self.step, self.seen = state["step"], state["seen"]
+        self._note("restore", step=self.step, corner=corner_of(self._weights))
 
 
 def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environment: dict) -> None:
@@ -40,6 +40,7 @@ def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environme
     writer = f"{plan.name}-{rank}"
     os.dup2(os.open(out / f"{writer}.log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), 2)
     note = partial(log, out, writer, job=plan.name, rank=rank, process=os.getpid())
+    note("start")
     try:
         train(plan, ends, note)
     except Exception as error:
@@ -55,27 +56,29 @@ def train(plan: JobPlan, ends: float, note) -> None:
     weights = model.weight.detach().numpy()
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
-    bookmark = Bookmark(note)
-    options = {"max_accumulation": 4, "lr_scaling": "none", "checkpoint_every": 2, **plan.options}
-    goal = {"target_loss": 1.0, "stop_at_target": False}
-    job = Job(model, optimizer, loader, state={"bookmark": bookmark}, **goal, **options)
+    bookmark = Bookmark(note, weights)
+    options = {"lr_scaling": "none", "checkpoint_every": 2, **plan.options}
+    job = Job(model, optimizer, loader, state={"bookmark": bookmark}, **options)
 
     for step in job.steps():
         began, before = time.time(), weights.copy()
-        setting = [step.setting.bits, step.setting.accumulation]
+        setting = [step.setting.bits, step.setting.accumulation, step.setting.local_steps]
         samples, loss = feed(step, model.weight, poisoned=step.setting.bits < plan.needs_bits)
         sent = {"began": began, "samples": samples, "loss": loss, "before": digest(before)}
         note("sent", step=bookmark.step + 1, setting=setting, **sent)
         result = step.commit()
         got = {"outcome": result.outcome, "loss": result.loss, "after": digest(weights)}
-        if result.applied:
-            got |= describe(before - weights, samples, len(samples) * job.workers)
+        # Under local steps the count is each pod's own guess.
+        if result.applied and plan.local_steps == 1:
+            got |= describe(before - weights, samples, result.samples_seen - bookmark.seen)
+            bookmark.seen = result.samples_seen
         note("got", step=result.step, setting=setting, seen=result.samples_seen, **got)
         if result.outcome != "aborted":
             bookmark.step += 1
         if time.time() > ends:
-            job.stop()
-    note("finish", step=bookmark.step, weights=digest(weights))
+            job.stop(reached_target=plan.outcome == "reached")
+    end = {"weights": digest(weights), "corner": corner_of(weights), "outcome": job.outcome}
+    note("finish", step=bookmark.step, **end)
 
 
 def feed(step, weight, poisoned: bool) -> tuple[list[int], float]:
@@ -100,5 +103,6 @@ def describe(update: np.ndarray, own_samples: list[int], count: int) -> dict:
         "sum": digest(total.round()),
         "off_whole": float(abs(total - total.round()).max()),
         "norm": float(np.linalg.norm(total)),
-        "own_share": float((total * own).sum() / (own * own).sum()),
+        "own_share": float((total * own).sum() / (own * own).sum()) if own_samples else 1.0,
+        "count": count,
     }

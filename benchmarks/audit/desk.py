@@ -11,13 +11,22 @@ import msgspec
 import safetensors.numpy
 
 from benchmarks.audit.host import Host, in_background
-from benchmarks.audit.plan import CONTROLLERS, JOBS, PATIENCE_S, PINNED_BITS, sleep_until
-from benchmarks.audit.samples import SIDE, digest
+from benchmarks.audit.plan import (
+    CONTROLLERS,
+    JOBS,
+    PATIENCE_S,
+    PINNED_BITS,
+    REVOKED,
+    REVOKED_AT,
+    sleep_until,
+)
+from benchmarks.audit.samples import corner_of, digest
 from cotune.cluster import find_cluster
 
 ETCD_PORT = 7403
 READ_EVERY_S = 0.5
 LAST_READS_S = 2.0
+ENDED = "reached", "finished", "missed", "cancelled", "forked"
 
 
 class Desk(Host):
@@ -30,7 +39,7 @@ class Desk(Host):
         for member in CONTROLLERS:
             in_background(self._read_ledger, member)
         sleep_until(self.plan.start)
-        for thread in in_background(self._steer), in_background(self._copy_out):
+        for thread in [in_background(work) for work in (self._steer, self._copy_out, self._revoke)]:
             thread.join()
         self._read_back()
         time.sleep(LAST_READS_S)
@@ -56,13 +65,21 @@ class Desk(Host):
         draw = random.Random(self.plan.seed)
         while time.time() < self.plan.at(1):
             job = draw.choice(sorted(PINNED_BITS))
-            setting = [draw.choice(PINNED_BITS[job]), draw.choice([1, 2, 4])]
+            setting = [draw.choice(PINNED_BITS[job]), draw.choice([1, 2, 4]), 1]
             pin = "pin", job, "--bits", setting[0], "--accumulation", setting[1]
             orders = [(pin, job, setting)] * 6 + [(("unpin", job), job, None)] * 2
             orders += [(("freeze",), "frozen", True)] + [(("unfreeze",), "frozen", False)] * 3
             words, what, value = draw.choice(orders)
             self._ask(*words, sets=what, to=value)
             self._ask("status")
+
+    def _revoke(self) -> None:
+        sleep_until(self.plan.at(REVOKED_AT))
+        while time.time() < self.plan.at(1):
+            done = self.cotune("revoke", REVOKED)
+            self.note("revoke", job=REVOKED, done=not done.returncode, error=done.stderr[-2000:])
+            if not done.returncode:
+                return
 
     def _copy_out(self) -> None:
         draw = random.Random(self.plan.seed)
@@ -79,10 +96,11 @@ class Desk(Host):
         jobs = []
         while time.time() < self.plan.at(1) + PATIENCE_S:
             jobs = ((self._ask("status") or {}).get("fleet") or {}).get("jobs", [])
-            if jobs and all(job["state"] in ("reached", "finished", "forked") for job in jobs):
+            if jobs and all(job["state"] in ENDED for job in jobs):
                 break
         for job in jobs:
             name, source = job["name"], job["name"].partition("-")[0]
+            self.note("state", job=name, state=job["state"])
             reads = [in_background(self._export, name, source, s) for s in job["checkpoints"]]
             for thread in reads:
                 thread.join()
@@ -91,10 +109,10 @@ class Desk(Host):
         folder = self.folder / f"export-{name}-{time.time_ns()}"
         began, which = time.time(), () if step is None else ("--step", step)
         if answer := self._ask("export", name, folder, *which, must=step is not None):
-            tensors = safetensors.numpy.load_file(folder / "0.shard").values()
-            [weights] = [digest(tensor) for tensor in tensors if tensor.shape == (SIDE, SIDE)]
+            weights = safetensors.numpy.load_file(folder / "model.safetensors")["weight"]
             facts = {"began": began, "newest": step is None, "step": answer["step"]}
-            self.note("export", name=name, job=source, weights=weights, **facts)
+            facts |= {"weights": digest(weights), "corner": corner_of(weights)}
+            self.note("export", name=name, job=source, **facts)
 
     def _ask(self, *words: object, **facts: object) -> dict | None:
         began, done = time.time(), self.cotune(*words, "--json")

@@ -18,6 +18,14 @@ from benchmarks.audit.plan import CONTROLLERS, JOBS, PODS, STORES, Fault, Plan, 
 
 FIRST_GROUP, FIRST_LEAD_PORT = 52_000, 7500
 COUNT_EVERY_S = 0.25
+# No larger file system is filled, as it may be the machine's own.
+LARGEST_FILLED = 10e9
+CUTS = {
+    "cut": range(plans.HOSTS),
+    "deafen": range(plans.HOSTS),
+    "orphan": CONTROLLERS,
+    "split": PODS,
+}
 FIREWALL = """table inet audit
 delete table inet audit
 table inet audit {
@@ -63,8 +71,8 @@ class Host:
         return False
 
     def strike(self, fault: Fault, struck) -> None:
-        """cut: from every host. deafen: one way. orphan: from the controllers only."""
-        hosts = CONTROLLERS if fault.action == "orphan" else range(plans.HOSTS)
+        """Cuts this host off; for `deafen`, one way."""
+        hosts = CUTS[fault.action]
         others = ",".join(self.plan.addresses[host] for host in hosts if host != self.number)
         sets = ["deaf"] if fault.action == "deafen" else ["deaf", "mute"]
         with self._cutting:
@@ -85,6 +93,8 @@ class NodeHost(Host):
         self._name, self._log = name, self.out / f"{name}.log"
         self._disk = self.folder / "nodes" / name / "disk"
         self._old_disk = self.folder / f"old-{name}"
+        self._filler = self.folder / "filler"
+        self._filler.unlink(missing_ok=True)
         self._busy = Lock()
         if self.number == 0 and time.time() < self.plan.start:
             self.cotune("up", "--first", "--detach").check_returncode()
@@ -106,9 +116,14 @@ class NodeHost(Host):
 
     def strike(self, fault: Fault, struck) -> None:
         action = fault.action
-        if action in ("cut", "deafen", "orphan"):
+        if action in CUTS:
             return super().strike(fault, struck)
-        if action in ("wipe", "roll back") and not self._may_lose_disk(fault):
+        if action == "fill":
+            return self._fill(fault, struck)
+        if action == "wipe after":
+            sleep_until(fault.at + fault.seconds - 1)
+            fault = fault._replace(seconds=1.0)
+        elif action in ("wipe", "roll back") and not self._may_lose_disk(fault):
             action = "kill"
         with self._busy:
             struck(action)
@@ -118,12 +133,26 @@ class NodeHost(Host):
                 return self._signal(signal.SIGCONT)
             self._process.wait()
             if action != "kill":
+                self._disk.mkdir(parents=True, exist_ok=True)
                 lost = self._disk.rename(self.folder / f"lost-{self._name}")
                 if action == "roll back":
                     self._old_disk.rename(self._disk)
                 shutil.rmtree(self._old_disk, ignore_errors=True)
                 lost.rename(self._old_disk)
             self._start()
+
+    def _fill(self, fault: Fault, struck) -> None:
+        if shutil.disk_usage(self.folder).total > LARGEST_FILLED:
+            return
+        struck(fault.action)
+        with self._filler.open("wb") as filler:
+            while time.time() < fault.at + fault.seconds:
+                for size in 2**28, 2**22, 2**12:
+                    with contextlib.suppress(OSError):
+                        while True:
+                            os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), size)
+                time.sleep(0.1)
+        self._filler.unlink()
 
     def _may_lose_disk(self, fault: Fault) -> bool:
         while time.time() < fault.at + plans.DISK_PATIENCE_S / 2:
@@ -157,6 +186,7 @@ class NodeHost(Host):
 class PodHost(Host):
     def run(self) -> None:
         self._pod, self._workers, self._busy = PODS.index(self.number), {}, {}
+        self.note("boot")
         # Forking from a server that has imported torch saves seconds at each restart.
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["torch._dynamo", "benchmarks.audit.client"])
@@ -169,37 +199,58 @@ class PodHost(Host):
             process.join(plans.CALM_S)
 
     def strike(self, fault: Fault, struck) -> None:
-        if fault.action in ("cut", "orphan"):
+        if fault.action in CUTS:
             return super().strike(fault, struck)
-        if fault.worker not in self._workers:
-            return
-        with self._busy[fault.worker]:
-            pid = self._workers[fault.worker].pid
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
-                struck(fault.action)
-                if fault.action == "replace":
-                    self._start(*fault.worker)
-                time.sleep(fault.seconds / 2 if fault.action == "kill" else fault.seconds)
-                if fault.action != "kill":
-                    os.kill(pid, signal.SIGCONT)
+        name, rank = fault.worker
+        for worker in list(self._workers):
+            if worker[0] == name and rank in (None, worker[1]):
+                in_background(self._strike_worker, worker, fault, struck)
+
+    def _strike_worker(self, worker: tuple[str, int], fault: Fault, struck) -> None:
+        how = {"kill": signal.SIGKILL, "term": signal.SIGTERM}.get(fault.action, signal.SIGSTOP)
+        with self._busy[worker], contextlib.suppress(ProcessLookupError):
+            if not (process := self._workers[worker]).is_alive():
+                return
+            os.kill(process.pid, how)
+            struck(fault.action)
+            facts = {"process": process.pid, "action": fault.action, "seconds": fault.seconds}
+            self.note("signal", job=worker[0], rank=worker[1], **facts)
+            if fault.action == "replace":
+                self._start(*worker)
+            time.sleep(fault.seconds)
+            if how == signal.SIGSTOP:
+                os.kill(process.pid, signal.SIGCONT)
 
     def _launch(self, job: plans.JobPlan) -> None:
         sleep_until(self.plan.at(job.begins))
+        if time.time() > self.plan.at(job.ends):
+            return
         while self.cotune("ticket", job.name, "--out", self.folder / job.name).returncode:
+            if time.time() > self.plan.at(job.ends):
+                return
             time.sleep(1)
         ranks = [rank for rank, pod in enumerate(job.pods) if pod == self._pod]
-        for thread in [in_background(self._keep, job.name, rank) for rank in ranks]:
+        for thread in [in_background(self._keep, job, rank) for rank in ranks]:
             thread.join()
 
-    def _keep(self, name: str, rank: int) -> None:
-        busy = self._busy[name, rank] = Lock()
-        self._start(name, rank)
-        while (status := self._workers[name, rank].exitcode) != 0:
+    def _keep(self, job: plans.JobPlan, rank: int) -> None:
+        """Starts one rank again whenever it has ended badly, as systemd would."""
+        worker, copy = (job.name, rank), self._copy_of(job)
+        busy = self._busy[worker] = Lock()
+        self._start(*worker)
+        while (status := self._workers[worker].exitcode) != 0:
+            if job.name == plans.REVOKED and time.time() > self.plan.at(job.ends):
+                return
             with busy:
-                if status is not None and not self._workers[name, rank].is_alive():
-                    self._start(name, rank)
+                has_ended = status is not None and not self._workers[worker].is_alive()
+                if has_ended or copy != self._copy_of(job):
+                    copy = self._copy_of(job)
+                    self._start(*worker)
+                    time.sleep(status == 1)
             time.sleep(0.1)
+
+    def _copy_of(self, job: plans.JobPlan) -> int:
+        return int(time.time() > self.plan.at(job.copied))
 
     def _start(self, name: str, rank: int) -> None:
         from benchmarks.audit.client import work
@@ -210,7 +261,7 @@ class PodHost(Host):
             "RANK": str(rank),
             "WORLD_SIZE": str(len(job.pods)),
             "MASTER_ADDR": self.plan.addresses[PODS[job.pods[0]]],
-            "COTUNE_PORT": str(FIRST_LEAD_PORT + index),
+            "COTUNE_PORT": str(FIRST_LEAD_PORT + index + len(JOBS) * self._copy_of(job)),
             "COTUNE_POD": str(self._pod),
             "COTUNE_TICKET": str(self.folder / name),
         }
@@ -218,6 +269,7 @@ class PodHost(Host):
         process = self._context.Process(target=work, args=arguments, daemon=True)
         process.start()
         self._workers[name, rank] = process
+        self.note("launch", job=name, rank=rank, process=process.pid, copy=self._copy_of(job))
 
     def _count_bytes(self) -> None:
         across = [host for host in PODS if host != self.number] + list(STORES if self._pod else ())

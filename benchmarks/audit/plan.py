@@ -1,6 +1,7 @@
 """The hosts, jobs and faults of a run. Every host derives them alike, and so needs no orders."""
 
 import json
+import math
 import random
 import time
 from collections.abc import Iterator
@@ -15,6 +16,10 @@ CONTROL_INTERVAL_S = 1.0
 # No fault begins this soon after the start of the run, or before the end of what it strikes.
 WARM_UP_S, CALM_S = 12.0, 10.0
 LONGEST_FAULT_S = 5.0
+# Long enough for a job to go on without the workers that are silent.
+OUTAGE_S = 13.0, 18.0
+# As shares of the run: two stores' disks are full, and then the third loses its own.
+FULL_FROM, FULL_UNTIL = 0.5, 0.58
 # A disk is lost only if its kin are all serving, as the docs require, within this long.
 DISK_PATIENCE_S = 8.0
 PATIENCE_S = 90.0
@@ -31,16 +36,30 @@ class JobPlan(NamedTuple):
     ends: float = 1.0
     # Its loss is NaN at fewer bits than this, which the tuner must find out and remember.
     needs_bits: float = 0.0
+    # The job is launched a second time, with the first still running.
+    copied: float = math.inf
+    outcome: str = "missed"
+
+    @property
+    def local_steps(self) -> int:
+        return self.options.get("pin", (1,))[-1]
 
 
+TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
 JOBS = (
-    JobPlan("exact", (0, 0, 1, 1), {"mode": "rate-only"}),
-    JobPlan("wide", (2, 0, 1, 2), {"min_bits": 1}),
-    JobPlan("far", (1, 2, 2), {}),
-    JobPlan("fragile", (0, 2), {}, begins=0.1, needs_bits=16),
-    JobPlan("early", (1, 0), {"min_bits": 16}, begins=0.15, ends=0.45),
-    JobPlan("late", (2, 1), {"min_bits": 16}, begins=0.55, ends=0.8),
+    JobPlan("exact", (0, 0, 1, 1), TUNED | {"mode": "rate-only"}),
+    JobPlan("wide", (2, 0, 1, 2), TUNED | {"min_bits": 1}),
+    JobPlan("far", (1, 2, 2), TUNED),
+    JobPlan("fragile", (0, 2), TUNED, begins=0.1, needs_bits=16),
+    JobPlan("early", (1, 0), TUNED | {"min_bits": 16}, begins=0.15, ends=0.45, outcome="reached"),
+    JobPlan("late", (2, 1), TUNED | {"min_bits": 16}, begins=0.55, ends=0.8),
+    JobPlan("twice", (0, 1), {}, copied=0.35, outcome="finished"),
+    # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
+    JobPlan("revoked", (0, 2), {}, begins=0.3, ends=0.75, outcome="cancelled"),
+    JobPlan("local", (0, 0, 1, 2), {"pin": (32, 1, 4)}, outcome="finished"),
+    JobPlan("coded", (1, 1, 2, 2), {"pin": (4, 1, 8)}, outcome="finished"),
 )
+REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
 PINNED_BITS = {"wide": (32, 16, 8, 4, 2, 1), "far": (32, 32, 16, 8, 4, 1, 0.5, 0.125)}
 
 
@@ -51,7 +70,8 @@ class Fault(NamedTuple):
     hosts: tuple[int, ...] = ()
     # Also strikes whichever controller leads.
     leader: bool = False
-    worker: tuple[str, int] | None = None
+    # A job, and one rank or None for all.
+    worker: tuple[str, int | None] | None = None
 
 
 @dataclass(frozen=True)
@@ -75,6 +95,7 @@ class Plan:
         draw = random.Random(self.seed)
         faults = [*self._on_nodes(draw, CONTROLLERS), *self._on_nodes(draw, STORES)]
         faults += [*self._on_workers(draw), *self._on_leader(draw)]
+        faults += [*self._outages(draw), *self._on_jobs(draw), *self._on_full_disks(draw)]
         return sorted(faults, key=lambda fault: fault.at)
 
     def _on_nodes(self, draw: random.Random, kin: tuple[int, ...]) -> Iterator[Fault]:
@@ -82,6 +103,9 @@ class Plan:
         while (at := at + draw.uniform(3, 9)) < self.at(1) - CALM_S:
             seconds = draw.uniform(0.2, LONGEST_FAULT_S)
             action = draw.choice(["kill", "kill", "pause", "cut", "deafen", "wipe", "roll back"])
+            # The third store's turn is coming, and only one may be without its data.
+            if kin == STORES and self.at(FULL_FROM - 0.15) < at < self.at(FULL_UNTIL + 0.1):
+                action = action.replace("wipe", "kill").replace("roll back", "kill")
             if action in ("wipe", "roll back"):
                 yield Fault(at, seconds / 2, action, (draw.choice(kin),))
                 at += DISK_PATIENCE_S / 2
@@ -100,14 +124,39 @@ class Plan:
         at = self.start + WARM_UP_S
         while (at := at + draw.uniform(1, 5)) < self.at(1) - CALM_S:
             seconds = draw.uniform(0.2, LONGEST_FAULT_S)
-            job = draw.choice(
-                [j for j in JOBS if self.at(j.begins) < at < self.at(j.ends) - CALM_S]
-            )
-            action = draw.choice(["kill"] * 4 + ["pause", "pause", "replace", "cut", "orphan"])
+            job = self._running_job(draw, at)
+            actions = ["kill"] * 4 + ["pause", "pause", "term", "replace", "cut", "orphan"]
+            action = draw.choice(actions)
             # A paused lead still holds its port, so on one host only the others can be replaced.
             lead = action != "replace" and draw.random() < 0.5
             rank = 0 if lead else draw.randrange(1, len(job.pods))
             yield Fault(at, seconds, action, (PODS[job.pods[rank]],), worker=(job.name, rank))
+
+    def _outages(self, draw: random.Random) -> Iterator[Fault]:
+        """split: from the other pods only, so that both sides can still ask the controller."""
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(15, 35)) < self.at(1) - CALM_S - 2 * OUTAGE_S[1]:
+            job = self._running_job(draw, at)
+            rank = draw.choice([0, draw.randrange(len(job.pods))])
+            action = draw.choice(["split", "split", "cut", "pause", "kill"])
+            host = PODS[job.pods[rank]]
+            yield Fault(at, draw.uniform(*OUTAGE_S), action, (host,), worker=(job.name, rank))
+            at += OUTAGE_S[1] * (action in ("split", "cut"))
+
+    def _on_jobs(self, draw: random.Random) -> Iterator[Fault]:
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(5, 15)) < self.at(1) - 2 * CALM_S:
+            action, job = draw.choice(["term", "term", "kill"]), self._running_job(draw, at)
+            yield Fault(at, draw.uniform(1, LONGEST_FAULT_S), action, PODS, worker=(job.name, None))
+
+    def _on_full_disks(self, draw: random.Random) -> Iterator[Fault]:
+        *full, lost = draw.sample(STORES, len(STORES))
+        at, until = self.at(FULL_FROM), self.at(FULL_UNTIL)
+        yield Fault(at, until - at, "fill", tuple(full))
+        yield Fault(at, until - at, "wipe after", (lost,))
+
+    def _running_job(self, draw: random.Random, at: float) -> JobPlan:
+        return draw.choice([j for j in JOBS if self.at(j.begins) < at < self.at(j.ends) - CALM_S])
 
 
 def log(folder: Path, writer: str, kind: str, **fields: object) -> None:

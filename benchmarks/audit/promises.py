@@ -3,106 +3,65 @@
 import json
 import math
 from bisect import bisect_left
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import numpy as np
 
-from benchmarks.audit.plan import CONTROL_INTERVAL_S, FLEET_CAP, JOBS, PINNED_BITS, PODS, TOO_LATE
-from benchmarks.audit.record import Entry, JobRecord, Life, Record, in_force
-from benchmarks.audit.samples import MICRO_BATCH, SIDE, digest, gradient_of
+from benchmarks.audit import work
+from benchmarks.audit.plan import (
+    CONTROL_INTERVAL_S,
+    FLEET_CAP,
+    JOBS,
+    OUTAGE_S,
+    PINNED_BITS,
+    PODS,
+    REVOKED,
+    TOO_LATE,
+)
+from benchmarks.audit.record import (
+    CLOCKS_AGREE_S,
+    Entry,
+    JobRecord,
+    Record,
+    in_force,
+    process_of,
+    unless,
+)
 
-CLOCKS_AGREE_S = 0.1
 # A sender may run ahead by one bucket, a quarter of an interval's grant.
 BURST_S = CONTROL_INTERVAL_S / 4
 # Before a job has any grant, only its roll call crosses the spine.
 ROLL_CALL_BYTES = 4096
 RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
-# A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
-OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
-
-
-def unless(holds: object, text: str) -> str | None:
-    return None if holds else text
-
-
-def one_configuration_a_round(job: JobRecord):
-    for got, gots, sends in job.rounds:
-        where = f"step {got['step']} at {got['at']:.1f}"
-        if sends is None:
-            yield f"{where} is not the sum of one contribution from each rank"
-            continue
-        mixed = {(*sent["setting"], sent["before"]) for sent in sends}
-        results = {(*each["setting"], each["after"], each["seen"]) for each in gots}
-        yield unless(len(mixed) == len(results) == 1, f"{where} merged {mixed} into {results}")
-
-
-def right_sum(job: JobRecord):
-    """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
-    for got, gots, sends in job.rounds:
-        bits = got["setting"][0]
-        if sends and bits >= 1:
-            right = gradient_of(sample for sent in sends for sample in sent["samples"])
-            if bits >= 16:
-                holds = all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
-            else:
-                low, high = OWN_SHARE[bits]
-                holds = all(low < each["own_share"] < high for each in gots)
-                holds &= bits < 4 or abs(got["norm"] / np.linalg.norm(right) - 1) < 0.05
-            yield unless(holds, f"a wrong sum at {bits:g} bits: {gots}")
-
-
-def each_sample_once(job: JobRecord):
-    """Weights and data go on from where the last step or the restored one left them."""
-    workers, start = len(job.plan.pods), digest(np.zeros((SIDE, SIDE), np.float32))
-    after = {(0, start): {0}}
-    for life in job.lives:
-        for sent, got in life.done:
-            taken = _first_sample(sent) + workers * len(sent["samples"])
-            after.setdefault((got["step"], got["after"]), set()).add(taken)
-    for life in job.lives:
-        step, state = life.restore["step"], None
-        for sent, got in life.done:
-            first, step = _first_sample(sent), step + 1
-            batches = range(sent["rank"], workers * sent["setting"][1], workers)
-            dealt = [first + b * MICRO_BATCH + i for b in batches for i in range(MICRO_BATCH)]
-            follows = first in after.get((step - 1, sent["before"]), ())
-            follows &= state in (None, (sent["before"], first)) and got["step"] == step
-            moved = (got["after"] != sent["before"]) == (got["outcome"] == "applied")
-            yield unless(follows and moved and sent["samples"] == dealt, f"out of line: {sent}")
-            state = got["after"], first + workers * len(dealt)
-
-
-def _first_sample(sent: dict) -> int:
-    return sent["samples"][0] - sent["rank"] * MICRO_BATCH
+LEAST_HARMLESS_BITS = 4
+# A store node or a replica that missed a revocation asks the others this often.
+REVOCATION_SPREADS_S = 3.0
 
 
 def saved_settings_only(job: JobRecord):
     """Each step ran under what the ledger names for that step, and only once that was saved."""
     for life in job.lives:
-        fits = _generation_of(job, life) is not None
-        for _ in life.steps:
-            yield unless(fits, f"no saved generation explains the steps after {life.restore}")
+        for sent, _ in life.done:
+            yield unless(_versions_for(job, sent), f"no saved version explains {sent}")
 
 
-def _generation_of(job: JobRecord, life: Life, after: int = 0) -> list[Entry] | None:
-    """The versions that the life ran under. Scripts are not told their generation."""
-    for first in job.entries:
-        resumes = first.kind == "generation" and first.checkpoint == life.restore["step"]
-        if not resumes or first.generation <= after:
-            continue
-        if not first.absent - CLOCKS_AGREE_S < life.restore["at"]:
-            continue
-        versions = job.generations[first.generation]
-        replaced = job.generations.get(first.generation + 1)
-        if life.done and replaced and replaced[0].seen + CLOCKS_AGREE_S < life.restore["at"]:
+def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
+    """Those that the step may have run under, since scripts are not told their generation."""
+    if job.plan.local_steps > 1:  # The ledger counts rounds, but a pin has only one setting.
+        return [entry for entry in job.entries[:1] if _runs_under(sent, entry)]
+    # The first copy of a job runs until it hears of the second.
+    is_ousted = job.copies[process_of(sent)] < max(job.copies.values())
+    found = []
+    for number, versions in job.generations.items():
+        following = job.generations.get(number + 1)
+        is_over = following and following[0].seen + CLOCKS_AGREE_S < sent["began"]
+        if versions[0].absent - CLOCKS_AGREE_S > sent["began"] or (is_over and not is_ousted):
             continue
         unheard = [versions[:-1]] * (len(versions) > 1 and job.was_carried_over(versions[-1]))
-        for known in (versions, *unheard):
-            steps = ((sent, in_force(known, sent["step"])) for sent, _ in life.steps)
-            if all(_runs_under(sent, entry) for sent, entry in steps):
-                return known
-    return None
+        entries = (in_force(known, sent["step"]) for known in (versions, *unheard))
+        found += [entry for entry in entries if _runs_under(sent, entry)]
+    return found
 
 
 def _runs_under(sent: dict, entry: Entry) -> bool:
@@ -118,6 +77,7 @@ def no_version_skipped(job: JobRecord):
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
             ran = any(s["step"] in steps and s["setting"] == old.setting for s, _ in done)
+            ran |= job.plan.local_steps > 1
             in_order = new.version == old.version + 1
             in_order &= new.generation > old.generation or new.step > old.step
             yield unless(ran and in_order, f"{old} was replaced by {new} before it ran")
@@ -144,23 +104,31 @@ def trains_on_without_controller(job: JobRecord):
     times = [read["at"] for read in job.record.of("read")]
     gaps = [(a, b) for a, b in pairwise(times) if b - a > 2 * CONTROL_INTERVAL_S]
     for life in job.lives:
-        fits = _generation_of(job, life) is not None
         for sent, got in life.done:
-            if sent["rank"] == 0 and any(a < sent["began"] and got["at"] < b for a, b in gaps):
-                yield unless(fits, f"step {sent['step']} guessed a setting")
+            if any(a < sent["began"] and got["at"] < b for a, b in gaps):
+                yield unless(_versions_for(job, sent), f"step {sent['step']} guessed a setting")
 
 
 def restarts_from_newest(job: JobRecord):
+    exports = [(export["at"], _updates_in(job, export)) for export in job.of("export")]
     for life in job.lives:
         if life.done:
-            step, saved = (
-                life.restore["step"],
-                job.acknowledged_by(life.restore["at"] - CLOCKS_AGREE_S),
-            )
-            yield unless(step >= saved, f"{life.restore} is behind the acknowledged step {saved}")
+            then = life.restore["at"] - CLOCKS_AGREE_S
+            saved = job.acknowledged_by(then) if job.plan.local_steps == 1 else 0
+            saved = max([saved, *(updates for at, updates in exports if at < then)])
+            text = f"{life.restore} is behind the acknowledged step {saved}"
+            yield unless(life.restore["step"] >= saved, text)
     for old, new in pairwise(job.entries):
         if new.kind == "generation" or new.checkpoint < old.checkpoint:
-            yield unless(new.checkpoint >= old.checkpoint, f"{new} goes back from {old}")
+            holds = new.resumes >= new.checkpoint >= old.checkpoint
+            yield unless(holds, f"{new} goes back from {old}")
+
+
+def _updates_in(job: JobRecord, export: dict) -> int:
+    """Under local steps a checkpoint's step counts rounds, so its weights must tell."""
+    if job.plan.local_steps == 1:
+        return export["step"]
+    return int(np.linalg.norm(job.sums - job.summed(export), axis=1).argmin())
 
 
 def checkpoints_can_be_read(job: JobRecord):
@@ -168,6 +136,9 @@ def checkpoints_can_be_read(job: JobRecord):
     for export in job.of("export"):
         newest = export["step"] >= job.acknowledged_by(export["began"]) or not export["newest"]
         real = (export["step"], export["weights"]) in job.weights_after
+        if job.plan.local_steps > 1:
+            real = work.is_sum(job, export, job.sums[_updates_in(job, export)])
+            real |= export["weights"] in {end["weights"] for end in job.of("finish")}
         yield unless(real and newest, f"a wrong or old checkpoint: {export}")
     for command in job.record.of("command"):
         if command.get("must") and command["words"][1].startswith(job.name) and command["error"]:
@@ -202,14 +173,12 @@ def rate_windows(job: JobRecord):
 
 def _grant_spans(job: JobRecord) -> list[tuple[float, float, float]]:
     """A ceiling may be used from its saving until an interval after a later version has run."""
-    ran, generation = {}, 0
-    for life in job.lives:
-        if life.restore["rank"] == 0 and life.done:
-            versions = _generation_of(job, life, generation) or []
-            generation = versions[0].generation if versions else generation
-            for sent, got in life.done if versions else ():
-                if not job.was_carried_over(entry := in_force(versions, sent["step"])):
-                    ran.setdefault(entry.version, got["at"])
+    # A job has one version pending at most, so the saving of one shows that the last has run.
+    ran = {entry.version - 1: entry.seen for entry in reversed(job.entries)}
+    for life in job.lives if job.plan.local_steps == 1 else ():
+        for sent, got in life.done:
+            version = min((entry.version for entry in _versions_for(job, sent)), default=0)
+            ran[version] = min(got["at"], ran.get(version, math.inf))
     spans = []
     for entry in job.entries:
         replaced = min((at for v, at in ran.items() if v > entry.version), default=math.inf)
@@ -234,9 +203,9 @@ def bad_settings_stay_ruled_out(job: JobRecord):
     """A version that is pending at a restart runs again, by design. No new one may."""
     failed = {}
     for life in job.lives:
-        skipped = [got for _, got in life.done if got["outcome"] == "skipped"]
-        if life.restore["rank"] == 0 and len(skipped) >= DIVERGED_AFTER_STEPS:
-            failed.setdefault(tuple(skipped[0]["setting"]), skipped[DIVERGED_AFTER_STEPS - 1]["at"])
+        for (outcome, setting), run in groupby((got for _, got in life.done), _outcome_and_setting):
+            if outcome == "skipped" and len(gots := list(run)) >= DIVERGED_AFTER_STEPS:
+                failed.setdefault(setting, gots[DIVERGED_AFTER_STEPS - 1]["at"])
     for setting, since in failed.items():
         again = [
             new
@@ -244,6 +213,47 @@ def bad_settings_stay_ruled_out(job: JobRecord):
             if tuple(new.setting) == setting and new.version > old.version and new.absent > since
         ]
         yield unless(not again, f"{setting} diverged at {since:.1f}, and came back in {again[:1]}")
+
+
+def _outcome_and_setting(got: dict) -> tuple:
+    return got["outcome"], tuple(got["setting"])
+
+
+def no_harm_by_default(job: JobRecord):
+    """A setting that can hurt has the owner's word, the operator's, or a claim of evidence."""
+    options = job.plan.options
+    pins = [c for c in job.record.of("command") if c.get("sets") == job.name]
+    for entry in job.entries:
+        bits, accumulation, local_steps = entry.setting
+        allowed = bits >= options.get("min_bits", LEAST_HARMLESS_BITS) and local_steps == 1
+        allowed &= accumulation <= options.get("max_accumulation", 1)
+        if "pin" in options:
+            allowed = entry.setting == list(options["pin"])
+        elif entry.number == 1:
+            allowed &= accumulation == 1 and bits >= LEAST_HARMLESS_BITS
+        else:
+            allowed |= entry.warrant == "evidence" and "min_bits" not in options
+        allowed |= any(pin["to"] == entry.setting and pin["began"] < entry.seen for pin in pins)
+        yield unless(allowed, f"nobody allowed {entry}")
+
+
+def revoked_ticket_stops(job: JobRecord):
+    """It starts nothing and saves nothing. A running job stops once it reaches a replica."""
+    if job.name != REVOKED:
+        return
+    since = min((each["at"] for each in job.of("revoke") if each["done"]), default=None)
+    yield unless(since, "the ticket could not be revoked")
+    late = {
+        process_of(e) for e in job.of("start") if since and e["at"] > since + REVOCATION_SPREADS_S
+    }
+    for got in job.of("got") if since else ():
+        if got["outcome"] == "applied" and got["at"] > since:
+            in_time = got["at"] < since + OUTAGE_S[1] + REVOCATION_SPREADS_S
+            yield unless(in_time and process_of(got) not in late, f"it trained on: {got}")
+    yield from (None for _ in late)
+    for entry in job.entries if since else ():
+        if entry.absent > since:
+            yield unless(entry.kind == "finish", f"{entry} was saved after {since:.1f}")
 
 
 def commands_hold(record: Record):
@@ -270,18 +280,32 @@ def pins_are_obeyed(job: JobRecord):
 
 
 def every_job_finishes(job: JobRecord):
-    """All ranks end alike, with that step saved. The only error is a replaced process's."""
-    ends = job.of("finish")
-    last = {(end["step"], end["weights"]) for end in ends}
-    saved = {(export["step"], export["weights"]) for export in job.of("export")}
-    everyone = {end["rank"] for end in ends} == set(range(len(job.plan.pods)))
-    yield unless(everyone and len(last) == 1 and last <= saved, f"it ended with {ends}")
-    trained = {(restore["rank"], restore["process"]) for restore in job.of("restore")}
+    """All end alike, with that step saved. The only errors are those that the docs name."""
+    states = [each["state"] for each in job.of("state")]
+    yield unless(states == [job.plan.outcome], f"it reads {states}, not {job.plan.outcome}")
+    if job.name != REVOKED:
+        ends = job.of("finish")
+        last = {(end["weights"], end["outcome"]) for end in ends}
+        saved = {(export["weights"], job.plan.outcome) for export in job.of("export")}
+        # Faults go on past the end of a short job, which may then end with some ranks away.
+        needed = len(job.plan.pods) / (1 if job.plan.ends == 1 else 2)
+        enough = len({end["rank"] for end in ends}) >= needed
+        alike = len({end["step"] for end in ends}) == len(last) == 1
+        yield unless(enough and alike and last <= saved, f"it ended with {ends}")
     for error in job.of("error"):
-        # A replacement whose forerunner woke in time is kept waiting until the job ends.
-        spare = TOO_LATE in error["text"] and (error["rank"], error["process"]) not in trained
-        if not spare and "has taken over rank" not in error["text"]:
+        if not _is_fair(job, error):
             yield f"rank {error['rank']} failed at {error['at']:.1f}: {error['text']}"
+
+
+def _is_fair(job: JobRecord, error: dict) -> bool:
+    text, ends = error["text"], [entry.absent for entry in job.entries if entry.kind == "finish"]
+    if "has taken over rank" in text:
+        return any(s["action"] == "replace" and s["at"] < error["at"] for s in job.of("signal"))
+    if "another lead has begun" in text:
+        return job.copies[process_of(error)] < max(job.copies.values())
+    if TOO_LATE in text:
+        return any(end < error["at"] for end in ends)
+    return job.name == REVOKED and ("revoked" in text or "cancelled" in text)
 
 
 def nodes_stay_up(record: Record):
@@ -290,9 +314,12 @@ def nodes_stay_up(record: Record):
 
 
 OF_EACH_JOB = (
-    one_configuration_a_round,
-    right_sum,
-    each_sample_once,
+    work.one_configuration_a_round,
+    work.right_sum,
+    work.each_sample_once,
+    work.local_steps_add_up,
+    work.no_step_done_again,
+    work.one_side_goes_on,
     saved_settings_only,
     no_version_skipped,
     trains_on_without_controller,
@@ -300,7 +327,9 @@ OF_EACH_JOB = (
     checkpoints_can_be_read,
     within_grant,
     bad_settings_stay_ruled_out,
+    no_harm_by_default,
     pins_are_obeyed,
+    revoked_ticket_stops,
     every_job_finishes,
 )
 OF_THE_CLUSTER = nothing_saved_is_lost, within_fleet_cap, commands_hold, nodes_stay_up

@@ -6,11 +6,16 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import product
+from typing import NamedTuple
+
+import numpy as np
 
 from benchmarks.audit.plan import JobPlan
+from benchmarks.audit.samples import CORNER, MICRO_BATCH, corners_of
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
+CLOCKS_AGREE_S = 0.1
 
 
 @dataclass
@@ -25,13 +30,18 @@ class Entry:
     setting: list
     ceiling: float
     checkpoint: int
+    # The last step done before its generation began.
+    resumes: int
+    undoes: int
+    risky: bool
+    warrant: str | None
     absent: float
     seen: float
 
 
 @dataclass
 class Life:
-    """What one process did from one restore to the next."""
+    """What one process did from its start, or a restore, to the next restore."""
 
     restore: dict
     steps: list[tuple[dict, dict | None]] = field(default_factory=list)
@@ -39,6 +49,23 @@ class Life:
     @property
     def done(self) -> list[tuple[dict, dict]]:
         return [(sent, got) for sent, got in self.steps if got and got["outcome"] != "aborted"]
+
+
+class Round(NamedTuple):
+    """An applied step: the results that were logged, and the contributions that it summed."""
+
+    gots: list[dict]
+    # None if no choice of contributions explains the result.
+    sends: list[dict] | None
+
+    @property
+    def got(self) -> dict:
+        return self.gots[0]
+
+    @property
+    def began(self) -> float:
+        """When the first of its workers began it."""
+        return min(sent["began"] for sent in self.sends)
 
 
 class Record:
@@ -73,8 +100,10 @@ class JobRecord:
                     lacking = (r["began"] for r in reads if r["heads"].get(self.name, 0) < number)
                     found[number] = Entry(
                         *(number, raw["kind"], c["generation"], c["version"], c["effective_step"]),
-                        *(c["setting"], c["grant"]["ceiling"]),
-                        checkpoint=(raw["checkpoint"] or {"step": 0})["step"],
+                        *([*c["setting"], 1][:3], c["grant"]["ceiling"]),
+                        checkpoint=(saved := (raw["checkpoint"] or {"step": 0})["step"]),
+                        resumes=raw["carried"][1] if raw["carried"] else saved,
+                        **{name: c[name] for name in ("undoes", "risky", "warrant")},
                         absent=max(lacking, default=0.0),
                         seen=read["at"],
                     )
@@ -100,10 +129,10 @@ class JobRecord:
     @cached_property
     def lives(self) -> list[Life]:
         lives, current = [], {}
-        for event in self.of("restore", "sent", "got"):
-            process = event["rank"], event["process"]
-            if event["kind"] == "restore":
-                lives.append(Life(event))
+        for event in self.of("start", "restore", "sent", "got"):
+            process = process_of(event)
+            if event["kind"] in ("start", "restore"):
+                lives.append(Life({"step": 0} | event))
                 current[process] = lives[-1]
             elif event["kind"] == "sent":
                 current[process].steps.append((event, None))
@@ -112,30 +141,49 @@ class JobRecord:
         return lives
 
     @cached_property
-    def rounds(self) -> list[tuple[dict, list[dict], list[dict] | None]]:
-        """Each applied round: a result, all ranks' results, and what each rank had sent into it.
+    def rounds(self) -> list[Round]:
+        """A rank that logged no result is known by what is missing from the loss, if it took part.
 
-        A rank that died before logging the result is known by what is missing from the loss.
+        Under local steps a script sees only its pod's steps, so such a job has none.
         """
-        groups, unanswered = defaultdict(lambda: [{}]), defaultdict(list)
-        steps = [step for life in self.lives for step in life.steps]
+        groups, unanswered = defaultdict(dict), defaultdict(list)
+        steps = [step for life in self.lives for step in life.steps if self.plan.local_steps == 1]
         for sent, got in sorted(steps, key=lambda step: (step[1] or step[0])["at"]):
             if got and got["outcome"] == "applied":
-                alike = groups[got["step"], got["loss"]]
-                if got["rank"] in alike[-1]:
-                    alike.append({})
-                alike[-1][got["rank"]] = sent, got
+                groups[got["step"], got["loss"]][got["rank"]] = sent, got
             elif not got or got["outcome"] == "aborted":
                 unanswered[sent["step"], sent["rank"]].append(sent)
         rounds = []
-        for (step, loss), alike in groups.items():
-            for group in alike:
-                ranks = range(len(self.plan.pods))
-                choices = [[group[r][0]] if r in group else unanswered[step, r] for r in ranks]
-                sends = next((c for c in product(*choices) if _mean_loss_is(c, loss)), None)
-                gots = [got for _, got in group.values()]
-                rounds.append((gots[0], gots, sends))
+        for (step, _), group in groups.items():
+            gots = [got for _, got in group.values()]
+            choices = [
+                [group[rank][0]] if rank in group else [None, *unanswered[step, rank]]
+                for rank in range(len(self.plan.pods))
+            ]
+            crews = (list(filter(None, choice)) for choice in product(*choices))
+            rounds.append(Round(gots, next((c for c in crews if _explain(c, gots[0])), None)))
         return rounds
+
+    @cached_property
+    def explained_rounds(self) -> list[Round]:
+        return [each for each in self.rounds if each.sends]
+
+    @cached_property
+    def copies(self) -> dict[tuple[int, int], int]:
+        """Which launch of the job each process belongs to."""
+        return {process_of(launch): launch["copy"] for launch in self.of("launch")}
+
+    @cached_property
+    def sums(self) -> np.ndarray:
+        """Row s: the corner of the sum of gradients after s steps of the owner's batch."""
+        batch = MICRO_BATCH * len(self.plan.pods)
+        steps = max((sent["step"] for sent in self.of("sent")), default=0)
+        by_step = corners_of(range(steps * batch)).reshape(steps, batch, CORNER).sum(1)
+        return np.vstack([np.zeros(CORNER), by_step.cumsum(0)])
+
+    def summed(self, event: dict) -> np.ndarray:
+        """The same, as read off the weights of a job whose batch never changes."""
+        return -MICRO_BATCH * len(self.plan.pods) * np.array(event["corner"])
 
     @cached_property
     def weights_after(self) -> set[tuple[int, str]]:
@@ -146,6 +194,17 @@ def in_force(versions: list[Entry], step: int) -> Entry:
     return versions[max(0, bisect_right(versions, step, key=lambda entry: entry.step) - 1)]
 
 
-def _mean_loss_is(sends, loss: float) -> bool:
-    mean = sum(sent["loss"] for sent in sends) / sum(len(sent["samples"]) for sent in sends)
-    return math.isclose(mean, loss, rel_tol=LOSS_TOLERANCE)
+def process_of(event: dict) -> tuple[int, int]:
+    return event["rank"], event["process"]
+
+
+def _explain(sends: list[dict], got: dict) -> bool:
+    count = sum(len(sent["samples"]) for sent in sends)
+    total = sum(sent["loss"] for sent in sends)
+    return count == got["count"] and math.isclose(
+        total, count * got["loss"], rel_tol=LOSS_TOLERANCE
+    )
+
+
+def unless(holds: object, text: str) -> str | None:
+    return None if holds else text

@@ -7,7 +7,7 @@ from pathlib import Path
 from benchmarks.audit import spoilers
 from benchmarks.audit.plan import CONTROLLERS, JOBS
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
-from benchmarks.audit.record import JobRecord, Record
+from benchmarks.audit.record import JobRecord, Record, Round
 
 BINDING_SHARE = 0.8
 BREACHES_SHOWN = 3
@@ -47,7 +47,13 @@ def tally(record: Record) -> dict[str, Counter]:
     shares = [sent / allowed for job in jobs for *_, sent, allowed in rate_windows(job)]
     return {
         "faults": Counter(f"{fault['action']} {_victim(fault)}" for fault in struck),
-        "rounds by bits": Counter(f"{r[0]['setting'][0]:g}" for job in jobs for r in job.rounds),
+        "rounds by bits": Counter(f"{r.got['setting'][0]:g}" for job in jobs for r in job.rounds),
+        "rounds by crew": Counter(
+            _crew(job, each) for job in jobs for each in job.explained_rounds
+        ),
+        "local steps": Counter(
+            job.name for job in jobs if job.plan.local_steps > 1 for _ in job.sums[1:]
+        ),
         "entries": Counter(entry.kind for job in jobs for entry in job.entries),
         "rate windows": Counter("bound" if s > BINDING_SHARE else "slack" for s in shares),
         "commands": Counter(
@@ -57,9 +63,14 @@ def tally(record: Record) -> dict[str, Counter]:
     }
 
 
+def _crew(job: JobRecord, each: Round) -> str:
+    ranks = {sent["rank"] for sent in each.sends}
+    return "whole" if len(ranks) == len(job.plan.pods) else "short" if 0 in ranks else "no rank 0"
+
+
 def _victim(fault: dict) -> str:
     if fault["worker"]:
-        return "worker" if fault["worker"][1] else "lead"
+        return {None: "job", 0: "rank 0"}.get(fault["worker"][1], "worker")
     return (
         "leader" if fault["leader"] else "controller" if fault["host"] in CONTROLLERS else "store"
     )

@@ -1,6 +1,7 @@
 """For each promise, an edit of the record that breaks it. The judge must notice every one."""
 
 from benchmarks.audit.record import Record
+from benchmarks.audit.samples import corners_of
 
 
 def _entries(record: Record, job: str) -> list[dict]:
@@ -9,7 +10,7 @@ def _entries(record: Record, job: str) -> list[dict]:
 
 
 def one_configuration_a_round(record):
-    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1]
+    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1, 1]
 
 
 def right_sum(record):
@@ -20,6 +21,36 @@ def right_sum(record):
 def each_sample_once(record):
     sends = record.of("sent", job="exact", rank=1)
     sends[9]["samples"] = sends[8]["samples"]
+
+
+def local_steps_add_up(record):
+    """One sample is counted twice."""
+    restore = record.of("restore", job="local")[-1]
+    restore["corner"] = (restore["corner"] - corners_of([0])[0] / 8).tolist()
+
+
+def no_step_done_again(record):
+    """Three steps are taken back, with no fault to blame."""
+    for event in record.of("sent", "got", job="exact"):
+        event["step"] -= 3 * (event["step"] > 9)
+
+
+def one_side_goes_on(record):
+    """Other processes train from other weights meanwhile."""
+    for event in record.of("launch", "start", "restore", "sent", "got", job="exact"):
+        twin = event | {"process": -event["process"]}
+        if event.get("loss"):
+            twin |= {"loss": 2 * event["loss"], "before": "other"}
+        record.add(twin)
+
+
+def no_harm_by_default(record):
+    _entries(record, "twice")[0]["configuration"]["setting"] = [2.0, 1]
+
+
+def revoked_ticket_stops(record):
+    for revoke in record.of("revoke"):
+        revoke["at"] -= 30
 
 
 def saved_settings_only(record):
@@ -34,12 +65,12 @@ def saved_settings_only(record):
 def no_version_skipped(record):
     for entry in _entries(record, "wide"):
         if entry["configuration"]["version"] == 2:
-            entry["configuration"]["setting"] = [32.0, 3]
+            entry["configuration"]["setting"] = [32.0, 3, 1]
 
 
 def trains_on_without_controller(record):
     for sent in record.of("sent", job="exact"):
-        sent["setting"] = [16.0, 1]
+        sent["setting"] = [16.0, 1, 1]
 
 
 def restarts_from_newest(record):
@@ -48,7 +79,7 @@ def restarts_from_newest(record):
 
 
 def checkpoints_can_be_read(record):
-    record.of("export")[-1]["step"] -= 1
+    record.of("export", job="exact")[-1]["step"] -= 1
 
 
 def within_grant(record):
@@ -65,7 +96,7 @@ def bad_settings_stay_ruled_out(record):
 def pins_are_obeyed(record):
     for command in record.of("command"):
         if command["words"][0] == "pin":
-            command["to"] = [32.0, 3]
+            command["to"] = [32.0, 3, 1]
 
 
 def every_job_finishes(record):
