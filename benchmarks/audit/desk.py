@@ -66,7 +66,10 @@ class Desk(Host):
         while time.time() < self.plan.at(1):
             job = draw.choice(sorted(PINNED_BITS))
             setting = [draw.choice(PINNED_BITS[job]), draw.choice([1, 2, 4]), 1]
+            if job == "varied":
+                setting[1:] = reversed(setting[1:])
             pin = "pin", job, "--bits", setting[0], "--accumulation", setting[1]
+            pin += "--local-steps", setting[2]
             orders = [(pin, job, setting)] * 6 + [(("unpin", job), job, None)] * 2
             orders += [(("freeze",), "frozen", True)] + [(("unfreeze",), "frozen", False)] * 3
             words, what, value = draw.choice(orders)

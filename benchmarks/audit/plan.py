@@ -42,10 +42,13 @@ class JobPlan(NamedTuple):
 
     @property
     def local_steps(self) -> int:
-        return self.options.get("pin", (1,))[-1]
+        """The most that it may take in a round."""
+        return self.options["pin"][2] if "pin" in self.options else self.options["max_local_steps"]
 
 
-TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
+# Only without local steps can a script tell which round a step was.
+PLAIN = {"max_local_steps": 1}
+TUNED = PLAIN | {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
 JOBS = (
     JobPlan("exact", (0, 0, 1, 1), TUNED | {"mode": "rate-only"}),
     JobPlan("wide", (2, 0, 1, 2), TUNED | {"min_bits": 1}),
@@ -53,14 +56,22 @@ JOBS = (
     JobPlan("fragile", (0, 2), TUNED, begins=0.1, needs_bits=16),
     JobPlan("early", (1, 0), TUNED | {"min_bits": 16}, begins=0.15, ends=0.45, outcome="reached"),
     JobPlan("late", (2, 1), TUNED | {"min_bits": 16}, begins=0.55, ends=0.8),
-    JobPlan("twice", (0, 1), {}, copied=0.35, outcome="finished"),
+    JobPlan("twice", (0, 1), PLAIN, copied=0.35, outcome="finished"),
     # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
-    JobPlan("revoked", (0, 2), {}, begins=0.3, ends=0.75, outcome="cancelled"),
+    JobPlan("revoked", (0, 2), PLAIN, begins=0.3, ends=0.75, outcome="cancelled"),
     JobPlan("local", (0, 0, 1, 2), {"pin": (32, 1, 4)}, outcome="finished"),
     JobPlan("coded", (1, 1, 2, 2), {"pin": (4, 1, 8)}, outcome="finished"),
+    # It goes into local steps and out of them, and keeps its batch as it waits for all.
+    JobPlan(
+        "varied", (2, 0), {"min_bits": 32, "max_local_steps": 4, "quorum": 1}, outcome="finished"
+    ),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
-PINNED_BITS = {"wide": (32, 16, 8, 4, 2, 1), "far": (32, 32, 16, 8, 4, 1, 0.5, 0.125)}
+PINNED_BITS = {
+    "wide": (32, 16, 8, 4, 2, 1),
+    "far": (32, 32, 16, 8, 4, 1, 0.5, 0.125),
+    "varied": (32,),
+}
 
 
 class Fault(NamedTuple):

@@ -48,8 +48,8 @@ def saved_settings_only(job: JobRecord):
 
 def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
     """Those that the step may have run under, since scripts are not told their generation."""
-    if job.plan.local_steps > 1:  # The ledger counts rounds, but a pin has only one setting.
-        return [entry for entry in job.entries[:1] if _runs_under(sent, entry)]
+    if job.plan.local_steps > 1:  # The ledger counts rounds, so the step is not known.
+        return [entry for entry in job.entries if _runs_under(sent, entry)]
     # The first copy of a job runs until it hears of the second.
     is_ousted = job.copies[process_of(sent)] < max(job.copies.values())
     found = []
@@ -225,14 +225,17 @@ def no_harm_by_default(job: JobRecord):
     pins = [c for c in job.record.of("command") if c.get("sets") == job.name]
     for entry in job.entries:
         bits, accumulation, local_steps = entry.setting
-        allowed = bits >= options.get("min_bits", LEAST_HARMLESS_BITS) and local_steps == 1
-        allowed &= accumulation <= options.get("max_accumulation", 1)
+        allowed = bits >= options.get("min_bits", LEAST_HARMLESS_BITS)
+        allowed &= (
+            accumulation <= options.get("max_accumulation", 1)
+            and local_steps <= job.plan.local_steps
+        )
         if "pin" in options:
             allowed = entry.setting == list(options["pin"])
+        elif entry.warrant == "evidence":
+            allowed |= bits >= options.get("min_bits", 0) and local_steps <= job.plan.local_steps
         elif entry.number == 1:
-            allowed &= accumulation == 1 and bits >= LEAST_HARMLESS_BITS
-        else:
-            allowed |= entry.warrant == "evidence" and "min_bits" not in options
+            allowed &= accumulation == local_steps == 1 and bits >= LEAST_HARMLESS_BITS
         allowed |= any(pin["to"] == entry.setting and pin["began"] < entry.seen for pin in pins)
         yield unless(allowed, f"nobody allowed {entry}")
 

@@ -72,7 +72,7 @@ def local_steps_add_up(job: JobRecord):
 
 def is_sum(job: JobRecord, event: dict, right: np.ndarray) -> bool:
     error = job.summed(event) - right
-    if job.plan.options["pin"][0] == 32:
+    if job.plan.name != "coded":
         return abs(error).max() < 0.25
     return np.linalg.norm(error) <= CODED_ERROR * np.linalg.norm(right)
 
