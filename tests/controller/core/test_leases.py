@@ -103,6 +103,34 @@ def test_a_silent_job_keeps_its_share_for_a_lease_and_is_made_room_for_when_it_r
     assert job.configuration.generation == 1
 
 
+def test_a_second_launch_waits_one_lease_for_a_silent_first_however_often_leaders_change(world):
+    cut_off(world, world.start())
+    second, term_s = world.submit(), 10
+    for _ in range(int(LEASE_S / term_s)):
+        assert not second.configuration
+        run(world, term_s)
+        world.elect()
+    for _ in range(int(LEASE_S / term_s / 2)):
+        run(world, term_s)
+        world.elect()
+    assert second.configuration.generation == 2
+
+
+def test_silence_that_a_second_launch_waited_through_is_forgotten_once_the_first_returns(world):
+    first = world.start()
+    cut_off(world, first)
+    second = world.submit()
+    run(world, LEASE_S - 10)
+    world.kill(second)
+    world.runners.append(first)
+    run(world, 10)
+    cut_off(world, first)
+    world.elect()
+    following = world.submit("next")
+    run(world, LEASE_S - 10)
+    assert not following.configuration
+
+
 def test_a_job_that_has_lost_a_rank_does_not_renew_its_lease(world):
     job = world.start()
     job.lead.tick = lambda now, tick=job.lead.tick: tick(now, whole=False)

@@ -96,6 +96,8 @@ def play(seed, survivors, actions=1500):
     # Only a lead whose death no leader saw is waited for, until its lease ends.
     if any(job.request and job.evicting for job in world.controller.jobs.values()):
         calm(world, int(LEASE_S))
+    assert all(job.configuration for job in world.runners)
+    calm(world, 1)  # One whose wait ended in the last second has yet to take a step.
     return world
 
 

@@ -8,7 +8,7 @@ from math import isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.bookkeeper import Bookkeeper
-from cotune.controller.core.lease import Lease
+from cotune.controller.core.lease import SILENCE_SAVED_EVERY_S, Lease
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.saved_trace import SavedTrace
@@ -58,11 +58,12 @@ class Job:
         self.pinned = record.pinned
         self.cancelled = record.cancelled
         self.lapsed = record.lapsed
+        self._silent_s = record.silent_s
         self.seed: Manifest | None = None
 
         # From the lead.
         self.progress = StepEstimate(now, control_interval)
-        self.lease = Lease(now, control_interval)
+        self.lease = Lease(now, control_interval, record.silent_s)
         self.testimony = Testimony()
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
@@ -291,6 +292,12 @@ class Job:
             self.lapsed, self.must_save = lapse, True
         if self.lapsed == "exited" and now - self.progress.heard_at > FORSAKEN_AFTER_S:
             self.finishing = self.finishing or EXITED
+        # Or leaders that each last less than a lease would keep a second launch waiting for ever.
+        silence, is_awaited = self.lease.silence(now), self.request and self.evicting
+        if silence < self._silent_s - SILENCE_SAVED_EVERY_S / 2:
+            self._silent_s, self.must_save = 0.0, True
+        elif is_awaited and not self.lapsed and silence >= self._silent_s + SILENCE_SAVED_EVERY_S:
+            self._silent_s, self.must_save = silence, True
 
     # What an operator does.
 
@@ -350,7 +357,7 @@ class Job:
         self._ask(None)
         self.decision = self.lapsed = None
         self._diverged = self.unhealthy = self.in_touch = False
-        self._missed_entry = 0
+        self._missed_entry, self._silent_s = 0, 0.0
         self.lease.renew(now)
         self.progress.reached(now, step)
 
@@ -363,6 +370,7 @@ class Job:
             pinned=self.pinned,
             cancelled=self.cancelled,
             lapsed=self.lapsed,
+            silent_s=self._silent_s,
             serial=serial,
         )
         self.seed, self.must_save = None, False

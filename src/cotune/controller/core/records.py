@@ -83,6 +83,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     cancelled: bool = False
     # Why the job holds no share of its links, though it has not ended.
     lapsed: Lapse | None = None
+    # For how long leaders have heard nothing of it, while a second launch has been waiting.
+    silent_s: float = 0.0
     # The serial of the write that saved this record.
     serial: int = 0
     # As it was loaded or archived; `Job.books` goes on from there.
