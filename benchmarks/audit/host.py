@@ -32,8 +32,9 @@ table inet audit {
     set deaf { type ipv4_addr; }
     set mute { type ipv4_addr; }
     chain arriving { type filter hook input priority 0; ip saddr @deaf drop; }
-    chain counting { type filter hook output priority 0; }
     chain leaving { type filter hook postrouting priority 0; ip daddr @mute drop; }
+    # After the drop, since TCP retries at once what its own host refuses to send.
+    chain counting { type filter hook postrouting priority 1; }
 }"""
 
 
@@ -61,8 +62,9 @@ class Host:
         return subprocess.run(self.command(*words), capture_output=True, text=True)
 
     def suffer(self) -> None:
+        booted = time.time()
         for number, fault in enumerate(self.plan.faults()):
-            if fault.at > time.time():
+            if fault.at > booted:
                 sleep_until(fault.at)
                 if self.number in fault.hosts or (fault.leader and self.leads()):
                     in_background(self.strike, fault, partial(self._struck, number, fault))
@@ -222,13 +224,15 @@ class PodHost(Host):
                 os.kill(process.pid, signal.SIGCONT)
 
     def _launch(self, job: plans.JobPlan) -> None:
+        # A ticket needs every store, so one that must be in use by a certain time is issued early.
+        sleep_until(self.plan.at(0 if job.name == plans.REVOKED else job.begins))
+        ticket = self.folder / job.name
+        while not ticket.exists() and time.time() < self.plan.at(job.ends):
+            if self.cotune("ticket", job.name, "--out", ticket).returncode:
+                time.sleep(1)
         sleep_until(self.plan.at(job.begins))
         if time.time() > self.plan.at(job.ends):
             return
-        while self.cotune("ticket", job.name, "--out", self.folder / job.name).returncode:
-            if time.time() > self.plan.at(job.ends):
-                return
-            time.sleep(1)
         ranks = [rank for rank, pod in enumerate(job.pods) if pod == self._pod]
         for thread in [in_background(self._keep, job, rank) for rank in ranks]:
             thread.join()

@@ -30,7 +30,7 @@ from benchmarks.audit.record import (
 
 # A sender may run ahead by one bucket, a quarter of an interval's grant.
 BURST_S = CONTROL_INTERVAL_S / 4
-# Before a job has any grant, only its roll call crosses the spine.
+# Before a job has any grant, only its roll call crosses the spine: for each rank, this much.
 ROLL_CALL_BYTES = 4096
 RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
@@ -152,7 +152,7 @@ def within_grant(job: JobRecord):
 
 
 def rate_windows(job: JobRecord):
-    spans = _grant_spans(job)
+    spans, roll_call = _grant_spans(job), ROLL_CALL_BYTES * len(job.plan.pods)
     for pod in set(job.plan.pods):
         counts = job.record.of("bytes", pod=pod)
         times = [count["at"] for count in counts]
@@ -160,14 +160,14 @@ def rate_windows(job: JobRecord):
             for first in counts:
                 last = counts[min(bisect_left(times, first["at"] + seconds), len(counts) - 1)]
                 a, b = first["began"], last["at"]
-                if (sent := last["sent"][job.name] - first["sent"][job.name]) > 0:
+                if (sent := last["sent"].get(job.name, 0) - first["sent"].get(job.name, 0)) > 0:
                     held = (c for c, since, until in spans if since < b and a < until)
                     yield (
                         a,
                         b,
                         pod,
                         sent,
-                        max(held, default=0) * (b - a + BURST_S) or ROLL_CALL_BYTES,
+                        max(held, default=0) * (b - a + BURST_S) or roll_call,
                     )
 
 
@@ -187,16 +187,21 @@ def _grant_spans(job: JobRecord) -> list[tuple[float, float, float]]:
 
 
 def within_fleet_cap(record: Record):
-    """In each read of the ledger, the newest ceilings on a link add up to no more than its cap."""
-    entries = {}
+    """In each read of the ledger, the ceilings of the jobs then training fit each link's cap."""
+    entries, spans = {}, {job.name: _training_spans(JobRecord(record, job)) for job in JOBS}
     for read in record.of("read"):
         entries |= {(e["configuration"]["job"], e["number"]): e for e in read["new"]}
         granted = [0.0] * len(PODS)
         for job in JOBS:
             entry = entries.get((job.name, read["heads"].get(job.name)))
-            for pod in set(job.pods) if entry and entry["kind"] != "finish" else ():
+            trains = any(a < read["began"] and read["at"] < b for a, b in spans[job.name])
+            for pod in set(job.pods) if trains and entry and entry["kind"] != "finish" else ():
                 granted[pod] += entry["configuration"]["grant"]["ceiling"]
         yield unless(max(granted) <= FLEET_CAP + 1, f"at {read['at']:.1f} links grant {granted}")
+
+
+def _training_spans(job: JobRecord) -> list[tuple[float, float]]:
+    return [(done[0][1]["at"], done[-1][1]["at"]) for life in job.lives if (done := life.done)]
 
 
 def bad_settings_stay_ruled_out(job: JobRecord):
@@ -231,7 +236,11 @@ def no_harm_by_default(job: JobRecord):
             and local_steps <= job.plan.local_steps
         )
         if "pin" in options:
-            allowed = entry.setting == list(options["pin"])
+            # A crew that knows of no other pod takes no local steps, and one worker has no codec.
+            allowed = all(
+                x in pair
+                for x, *pair in zip(entry.setting, options["pin"], (32, 1, 1), strict=True)
+            )
         elif entry.warrant == "evidence":
             allowed |= bits >= options.get("min_bits", 0) and local_steps <= job.plan.local_steps
         elif entry.number == 1:
@@ -305,7 +314,12 @@ def _is_fair(job: JobRecord, error: dict) -> bool:
     if "has taken over rank" in text:
         return any(s["action"] == "replace" and s["at"] < error["at"] for s in job.of("signal"))
     if "another lead has begun" in text:
-        return job.copies[process_of(error)] < max(job.copies.values())
+        # So may the side of a partition end that asked for the next generation in vain.
+        parted = (f for f in job.record.of("fault") if f["worker"] and f["seconds"] >= OUTAGE_S[0])
+        lost = any(
+            f["action"] != "kill" and 0 < error["at"] - f["at"] < 2 * f["seconds"] for f in parted
+        )
+        return lost or job.copies[process_of(error)] < max(job.copies.values())
     if TOO_LATE in text:
         return any(end < error["at"] for end in ends)
     return job.name == REVOKED and ("revoked" in text or "cancelled" in text)

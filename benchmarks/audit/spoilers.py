@@ -1,5 +1,6 @@
 """For each promise, an edit of the record that breaks it. The judge must notice every one."""
 
+from benchmarks.audit.plan import FLEET_CAP
 from benchmarks.audit.record import Record
 from benchmarks.audit.samples import corners_of
 
@@ -109,7 +110,7 @@ def nothing_saved_is_lost(record):
 
 def within_fleet_cap(record):
     for entry in _entries(record, "exact"):
-        entry["configuration"]["grant"]["ceiling"] *= 1.1
+        entry["configuration"]["grant"]["ceiling"] += FLEET_CAP / 2
 
 
 def commands_hold(record):
