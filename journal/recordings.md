@@ -36,6 +36,8 @@ Eight are of `ratings` at 0.25 bits and below, where it mostly fails, so that re
 
 ## The recipes
 
+Those marked † are set aside.
+
 | name | model | trained | optimizer | schedule | steps x batch | noise scale | target | final loss | seconds |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `muon-lm` | byte transformer, 2 x 256 | 1.7 M | Muon, AdamW | stable, decay | 400 x 8 | 5 | 2.05 | 1.701 | 61 |

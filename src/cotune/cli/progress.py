@@ -73,7 +73,7 @@ class Story:
     def table(self) -> Table:
         running = [(name, job) for name, job in self._jobs.items() if not job.ended]
         title = (
-            f"{len(self._jobs) - len(running)} jobs ended and {len(running)} running; "
+            f"Jobs: {len(self._jobs) - len(running)} ended, {len(running)} running; "
             f"other tenants fill {max(self._loads.values(), default=0):.0%} of the spine"
         )
         table = Table("job", "step", "loss", "target", "setting", title=title, box=None)
@@ -97,7 +97,7 @@ class Story:
                 return f"{event.job} starts, with {event.workers} workers."
             case events.TargetReached() if event.job in self._jobs:
                 self._jobs[event.job].ended = True
-                return f"{event.job} reaches its target loss, at step {event.step}."
+                return f"{event.job} reaches its target loss."
             case events.EntrySaved():
                 return self._entry(event.entry)
             case events.Fault():
