@@ -7,19 +7,23 @@ Each live history is set beside a simulation under the same policy and seed. Bes
 it compares the parts of a mean step, which show where any gap comes from.
 
 A job that really trained must have had a fixed setting. It is simulated for as many steps as it
-took, on the scenario's `[hardware]`, with its model's shapes and a micro-batch's time alone here.
+took, on the scenario's `[hardware]`, with its model's shapes and a micro-batch's time here with
+no exchange. Only its steps compare, as its start-up and evaluations are not simulated.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
 
 import argparse
+import itertools
 import json
+import multiprocessing
 import time
 from collections.abc import Sequence
 from functools import cache
 from math import prod
 from pathlib import Path
-from statistics import fmean, median
+from statistics import fmean, median, stdev
+from threading import Barrier
 
 from msgspec.structs import replace
 
@@ -58,7 +62,17 @@ def figures(events: Sequence[Event]) -> dict[str, float | None]:
 
 
 @cache
-def alone(model: str, workers: int) -> tuple[Shapes, float, float]:
+def unconnected(model: str, workers: int) -> tuple[Shapes, float, float, float]:
+    """All the workers at once, as they share this machine. The last figure is their jitter."""
+    fork = multiprocessing.get_context("fork")
+    with fork.Manager() as manager, fork.Pool(workers) as pool:
+        tasks = [(model, workers, manager.Barrier(workers))] * workers
+        shapes, times = zip(*pool.starmap(alone, tasks, chunksize=1), strict=True)
+    whole_s, backward_s = zip(*itertools.chain(*times), strict=True)
+    return shapes[0], fmean(whole_s), fmean(backward_s), stdev(whole_s) / fmean(whole_s)
+
+
+def alone(model: str, workers: int, barrier: Barrier) -> tuple[Shapes, list[tuple[float, float]]]:
     """A workload's shapes, and the time of a micro-batch and of its backward pass."""
     import torch
 
@@ -69,27 +83,27 @@ def alone(model: str, workers: int) -> tuple[Shapes, float, float]:
     network, size = workload.seeded_model(0), max(1, workload.batch_size // workers)
     for start in range(0, 30 * size, size):
         network.zero_grad()
+        barrier.wait()
         began = time.perf_counter()
         loss, _ = workload.loss(network, workload.batch(range(start, start + size)))
         turned = time.perf_counter()
         loss.backward()
         times.append((time.perf_counter() - began, time.perf_counter() - turned))
-    whole_s, backward_s = map(fmean, zip(*times[5:], strict=True))
     shapes = tuple(tuple(each.shape) for each in network.parameters() if each.requires_grad)
-    return shapes, whole_s, backward_s
+    return shapes, times[5:]
 
 
 def twin(job: ModelJob, scenario: Scenario, history: Sequence[Event]) -> ReplayJob:
     steps = [step.measurement for step in Timeline.of(history).jobs[job.name].steps]
-    setting, (shapes, compute_s, backward_s) = steps[-1].setting, alone(job.model, job.workers)
+    shapes, compute_s, backward_s, jitter = unconnected(job.model, job.workers)
     size, updates = 4 * sum(map(prod, shapes)), sum(step.setting.local_steps for step in steps)
-    run = Run.of(setting, [Row(1, job.target_loss + 1), Row(updates, job.target_loss)])
+    run = Run.of(steps[-1].setting, [Row(1, job.target_loss + 1), Row(updates, job.target_loss)])
     return ReplayJob(
         **{key: getattr(job, key) for key in ScenarioJob.__struct_fields__},
         recording=Recording(job.model, (run,)),
         stand_in=StandIn(size, scenario.hardware, shapes, overlap_s=backward_s),
         compute=compute_s,
-        compute_jitter=0.0,
+        compute_jitter=jitter,
         loss_noise=0.0,
         checkpoint_bytes=GRADIENTS_IN_A_CHECKPOINT * size,
     )
