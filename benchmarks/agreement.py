@@ -111,8 +111,9 @@ def twin(job: ModelJob, scenario: Scenario, history: Sequence[Event]) -> ReplayJ
 
 def compare(scenario: Path, folder: Path) -> dict[str, object]:
     history = read_history(folder)
-    fleet = Timeline.of(history).started.fleet
-    loaded = load(scenario, fleet.seed)
+    started = Timeline.of(history).started
+    fleet = started.fleet
+    loaded = load(scenario, fleet.seed).scaled(started.scale)
     jobs = (twin(job, loaded, history) if isinstance(job, ModelJob) else job for job in loaded.jobs)
     live = figures(history)
     simulated = figures(simulate(replace(loaded, jobs=tuple(jobs)), fleet.policy))

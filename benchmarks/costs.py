@@ -70,7 +70,7 @@ class Worker(Quiet):
         """A shared machine's speed drifts, so each rung is judged by the probes next to it."""
         trial, options = self.trial, self.trial.options
         cores.use(max(1, int(trial.cores)))
-        self.probes = Probes(self.rank, self.meet, trial.addresses)
+        self.probes = Probes(self.rank, self.meet, trial.addresses, trial.busy)
         await self.probes.connect()
         probed = (await self.probe(10 if options.probe else 3))[1:]
         sizes = tuple(sorted(map(trial.pod_of.count, range(options.pods))))
@@ -120,7 +120,7 @@ class Trial:
         workers, self.options = options.workers, options
         self.shapes, self.rounds = shapes_of(megabytes * 1e6), int(np.clip(250 / megabytes, 1, 7))
         # Through all the rungs; each one's middle ratio counts.
-        self.turns = 3 if megabytes < 500 else 1
+        self.turns = 5 if megabytes < 100 else 3 if megabytes < 500 else 1
         self.pod_of = [rank * options.pods // workers for rank in range(workers)]
         self.cores = len(os.sched_getaffinity(0)) / workers
         self.gradient = Scratch(sum(map(prod, self.shapes))).values
@@ -128,7 +128,7 @@ class Trial:
         self.gradient -= 0.5
         self.gradient[self.gradient == 0] = 1e-3  # A dense gradient has no zeros.
         self.barrier = FORK.Barrier(workers)
-        self.came, self.digests = (FORK.Array(kind, workers, lock=False) for kind in "dQ")
+        self.came, self.busy, self.digests = (FORK.Array(it, workers, lock=False) for it in "ddQ")
 
     def run(self):
         with FORK.Manager() as manager:

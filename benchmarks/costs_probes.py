@@ -5,6 +5,7 @@ All the workers of a machine run each probe at once, as they will share its core
 
 import asyncio
 import itertools
+import time
 from functools import partial
 from math import inf
 from statistics import median
@@ -20,7 +21,6 @@ from cotune.codecs.rotated import Rotated
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Arrays
-from cotune.collective.memory import Pool
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
@@ -39,10 +39,10 @@ TINY_FACTORS = Layout(200, 120, rank=5, factor_bits=3)
 
 
 class Probes:
-    """`meet` returns once all workers have called it."""
+    """`meet` returns once all workers have called it. They share `addresses` and `busy`."""
 
-    def __init__(self, rank, meet, addresses):
-        self.rank, self.meet, self.addresses = rank, meet, addresses
+    def __init__(self, rank, meet, addresses, busy):
+        self.rank, self.meet, self.addresses, self.busy = rank, meet, addresses, busy
         noise = np.random.default_rng(rank).standard_normal(ROWS * COLUMNS, np.float32)
         self.blocks = [noise.copy() for _ in range(BLOCKS)]
         self.outs = [noise.copy() for _ in range(BLOCKS)]
@@ -53,7 +53,7 @@ class Probes:
         pacer = Pacer(1.0, 1.0, Ticket(job="", key=b"").spine_buffer)
         pacer.obey(Grant(inf, 0))
         for name, paced in ("sockets", None), ("sealed", pacer):
-            pair = self.pairs[name] = Pair(self.rank)
+            pair = self.pairs[name] = Pair(self.rank, self.outs)
             self.addresses[self.rank] = pair.mesh.address
             await self.meet()
             pair.mesh.join(1, {self.rank ^ 1: paced}, dict(self.addresses))
@@ -115,9 +115,12 @@ class Probes:
     async def links(self):
         large = [block.data.cast("B") for block in self.blocks]
         speeds = {"call_s": await self.timed(self.crumbs.round) / CRUMBS / CALLS_PER_CRUMB}
+        began, used = time.monotonic(), time.process_time()
         for name, pair in self.pairs.items():
             speeds[name] = 2 * self.size / await self.timed(partial(pair.swap, large))
-        return speeds
+        self.busy[self.rank] = (time.process_time() - used) / (time.monotonic() - began)
+        await self.meet()
+        return speeds | {"socket_cores": median(self.busy)}
 
 
 class Crumbs(TreeExchange):
@@ -156,8 +159,8 @@ class Quiet:
 class Pair(Quiet):
     """One of the product's links, to the neighbouring rank."""
 
-    def __init__(self, rank):
-        self.rank, self.memory, self.arrived = rank, Pool(), asyncio.Queue()
+    def __init__(self, rank, outs):
+        self.rank, self.outs, self.arrived = rank, itertools.cycle(outs), asyncio.Queue()
         self.mesh = Mesh(Ticket(job="probe", key=b"benchmark"), rank, "127.0.0.1", self)
 
     async def swap(self, payloads):
@@ -169,7 +172,7 @@ class Pair(Quiet):
             await self.arrived.get()
 
     def place(self, stamp, label, size):
-        return self.memory.take(size)
+        return next(self.outs).data.cast("B")
 
     def on_frame(self, peer, stamp, label, payload):
         self.arrived.put_nowait(None)
@@ -190,6 +193,7 @@ def as_table(hardware):
             "[hardware]",
             f"cores = {hardware.cores:g}",
             *(f'{key} = "{getattr(hardware, key) / 1e9:.3g} GB/s"' for key in rates),
+            f"socket_cores = {hardware.socket_cores:.2g}",
             f"gigaflops = {hardware.arithmetic / 1e9:.0f}",
             f'call = "{hardware.call_s * 1e3:.2g} ms"',
             f'matrix = "{hardware.matrix_s * 1e3:.2g} ms"',

@@ -31,8 +31,6 @@ UPDATE_PASSES = 29
 LOOKAHEAD_PASSES = 11
 # A round of local steps finds the changes (3), pulls (6), agrees (5) and hashes (1).
 MERGE_PASSES = 15
-# One receives, and one makes large writes.
-SOCKET_THREADS = 2
 
 
 class StandIn(Struct, frozen=True):
@@ -136,7 +134,7 @@ def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
     # A call holds the interpreter, so coding waits for it.
     working_s = coding_s + calls * hardware.call_s
     if hardware.cores:
-        working_s += sockets_s * min(1.0, SOCKET_THREADS / hardware.cores)
+        working_s += sockets_s * min(1.0, hardware.socket_cores / hardware.cores)
     moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
     # The first wave of chunks has nothing to run beside, and nor has the last.
     least_s = busiest_s + wave * max(moving_s + coding_s - busiest_s, 0.0)

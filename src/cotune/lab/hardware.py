@@ -37,6 +37,8 @@ class Hardware(Struct, frozen=True, kw_only=True):
     sockets: float = inf
     # The same over the spine, where bytes are paced and encrypted.
     sealed: float = inf
+    # The cores that they then keep busy.
+    socket_cores: float = 1.0
     # What handing over one piece of work, or one frame, takes whatever its size.
     call_s: float = 0.0
     # 0 if the exchange takes nothing from the processor that computes.
@@ -92,7 +94,5 @@ def _passes_over(hardware: Hardware, shape: tuple[int, ...], bits: float) -> Pas
         encode_s = FACTORING_FLOPS_PER_RANK * product_s + factors / hardware.factoring + 3 * pass_s
         decode_s = 2 * product_s + factors / hardware.expanding + pass_s
         encode_s, decode_s = encode_s + hardware.matrix_s, decode_s + hardware.matrix_s / 2
-    if bits < 16:
-        encode_s += pass_s  # It first looks for zeros.
     feedback_s = 3 * pass_s + decode_s if flat_codec(bits, 1).feedback else 0.0
     return Passes(encode_s, decode_s, feedback_s)

@@ -77,6 +77,7 @@ class HardwareTable(Table):
     expanding: Rate | None = None
     sockets: Rate | None = None
     sealed: Rate | None = None
+    socket_cores: Positive = 1.0
     call: Seconds = 0.0
     matrix: Seconds = 0.0
     packing: Rate | None = None
