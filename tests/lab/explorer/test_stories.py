@@ -255,9 +255,10 @@ def test_a_cut_is_obeyed_in_the_middle_of_a_step_and_a_raise_is_not(monkeypatch)
     assert heard[3] == pytest.approx(begun[3], abs=0.01)
 
 
-def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypatch, seed):
     monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e7, 1e5))
-    world = calm(steps=300)
+    world = calm(steps=300, seed=seed)
     world.at(2, world.network.cut, blocks := lambda *ends: set(ends) == {0, CONTROLLER})
     world.at(40, world.network.heal, blocks)
     world.at(3, Faults(world).relaunch)

@@ -191,6 +191,7 @@ class Uplink:
         self._process = CURRENT.get()
         self._leader: Replica | None = None
         self._last_report: Report | None = None
+        self._hung_up_on: Replica | None = None
 
     @property
     def connected(self) -> bool:
@@ -213,15 +214,15 @@ class Uplink:
         if self in cluster.uplinks:
             cluster.uplinks.remove(self)
             heard = cluster.network.is_open(self._process.node, CONTROLLER)
-            if (
-                self._last_report
-                and heard
-                and (leader := self._leader)
-                and leader is cluster.leader
-            ):
-                leader.controller.hung_up(leader._now(), self._job, self._last_report)
+            if heard and (leader := self._leader) and leader is cluster.leader:
+                self._hung_up_on = leader
+                self._tell_of_hang_up(leader)
             if cluster.leader and not cluster.uplinks:
                 cluster.leader.controller.disconnected(self._job)
+
+    def _tell_of_hang_up(self, leader: Replica) -> None:
+        if self._last_report and leader is self._hung_up_on:
+            leader.controller.hung_up(leader._now(), self._job, self._last_report)
 
     def follow(self, leader: Replica) -> None:
         self._cluster.network.carry(CONTROLLER, self._process, self._connect, leader)
@@ -237,8 +238,12 @@ class Uplink:
         self._last_report = report
         if (leader := self._leader) and not self._loses(leader):
             self._cluster.network.scatter(
-                self._process.node, leader.process, leader.hear, self._job, report
+                self._process.node, leader.process, self._arrive, leader, report
             )
+
+    def _arrive(self, leader: Replica, report: Report) -> None:
+        leader.hear(self._job, report)
+        self._tell_of_hang_up(leader)  # A connection's end never overtakes what was sent on it.
 
     def deliver(self, leader: Replica, update: Update) -> None:
         if leader is self._leader and not self._loses(leader):
