@@ -1,10 +1,13 @@
 """Lost workers, pre-emptions and undos, one at a time, and what each may cost."""
 
 import pytest
+from msgspec.structs import replace
 
+from cotune.core.errors import CotuneError
 from cotune.history.events import CheckpointAcknowledged, Regrouped, StepMeasured
 from cotune.history.results.regroups import regroups
 from cotune.lab.explorer.cluster import Restless
+from cotune.lab.explorer.losses import judge_losses
 from cotune.lab.explorer.network import CONTROLLER
 from cotune.lab.explorer.schedule import judge
 from cotune.worker.core import lead
@@ -55,6 +58,25 @@ def test_one_half_of_a_job_goes_on_when_the_spine_is_cut(seed, quorum):
     (half,) = (event for event in world.of(Regrouped) if event.at < 25)
     assert half.absent in ((0, 1), (2, 3))
     assert not any(each.steps_done_again for each in regroups(world.events))
+
+
+@pytest.mark.parametrize(
+    ("absent", "steps", "breach"),
+    [
+        ({2: (0, 1), 3: (2, 3)}, [2, 3], "generation 3 has no rank of the one before"),
+        ({2: (0, 1), 4: (2, 3)}, [2, 4, 2, 2], "generation 2 trained on beside a later one"),
+        ({2: (0, 1), 4: (2, 3)}, [2, 4, 2], None),
+        ({2: (0, 1), 3: ()}, [2, 3, 2, 2], None),
+    ],
+)
+def test_two_sides_are_found_even_if_one_was_fenced_in_the_end(absent, steps, breach):
+    world = calm(steps=3)
+    finish(world)
+    world.workers[0].error = CotuneError("another lead has begun generation 3 of this job")
+    last = world.of(StepMeasured)[-1]
+    world.events += [Regrouped(9, "", each, "lost-worker", "", absent[each]) for each in absent]
+    world.events += [StepMeasured(9, replace(last.measurement, generation=each)) for each in steps]
+    assert judge_losses(world) == ([f"two sides: {breach}"] if breach else [])
 
 
 @pytest.mark.parametrize("killed", [None, 0, 3])

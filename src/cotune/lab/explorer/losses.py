@@ -29,18 +29,18 @@ def _two_sides(world: World) -> list[str]:
 
     A lead that is left behind may still commit the step that all had voted for, but no more.
     """
-    # Where every rank was replaced while some still ran, they too are a second copy of the job.
-    if world.launch or any("another lead has begun" in str(each.error) for each in world.workers):
-        return []
     crews = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(crews):
         follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
         if follows and len({*before.absent, *after.absent}) == len(world.pods):
             return [f"two sides: generation {after.generation} has no rank of the one before"]
+    # What trains on behind a crew of every rank is another copy of the job, and not a side of it.
+    whole = {each.generation for each in crews if not each.absent}
     newest, late = 0, []
     for event in world.of(StepMeasured):
         generation = event.measurement.generation
-        late += [generation] * (generation < newest)
+        later = range(generation + 1, newest + 1)
+        late += [generation] * (bool(later) and whole.isdisjoint(later))
         newest = max(newest, generation)
     both = {first for first, second in pairwise(sorted(late)) if first == second}
     return [f"two sides: generation {each} trained on beside a later one" for each in both]
