@@ -100,6 +100,17 @@ def tcp_tenants_load_both_directions_up_to_their_cap():
     assert network.taps[0].read()["up"].tenant_bytes <= tenant.wanted_bytes() * 1.1
 
 
+def a_feeder_does_not_fail_when_its_owners_sockets_close():
+    network = Network(1, LinkShape(CAPACITY))
+    tenant = Tenant(network, "udp", [0])
+    tenant.set_load(0.8)
+    for _, sink in tenant._sockets:
+        sink.close()
+    while tenant.sent_bytes("up")[0] < CAPACITY:
+        assert tenant._feeder.poll() is None
+        time.sleep(0.05)
+
+
 def linger():
     subprocess.Popen(["sleep", "600"], start_new_session=True)
     print("ready", flush=True)
@@ -114,6 +125,7 @@ def linger():
         a_flood_hurts_tenants,
         a_flood_spares_protected_tenants,
         tcp_tenants_load_both_directions_up_to_their_cap,
+        a_feeder_does_not_fail_when_its_owners_sockets_close,
     ],
 )
 def test_links(check):

@@ -127,14 +127,16 @@ class Tenant:
     def _start_feeder(self) -> subprocess.Popen[bytes]:
         senders = [sender.fileno() for sender, _ in self._sockets]
         # Datagrams count as delivered once they are past the link, so nothing reads them.
-        receivers = [sink.fileno() for _, sink in self._sockets if self.transport == "tcp"]
+        sinks = [sink.fileno() for _, sink in self._sockets]
+        receivers = sinks if self.transport == "tcp" else []
         for end in itertools.chain(*self._sockets):
             end.setblocking(False)
         write_bytes = _DATAGRAM_BYTES * self._shape.segments
         arguments = map(str, [write_bytes, *senders, "--", *receivers])
         return subprocess.Popen(
             [sys.executable, "-m", "cotune.lab.testbed.feeder", *arguments],
-            pass_fds=senders + receivers,
+            # It holds every sink, or its writes would be refused while this process exits.
+            pass_fds=senders + sinks,
         )
 
 
