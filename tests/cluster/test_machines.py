@@ -5,16 +5,18 @@ import re
 import socket
 import tomllib
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from cotune.cluster import create_cluster, garage
 from cotune.cluster.children import running
+from cotune.cluster.gate import Gate
 from cotune.cluster.model import read_s3_key
 from cotune.cluster.programs import ensure_programs, etcd_programs
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.tickets import Ticket, read_ticket
+from cotune.core.tickets import Address, Ticket, read_ticket
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 
@@ -89,6 +91,22 @@ def test_a_store_whose_name_means_loopback_gives_its_peers_another_address(tmp_p
         assert settings["rpc_bind_addr"].startswith(listens)
         assert settings["s3_api"]["api_bind_addr"].endswith(".sock")
         assert settings["rpc_public_addr"].startswith(known_as)
+
+
+@pytest.mark.parametrize(
+    ("named", "listens"), [("127.0.1.1", "0.0.0.0"), ("192.0.2.2", "192.0.2.2")]
+)
+def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
+    monkeypatch, named, listens
+):
+    async def run():
+        async with Gate(Mock(), Address("a", 1), Mock()).opened("unused"):
+            assert start_server.call_args.args[1:] == (listens, 1)
+
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(socket.AF_INET, (named, 0))])
+    monkeypatch.setattr(asyncio, "start_server", start_server := AsyncMock(return_value=Mock()))
+    monkeypatch.setattr("cotune.cluster.gate.context", Mock())
+    asyncio.run(run())
 
 
 def test_a_ticket_of_the_first_release_says_to_issue_it_again(tmp_path):

@@ -95,8 +95,8 @@ def test_a_sparse_payload_is_never_taken_for_a_dense_one_of_its_size():
         assert not Pods(32, shapes=((size,),)).round(sums, 1).any()
 
 
-@pytest.mark.parametrize("bits", [8.0, 0.25])
-def test_a_few_zeros_in_a_large_matrix_are_exactly_those_that_decode_as_zero(bits):
+@pytest.mark.parametrize("bits", [8.0, 2.0, 1.0, 0.25])
+def test_a_few_zeros_in_a_large_matrix_decode_as_zero_and_take_no_others_with_them(bits):
     random, fleet = np.random.default_rng(0), Pods(bits, shapes=((700, 333),))
     for step, spots in enumerate([1, 3, 0, 2000, 2, 1]):
         sums = 1 + random.random((2, 700, 333), np.float32)
@@ -104,4 +104,7 @@ def test_a_few_zeros_in_a_large_matrix_are_exactly_those_that_decode_as_zero(bit
         if step > 3:
             sums[:, step] = sums[:, :, -step] = 0
         sums = sums.reshape(2, -1)
-        assert ((fleet.round(sums, step) == 0) == (sums[0] == 0)).all()
+        decoded, zeros = fleet.round(sums, step), sums[0] == 0
+        assert not decoded[zeros].any()
+        # With so few levels, a value may come out as zero by chance.
+        assert np.mean(decoded[~zeros] == 0) <= {2.0: 0.001, 1.0: 0.01}.get(bits, 0)

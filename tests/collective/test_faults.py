@@ -259,6 +259,20 @@ def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, 
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("bits", [32.0, 4.0, 0.25])
+def test_a_result_of_the_wrong_size_fails_its_round_and_is_not_written(bits):
+    async def run():
+        async with crew([0, 0], SHAPES) as members:
+            owner, other = (member.exchange.begin(Stamp(1, 1, 0, 1), bits) for member in members)
+            owner.post.broadcast(Label(Kind.RESULT, 0, 0), b"8 bytes!", [1])
+            other.ready(len(SHAPES))
+            with pytest.raises(ValueError, match="has 8 bytes"):
+                await other.finished()
+            assert not members[1].result.any()
+
+    asyncio.run(run())
+
+
 def test_bytes_stuck_in_a_socket_are_dropped_after_a_cut_and_never_burst_out():
     async def run():
         cable = Cable()
