@@ -194,6 +194,19 @@ def test_a_supervisor_of_another_format_is_refused_by_name(rig, monkeypatch):
         asyncio.run(calls.call(rig.cluster, rig.nodes[0], calls.GetReport(), timeout=60))
 
 
+def test_a_node_that_has_just_restarted_knows_a_new_job(rig):
+    async def run():
+        rig[2].kill()
+        await rig.start()
+        access = (await issue_ticket(rig.cluster, "fresh")).store
+        through_third = Store(
+            msgspec.structs.replace(access, endpoints=access.endpoints[2:]), patience=0
+        )
+        assert await through_third.get(await through_third.put(1, 1, b"weights")) == b"weights"
+
+    asyncio.run(run())
+
+
 def test_a_wiped_node_catches_up_before_it_serves(rig):
     async def waits_for_the_third_alone():
         return (await health(rig.cluster)).waiting_for == ("store:2",)
