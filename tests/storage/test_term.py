@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from aetcd import rpc
 
-from cotune.cluster.certificates import issue_certificates
+from cotune.cluster.certificates import issue_for_hosts
 from cotune.core.transactions import Outcome, Transaction
 from cotune.lab.rigs.cluster import Rig
 from cotune.storage.ledger import Ledger, LedgerUnavailable, members, seat, term
@@ -108,7 +108,8 @@ def test_another_clusters_certificate_is_refused(rig):
         with pytest.raises(LedgerUnavailable):
             await ledger.read(timeout=1)
 
-    _, certificate, key = issue_certificates(bytes(range(1, 33)), None)
+    stranger = issue_for_hosts(bytes(range(1, 33)), "cotune cluster", [], [])
+    _, certificate, key = map(str.encode, stranger)
     run(
         rig,
         test,
