@@ -4,6 +4,7 @@ import contextlib
 import multiprocessing
 import os
 import random
+import signal
 import socket
 import traceback
 
@@ -87,6 +88,8 @@ class Worker:
 
 def _work(environment, pipe, train, arguments):
     os.environ.update({name: str(value) for name, value in environment.items()})
+    # A shell has what it starts in the background ignore Ctrl-C.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     torch.set_num_threads(1)
     try:
         pipe.send((None, train(*arguments)))
