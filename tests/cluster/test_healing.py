@@ -1,8 +1,10 @@
 """Catching up, against a stand-in for Garage's admin API."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
-from cotune.cluster import healing
+from cotune.cluster import create_cluster, healing
+from cotune.cluster.store_supervisor import StoreSupervisor
 
 
 class BusyPeers:
@@ -28,3 +30,29 @@ def test_a_node_stops_waiting_once_it_lacks_no_row_and_queues_nothing_on_a_busy_
     garage = BusyPeers()
     asyncio.run(asyncio.wait_for(healing._fetch_rows(garage, ["peer"], healing._TABLES), 60))
     assert (garage.counts_asked, garage.comparisons_queued) == (3, 0)
+
+
+class RestartedPeers:
+    """The first message to each is lost. One that answers again gets whatever is written."""
+
+    def __init__(self):
+        self.tried, self.reached, self.have_the_key = set(), set(), set()
+
+    async def call(self, operation, body=None, *, node="self"):
+        if operation == "ImportKey":
+            self.have_the_key = set(self.reached)
+        elif node not in self.tried:
+            self.tried.add(node)
+            return {"error": {node: "connection reset"}, "success": {}}
+        self.reached.add(node)
+        return {"error": {}, "success": {node: None}}
+
+
+def test_a_new_jobs_key_is_made_only_once_every_connected_node_has_answered(tmp_path, monkeypatch):
+    monkeypatch.setattr("cotune.cluster.store_supervisor._buckets_of", AsyncMock(return_value=None))
+    monkeypatch.setattr("cotune.cluster.store_supervisor._REACHING_S", 60)
+    supervisor, garage = StoreSupervisor(create_cluster(tmp_path), 0, Mock()), RestartedPeers()
+    supervisor._serving, supervisor._connected = garage, {0, 1, 2}
+    supervisor._require_all_to_know_jobs = AsyncMock()
+    asyncio.run(supervisor._admit("new"))
+    assert garage.have_the_key == set(supervisor._ids)
