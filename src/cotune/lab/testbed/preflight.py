@@ -2,8 +2,10 @@
 
 import asyncio
 import importlib.util
+import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from cotune.cluster.programs import best_etcd_series, ensure_programs
 from cotune.cluster.schema import CONTROLLER_COUNTS
@@ -36,11 +38,16 @@ def _check_workloads(scenario: Scenario) -> None:
         for job in scenario.jobs
         if isinstance(job, ModelJob)
     }
-    for command, name in jobs.items():
-        if importlib.util.find_spec("torch") is None:
-            raise InputError(f"job {name} trains a real model, which needs cotune's extra `torch`")
-        tried = subprocess.run(
-            [sys.executable, "-m", *command, "--max-batches", "1"], capture_output=True, text=True
-        )
-        if tried.returncode != 0:
-            raise InputError(f"job {name}: {tried.stderr.strip().splitlines()[-1]}")
+    if jobs and importlib.util.find_spec("torch") is None:
+        name = next(iter(jobs.values()))
+        raise InputError(f"job {name} trains a real model, which needs cotune's extra `torch`")
+    # Each takes seconds to load its data.
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for name, tried in zip(jobs.values(), pool.map(_one_batch, jobs), strict=True):
+            if tried.returncode != 0:
+                raise InputError(f"job {name}: {tried.stderr.strip().splitlines()[-1]}")
+
+
+def _one_batch(command: tuple[str, ...]) -> subprocess.CompletedProcess[str]:
+    arguments = [sys.executable, "-m", *command, "--max-batches", "1"]
+    return subprocess.run(arguments, capture_output=True, text=True)
