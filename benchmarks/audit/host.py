@@ -224,15 +224,16 @@ class PodHost(Host):
                 os.kill(process.pid, signal.SIGCONT)
 
     def _launch(self, job: plans.JobPlan) -> None:
-        # A ticket needs every store, so one that must be in use by a certain time is issued early.
-        sleep_until(self.plan.at(0 if job.name == plans.REVOKED else job.begins))
-        ticket = self.folder / job.name
-        while not ticket.exists() and time.time() < self.plan.at(job.ends):
+        # A ticket needs every store, so those that must not be late are issued before any fault.
+        is_revoked, ticket = job.name == plans.REVOKED, self.folder / job.name
+        if job.begins and not is_revoked:
+            sleep_until(self.plan.at(job.begins))
+        while not ticket.exists():
+            if is_revoked and time.time() > self.plan.at(plans.REVOKED_AT):
+                return
             if self.cotune("ticket", job.name, "--out", ticket).returncode:
                 time.sleep(1)
         sleep_until(self.plan.at(job.begins))
-        if time.time() > self.plan.at(job.ends):
-            return
         ranks = [rank for rank, pod in enumerate(job.pods) if pod == self._pod]
         for thread in [in_background(self._keep, job, rank) for rank in ranks]:
             thread.join()
