@@ -8,6 +8,7 @@ from benchmarks.audit import spoilers
 from benchmarks.audit.plan import CONTROLLERS, JOBS
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
 from benchmarks.audit.record import JobRecord, Record, Round
+from benchmarks.audit.work import steps_done_again
 
 BINDING_SHARE = 0.8
 BREACHES_SHOWN = 3
@@ -54,6 +55,7 @@ def tally(record: Record) -> dict[str, Counter]:
         "local steps": Counter(
             job.name for job in jobs if job.plan.local_steps > 1 for _ in job.sums[1:]
         ),
+        "steps done again": sum(map(steps_done_again, jobs), Counter()),
         "entries": Counter(entry.kind for job in jobs for entry in job.entries),
         "rate windows": Counter("bound" if s > BINDING_SHARE else "slack" for s in shares),
         "commands": Counter(

@@ -1,7 +1,7 @@
 """The promises about a job's work: it is summed rightly, counted once, and not done again."""
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 import numpy as np
@@ -83,10 +83,19 @@ def no_step_done_again(job: JobRecord):
         yield from _local_steps_again(job)
     for last, following in pairwise(job.explained_rounds):
         again = last.got["step"] + 1 - following.got["step"]
-        if again > 0 and not _had_to_go_back(job, last, following):
+        if again > 0 and not _why_it_went_back(job, last, following):
             yield f"{again} steps up to {last.got} were done again at {following.got['at']:.1f}"
         elif {*map(process_of, last.sends)} != {*map(process_of, following.sends)}:
             yield None
+
+
+def steps_done_again(job: JobRecord) -> Counter:
+    """By the reason that excuses them."""
+    counts = Counter()
+    for last, following in pairwise(job.explained_rounds):
+        if (again := last.got["step"] + 1 - following.got["step"]) > 0:
+            counts[_why_it_went_back(job, last, following) or "no reason"] += again
+    return counts
 
 
 def _local_steps_again(job: JobRecord):
@@ -100,17 +109,19 @@ def _local_steps_again(job: JobRecord):
             yield unless(holds, f"{last} was followed by step {life.restore['step'] + 1}")
 
 
-def _had_to_go_back(job: JobRecord, last: Round, following: Round) -> bool:
+def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
     if job.copies[process_of(last.got)] != job.copies[process_of(following.got)]:
-        return True
+        return "second launch"
     if any(since < sent["at"] < until and np.isnan(sent["loss"]) for sent in job.of("sent")):
-        return True
+        return "divergence"
+    if all(_was_lost(job, got, until) for got in last.gots):
+        return "all holders lost"
     for old, new in pairwise(job.entries):
         # What is saved on the way out of a trial is the step before it.
         if (new.undoes or old.risky) and since < new.seen and new.absent < until:
-            return True
-    return all(_was_lost(job, got, until) for got in last.gots)
+            return "trial undone" if new.undoes else "ended in a trial"
+    return None
 
 
 def _was_lost(job: JobRecord, got: dict, until: float) -> bool:
