@@ -51,7 +51,7 @@ def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
     if job.plan.local_steps > 1:  # The ledger counts rounds, so the step is not known.
         return [entry for entry in job.entries if _runs_under(sent, entry)]
     # The first copy of a job runs until it hears of the second.
-    is_ousted = job.copies[process_of(sent)] < max(job.copies.values())
+    is_ousted = process_of(sent) in job.ousted
     found = []
     for number, versions in job.generations.items():
         following = job.generations.get(number + 1)
@@ -209,7 +209,9 @@ def bad_settings_stay_ruled_out(job: JobRecord):
     failed = {}
     for life in job.lives:
         for (outcome, setting), run in groupby((got for _, got in life.done), _outcome_and_setting):
-            if outcome == "skipped" and len(gots := list(run)) >= DIVERGED_AFTER_STEPS:
+            # The empty steps that end a job under local steps are skipped too.
+            is_bad = outcome == "skipped" and job.plan.needs_bits
+            if is_bad and len(gots := list(run)) >= DIVERGED_AFTER_STEPS:
                 failed.setdefault(setting, gots[DIVERGED_AFTER_STEPS - 1]["at"])
     for setting, since in failed.items():
         again = [
@@ -319,7 +321,7 @@ def _is_fair(job: JobRecord, error: dict) -> bool:
         lost = any(
             f["action"] != "kill" and 0 < error["at"] - f["at"] < 2 * f["seconds"] for f in parted
         )
-        return lost or job.copies[process_of(error)] < max(job.copies.values())
+        return lost or process_of(error) in job.ousted
     if TOO_LATE in text:
         return any(end < error["at"] for end in ends)
     return job.name == REVOKED and ("revoked" in text or "cancelled" in text)

@@ -169,9 +169,18 @@ class JobRecord:
         return [each for each in self.rounds if each.sends]
 
     @cached_property
-    def copies(self) -> dict[tuple[int, int], int]:
-        """Which launch of the job each process belongs to."""
-        return {process_of(launch): launch["copy"] for launch in self.of("launch")}
+    def ousted(self) -> set[tuple[int, int]]:
+        """Processes of a first launch, and any that ran on while all ranks were started anew."""
+        launches = self.of("launch")
+        newest = max((launch["copy"] for launch in launches), default=0)
+        found = {process_of(launch) for launch in launches if launch["copy"] < newest}
+        began = {process_of(launch): launch["at"] for launch in launches}
+        for error in self.of("error"):
+            since = began.get(process_of(error), math.inf)
+            anew = {each["rank"] for each in launches if since < each["at"] < error["at"]}
+            if len(anew) == len(self.plan.pods):
+                found.add(process_of(error))
+        return found
 
     @cached_property
     def sums(self) -> np.ndarray:

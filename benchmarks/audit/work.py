@@ -111,7 +111,7 @@ def _local_steps_again(job: JobRecord):
 
 def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
-    if job.copies[process_of(last.got)] != job.copies[process_of(following.got)]:
+    if process_of(last.got) in job.ousted and process_of(following.got) not in job.ousted:
         return "second launch"
     if any(since < sent["at"] < until and np.isnan(sent["loss"]) for sent in job.of("sent")):
         return "divergence"
