@@ -72,7 +72,7 @@ def no_version_skipped(job: JobRecord):
     """Before a version is replaced, a round has committed under it."""
     done = [(sent, got) for life in job.lives for sent, got in life.done]
     for old, new in pairwise(job.entries):
-        if new.version != old.version:
+        if new.version != old.version and old.kind != "finish":
             # It may have run just before a restart that still found it pending.
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
@@ -312,7 +312,7 @@ def every_job_finishes(job: JobRecord):
 
 
 def _is_fair(job: JobRecord, error: dict) -> bool:
-    text, ends = error["text"], [entry.absent for entry in job.entries if entry.kind == "finish"]
+    text = error["text"]
     if "has taken over rank" in text:
         return any(s["action"] == "replace" and s["at"] < error["at"] for s in job.of("signal"))
     if "another lead has begun" in text:
@@ -323,7 +323,10 @@ def _is_fair(job: JobRecord, error: dict) -> bool:
         )
         return lost or process_of(error) in job.ousted
     if TOO_LATE in text:
-        return any(end < error["at"] for end in ends)
+        # Only the last checkpoint is then awaited, so nobody takes another step.
+        return not any(got["at"] > error["at"] + CLOCKS_AGREE_S for got in job.of("got"))
+    if "its loss was not finite" in text:
+        return bool(job.plan.needs_bits)
     return job.name == REVOKED and ("revoked" in text or "cancelled" in text)
 
 

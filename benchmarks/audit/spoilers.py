@@ -89,9 +89,12 @@ def within_grant(record):
 
 
 def bad_settings_stay_ruled_out(record):
-    entries = _entries(record, "fragile")
-    for entry in entries:
-        entry["configuration"]["setting"] = entries[0]["configuration"]["setting"]
+    """Its first good setting diverges, and every later version is at it."""
+    gots = record.of("got", job="fragile", outcome="applied")
+    for got in gots[:16]:
+        got |= {"outcome": "skipped", "setting": [16.0, 3, 1]}
+    for entry in _entries(record, "fragile"):
+        entry["configuration"] |= {"setting": [16.0, 3, 1], "version": entry["number"]}
 
 
 def pins_are_obeyed(record):

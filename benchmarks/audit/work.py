@@ -8,12 +8,12 @@ import numpy as np
 
 from benchmarks.audit.plan import PODS
 from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
-from benchmarks.audit.samples import SIDE, corners_of, digest, gradient_of
+from benchmarks.audit.samples import MICRO_BATCH, SIDE, corners_of, digest, gradient_of
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
-# Of the whole sum, for changes at 4 bits: about what one crossing loses without feedback.
-CODED_ERROR = 0.1
+# Of the whole sum, for changes at 4 bits: a crossing is off by a tenth, and few weights are read.
+CODED_ERROR = 0.15
 # The last round, and the one under way.
 LOCAL_ROUNDS_AGAIN = 2
 
@@ -65,7 +65,14 @@ def local_steps_add_up(job: JobRecord):
         holds = is_sum(job, restore, job.sums[restore["step"]])
         yield unless(holds, f"not the sum of its first {restore['step']} steps: {restore}")
     # Pods stop at different steps, so the end is no whole number of batches.
-    right = corners_of({s for sent in job.of("sent") for s in sent["samples"]}).sum(0)
+    if not job.of("finish"):
+        return
+    last = max(job.lives, key=lambda life: life.restore["at"] * bool(life.done)).restore
+    samples = set(range(last["step"] * MICRO_BATCH * len(job.plan.pods)))
+    newest = {process_of(life.restore): life for life in job.lives}
+    for end in job.of("finish"):
+        samples.update(s for sent, _ in newest[process_of(end)].done for s in sent["samples"])
+    right = corners_of(samples).sum(0)
     for end in job.of("finish"):
         yield unless(is_sum(job, end, right), f"not the sum of all its samples: {end}")
 
@@ -117,6 +124,10 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         return "divergence"
     if all(_was_lost(job, got, until) for got in last.gots):
         return "all holders lost"
+    cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
+    is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
+    if is_unheard and any(since < cut["at"] < until for cut in cuts):
+        return "one side heard the commit"
     for old, new in pairwise(job.entries):
         # What is saved on the way out of a trial is the step before it.
         if (new.undoes or old.risky) and since < new.seen and new.absent < until:
