@@ -30,7 +30,8 @@ from benchmarks.audit.record import (
 
 # A sender may run ahead by one bucket, a quarter of an interval's grant.
 BURST_S = CONTROL_INTERVAL_S / 4
-# Before a job has any grant, only its roll call crosses the spine: for each rank, this much.
+# Before a job has any grant, only its roll call and keepalives cross the spine: for each
+# rank this much, and as much again in ten seconds.
 ROLL_CALL_BYTES = 4096
 RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
@@ -167,7 +168,7 @@ def rate_windows(job: JobRecord):
                         b,
                         pod,
                         sent,
-                        max(held, default=0) * (b - a + BURST_S) or roll_call,
+                        max(held, default=0) * (b - a + BURST_S) or roll_call * (1 + seconds / 10),
                     )
 
 

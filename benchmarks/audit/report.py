@@ -22,7 +22,7 @@ def report(folder: Path, as_json: bool) -> bool:
         evidence, breaches = weigh(promise, record)
         spoiled = Record(json.loads(text))
         getattr(spoilers, promise.__name__)(spoiled)
-        noticed = len(weigh(promise, spoiled)[1]) > len(breaches)
+        noticed = not set(weigh(promise, spoiled)[1]) <= set(breaches)
         verdicts[promise.__name__] = {
             "evidence": evidence,
             "breaches": breaches,

@@ -46,12 +46,12 @@ def one_side_goes_on(record):
 
 
 def no_harm_by_default(record):
-    _entries(record, "twice")[0]["configuration"]["setting"] = [2.0, 1]
+    _entries(record, "twice")[0]["configuration"] |= {"setting": [2.0, 1], "warrant": None}
 
 
 def revoked_ticket_stops(record):
-    for revoke in record.of("revoke"):
-        revoke["at"] -= 30
+    step = record.of("got", outcome="applied")[0]
+    record.add(step | {"job": "revoked", "at": record.of("revoke")[-1]["at"] + 30})
 
 
 def saved_settings_only(record):
