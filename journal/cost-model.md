@@ -13,7 +13,7 @@ agreement with the simulator tested only the spine.
 
 ## What the real exchange corrected
 
-The form changed three times on seeing real rounds, so only the last table, from later runs, judges it.
+The form changed four times on seeing real rounds, so only the last table, from later runs, judges it.
 
 | guess | real over modelled | what was wrong |
 | --- | --- | --- |
@@ -26,3 +26,56 @@ Counting alone showed that with coded partial sums every worker makes four passe
 times slower than fp32 over 100 Gb/s. The collective has since gained the plain pod, and the model takes the faster way at
 once, where a real job first spends eight steps on trying both.
 
+## Against the real exchange
+
+`python benchmarks/costs.py`: live, four workers in two pods on loopback, eleven rungs. Real over modelled, one run each on
+AMD EPYC virtual machines. It needs 20 GB, and 9 minutes on 2 cores.
+
+| machine | 40 MB | 250 MB | 1.5 GB | `worst_ratio` |
+| --- | --- | --- | --- | --- |
+| 8 cores | 1.01 to 1.46 | 0.91 to 1.29 | 0.87 to 1.06 | 1.46 |
+| 2 cores | 1.11 to 1.35 | 1.08 to 1.49 | 0.99 to 1.51 | 1.51 |
+
+The goal of 1.15 is missed, and on 2 cores so is the floor of 1.5, narrowly. The form before the last change gave 1.47 and 1.53. The model
+is low for small gradients and for workers that share a core. Larger pods were tried only with the first form (8 workers in 2
+or 4 pods, 100 MB: within 1.34), and none had more than one group, so Larkspur's are counted but not measured.
+
+## Against live runs
+
+`cotune run`, then `python benchmarks/agreement.py SCENARIO DIR`. Simulated over live, one run each.
+
+**Live training**: the mean step of four workers in two pods, at a fixed setting, beside 70% UDP. The run has as many cores as
+workers, and its controllers, stores and tenants take from those unmodelled; in brackets, with a fifth core.
+
+| `wide-lm`, 1 Gb/s | | `deep-lm`, 200 Mb/s | |
+| --- | --- | --- | --- |
+| 32 bits | 0.92 | 8 bits | 0.95 |
+| 4 bits | 0.75 (0.96) | 1 bit x2 | 0.81 (0.65) |
+| 0.25 bits x2 | 0.90 (0.94) | 0.125 bits | 0.76 |
+| 4 bits, 4 local steps | 1.10 | | |
+
+Where the link sets the pace it is within 8%. Where compute does, four of eight runs miss the floor of 15%. The gap is mostly
+in the compute part, which the simulator is given from a separate timing on a machine whose speed drifts. The steps are the
+live run's in number, so this does not test the replay of learning; start-up and evaluations are left out.
+
+**Live replay** of `live/spikes.toml`, 40 jobs: 0.95 in time to loss under `joint`, whose parts are each within 10%, and 0.99
+without priorities or turns.
+
+## Larkspur
+
+Simulated, seed 1: `cotune compare`. Compute alone takes 287 s.
+
+| hardware | `joint` | `best-fixed` | `best-per-job` | `oracle` |
+| --- | --- | --- | --- | --- |
+| assumed: 100 Gb/s, a codec of 5 GB/s, a free update | 489 s | 512 s | 458 s | 406 s |
+| measured: 4 cores (`larkspur-measured.toml`) | 1,320 s | 1,334 s | 1,207 s | 1,162 s |
+
+An earlier probe of another machine, with 2.5 times the memory speed, gave `joint` 972 s.
+
+## The simulator's speed
+
+`python benchmarks/simulator_speed.py` takes 22.7 to 25.0 s of one core under `joint`, and 2.2 to 2.6 s under `fixed:2:4`.
+
+With `--crowd 4096` a simulated second takes 2.5 s on a busy machine, so the run would take over 20 minutes, and was not
+finished. It took 6 s before a crowd's beats were lengthened to a 30th of a micro-batch. The beats, with the steps that they end, are 40% of that,
+planning 22%, and the tuner's reading of each step 16%. With sharing free, the tuner alone would still be far past 200 s.

@@ -29,3 +29,19 @@ Insistence uses the share left, not the bytes left. Bytes would favour small job
 would behave differently at each scale. The planner can do the same through `priority`.
 
 On a link that is always wanted, turns cannot add throughput, so their gain there is only 3%.
+
+## Once the pod is fast
+
+With the counted costs and the corpus, jobs spend 1 to 8% of their time waiting for the spine, and that bounds what the
+rate knob can gain. Ceilings never bound. Time to loss over `joint`'s, simulated, as the mean and range of three or four
+seeds (`python benchmarks/rate_knob.py SCENARIO`):
+
+| scenario | waiting for the spine | no priorities | no turns | neither |
+| --- | --- | --- | --- | --- |
+| `larkspur.toml` | 1% | 1.04 (0.98 to 1.13) | 1.02 (1.01 to 1.03) | 1.06 (1.01 to 1.16) |
+| Larkspur on a measured 4-core worker | 1% | 1.02 (0.99 to 1.08) | 0.99 (0.95 to 1.03) | 1.00 (0.97 to 1.03) |
+| `live/spikes.toml` | 8% | 1.01 (0.95 to 1.05) | 0.95 (0.81 to 1.01) | 0.96 (0.84 to 1.02) |
+
+In live replay of `live/spikes.toml`, one run each on two machines, `joint` took 325 s, and 317 s with neither
+(`joint-no-priority`, `INSISTENCE = 0`). The differences exceed the time spent waiting, so they mostly show the tuner taking
+another path. No gain is shown beyond that noise.
