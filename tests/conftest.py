@@ -1,4 +1,9 @@
+import os
+
 from hypothesis import settings
+
+# Sums must come out as in a worker, which has one thread; and on a busy machine more only spin.
+os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("seeded")
