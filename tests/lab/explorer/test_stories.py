@@ -186,6 +186,15 @@ def test_faults_that_come_more_often_than_checkpoints_do_not_prevent_progress(ga
     assert entered(world)[-1] * world.step_s >= 6 * gap / 10
 
 
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_worker_that_is_killed_more_often_than_checkpoints_come_costs_under_half(rank):
+    world = calm(steps=1000, checkpoint_every=10.0)
+    for fault in range(1, 7):
+        world.at(fault * 5, world.kill, rank, 0.2)
+    world.run(deadline=33)
+    assert entered(world)[-1] * world.step_s >= 30 / 2
+
+
 def test_uploads_that_are_never_acknowledged_do_not_pile_up():
     world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
     for fault in range(1, 13):

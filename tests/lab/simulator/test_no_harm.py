@@ -37,7 +37,7 @@ def test_a_job_opens_exact_unless_its_link_is_known_to_be_crowded(tmp_path, load
 
 def test_a_job_trains_as_written_until_the_link_fills_and_again_once_it_is_idle(tmp_path):
     loads = ((0, 0.0), (40, 0.99), (80, 0.0))
-    light = {"gradient": "20 MB", "compute": "500 ms", "codec_speed": "50 GB/s"}
+    light = {"gradient": "20 MB", "compute": "500 ms"}
     _, jobs = play(tmp_path, loads=loads, jobs=(light,))
     strayed = [step.at for step in jobs["a"].steps if step.measurement.setting != RECIPE]
     assert 40 < strayed[0] < strayed[-1] < 110 < jobs["a"].ended
