@@ -19,6 +19,7 @@ from cotune.history.events import CheckpointAcknowledged, GenerationEntered
 from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
 from cotune.torch import Job
+from cotune.torch.tuned import Tuned, _Call
 from cotune.worker.core import lead
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_on_cluster import await_steps, launcher
@@ -197,6 +198,44 @@ def test_a_signal_saves_the_last_step_and_the_job_resumes_at_another_size(cotune
 
 def dawdle(*_):
     time.sleep(0.1)
+
+
+def hear_of_a_dead_loader_at_the_worst_moment(folder, job, model, step):
+    """PyTorch raises on SIGCHLD, which Python may handle only when a request wakes the thread."""
+
+    def complain(*_):
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        raise RuntimeError("DataLoader worker is killed by signal")
+
+    def late(engine, take=Tuned._next_request):
+        request = take(engine)
+        if isinstance(request, _Call):
+            signal.raise_signal(signal.SIGCHLD)
+        return request
+
+    if step == 5:
+        signal.signal(signal.SIGCHLD, complain)
+        Tuned._next_request = late
+        signal.raise_signal(signal.SIGTERM)
+
+
+def test_a_loaders_death_that_is_heard_of_late_does_not_stop_the_save(cotune, tmp_path):
+    launch = launcher(cotune, tmp_path, "heard-late")
+    arguments = (
+        tmp_path,
+        "strided",
+        {"mode": "rate-only"},
+        hear_of_a_dead_loader_at_the_worst_moment,
+    )
+    workers = [launch.start(rank, script, *arguments) for rank in (0, 1)]
+    for worker in workers:
+        worker.process.join(60)
+    for worker in workers:
+        worker.kill()
+    history = read_history(tmp_path / "history")
+    (saved,) = (event.step for event in history if isinstance(event, CheckpointAcknowledged))
+    assert saved == max(note[0] for note in notes_of(tmp_path))
+    assert [worker.process.exitcode for worker in workers] == [-signal.SIGTERM] * 2
 
 
 def test_a_signal_that_ends_the_loaders_processes_too_still_saves(cotune, tmp_path):

@@ -1,11 +1,12 @@
 """Holds SIGTERM and Ctrl-C back until the job is saved, and then lets them take their course."""
 
+import contextlib
 import inspect
 import os
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
@@ -49,6 +50,32 @@ class Preemption:
             for number, handler in self._theirs.items():
                 if signal.getsignal(number) == self._handle:
                     signal.signal(number, handler)
+
+    @contextlib.contextmanager
+    def deaf_to_children(self) -> Iterator[None]:
+        """PyTorch raises wherever it hears that a loader's process has died, as the same signal may
+        make it. It hears afterwards, unless the job is being saved.
+        """
+        theirs, holding, missed = signal.getsignal(signal.SIGCHLD), True, False
+        if not callable(theirs) or threading.current_thread() is not threading.main_thread():
+            yield
+            return
+
+        def hold(number: int, frame: FrameType | None) -> None:
+            nonlocal missed
+            missed = True
+            if not holding:  # A handler that was set meanwhile calls the one that it found.
+                theirs(number, frame)
+
+        signal.signal(signal.SIGCHLD, hold)
+        try:
+            yield
+        finally:
+            holding = False
+            if signal.getsignal(signal.SIGCHLD) is hold:
+                signal.signal(signal.SIGCHLD, theirs)
+            if missed and not self.pending:
+                signal.raise_signal(signal.SIGCHLD)
 
     def deliver(self) -> None:
         number, self.pending = self.pending, None

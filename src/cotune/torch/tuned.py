@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import signal
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
@@ -274,9 +273,11 @@ class Tuned:
         error, preemption = sys.exception(), self._preemption
         try:
             if not self._over:
-                time.sleep(SIGNAL_LAG_S * (self._learner.workers > 1 and not preemption.pending))
-                if preemption.pending:
-                    self._save()
+                may_follow = self._learner.workers > 1 and not preemption.pending
+                with preemption.deaf_to_children():
+                    time.sleep(SIGNAL_LAG_S * may_follow)
+                    if preemption.pending:
+                        self._save()
             if isinstance(error, Exception) and not preemption.pending:
                 self._tell(lambda: self._notice.fail(error))
                 self._thread.join(CLOSING_S)
@@ -290,7 +291,8 @@ class Tuned:
     def _serving(self) -> Iterator[None]:
         self._inside = True
         try:
-            yield
+            with self._preemption.deaf_to_children():
+                yield
         finally:
             self._inside = False
 
@@ -320,21 +322,14 @@ class Tuned:
             self._let_go()
 
     def _save(self) -> None:
-        # The same signal may end the loader's processes, and PyTorch would raise here for that.
-        if callable(on_child := signal.getsignal(signal.SIGCHLD)):
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        try:
-            with self._serving():
-                request, self._unserved = self._unserved or self._requests.get(), None
-                while not isinstance(request, _Released):
-                    if isinstance(request, _Call):
-                        self._serve(request)
-                    else:
-                        self._unserved = request
-                    request = _Released() if isinstance(request, _Ended) else self._requests.get()
-        finally:
-            if callable(on_child):
-                signal.signal(signal.SIGCHLD, on_child)
+        with self._serving():
+            request, self._unserved = self._unserved or self._requests.get(), None
+            while not isinstance(request, _Released):
+                if isinstance(request, _Call):
+                    self._serve(request)
+                else:
+                    self._unserved = request
+                request = _Released() if isinstance(request, _Ended) else self._requests.get()
 
     def _let_go(self) -> None:
         """Returns only if the script's own handler does, and then training goes on."""
