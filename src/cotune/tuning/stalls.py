@@ -15,6 +15,8 @@ from cotune.tuning.trace import BLOCK_PHASE, Trace
 
 # A healthy loss keeps at least this share of the slope that it had over this much phase before.
 _HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7
+# No loss is expected to keep falling faster than this power of the progress.
+_STEEPEST_POWER = 0.5
 # No slope must beat that one by these log odds.
 _LOG_ODDS = 4.0
 # Runs often sit still in warm-up, which is over by this step, and rest for a tenth as long later.
@@ -83,6 +85,8 @@ class Losses:
         before = ~after & (phase >= phase[np.maximum(order - 2, 0), None] - _LOOK_BACK)
         fall, spread = _line(phase, loss, before / self._noise)
         slope = np.maximum(fall - 2 * np.sqrt(spread), 0.0) / spread
+        # A run's first plunge ends in a knee, which is no stall.
+        slope = np.minimum(slope, _STEEPEST_POWER * np.abs(loss))
         if target is not None:  # The owner thinks it within reach.
             slope = np.maximum(
                 slope, (steps.cumsum() > WARM_UP_STEPS) * (loss - target) / (2 * phase)
