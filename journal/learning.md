@@ -1,5 +1,7 @@
 # How the tuner learns what a setting is worth
 
+*This learner was replaced: see [measuring-slowdowns.md](measuring-slowdowns.md).*
+
 **Problem.** A trial judged by its own loss slope needs more steps than a run has left, and the two
 gradient signals can be absent or a hundred times off. The codec error misleads even when it is
 right: 1 bit with error feedback reads 7 and is nearly free, while top-k reads 1.8 and needs two to

@@ -102,6 +102,20 @@ def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
     assert SAFE not in dict(student.belief.hazards.objections())
 
 
+@pytest.mark.parametrize(("floor", "stalls"), [(0.0, False), (0.12, True)])
+def test_the_knee_after_a_first_plunge_is_a_stall_only_if_the_loss_then_stands_still(floor, stalls):
+    belief = Knowledge(Levers()).admit(spec(target_loss=0.04), None)
+    steps = (1, 3, 6, 10, 15, 23, 48, 93, 200)
+    losses = (0.372, 0.316, 0.197, 0.144, 0.129, 0.111, 0.088, 0.067, 0.046)  # From `student`.
+    for step in range(1, 200):
+        loss = max(float(np.interp(step, steps, losses)), floor)
+        belief.observe(
+            Measurement("job", 1, step, 1, Setting(4.0, 1), 1.0, 0.5, 0, (), Signals(loss))
+        )
+        belief.check_losses()
+    assert bool(belief.memory.failures) == stalls
+
+
 @pytest.mark.parametrize("noise", [0.02, 0.25])
 def test_ordinary_noise_rules_out_nothing(noise):
     for seed in range(6):

@@ -280,3 +280,8 @@ def test_a_risky_setting_holds_checkpoints_back_only_for_a_while(failovers):
         world.tick()
         world.settle()
     assert world.now - began > LONGEST_TRIAL_S and job.configuration.setting == SAFE
+
+
+def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
+    run = Run(declared(max_samples=10**9), CONGESTED_S)
+    assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} <= {4, 8}

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
@@ -49,7 +50,7 @@ class Hazards:
         if spec.needs_evidence(setting) and losses.has_blown_up():
             if not self.has_diverged(setting):
                 self._fail(setting, "diverged", losses.best)
-        elif setting != spec.default or not may_level_off:
+        elif not (may_level_off and self._is_as_written(setting)):
             self._check_for_stall(setting, losses)
         return self._flat != flat_before
 
@@ -95,6 +96,13 @@ class Hazards:
         for index in np.flatnonzero(self.ruled_out() + (chance > _SUSPECT)):
             setting = self._grid.settings[index]
             yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
+
+    def _is_as_written(self, setting: Setting) -> bool:
+        """The owner's setting, or that at a rung too precise to be why a loss stops falling."""
+        own = self._spec.default
+        return setting == own or (
+            setting.bits > HARMLESS_BITS and replace(setting, bits=own.bits) == own
+        )
 
     def _check_for_stall(self, present: Setting, losses: Losses) -> None:
         memory, family = self._memory, self._family
