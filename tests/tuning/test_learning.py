@@ -102,20 +102,6 @@ def test_a_stall_is_found_within_two_minutes_and_its_setting_is_ruled_out():
     assert SAFE not in dict(student.belief.hazards.objections())
 
 
-@pytest.mark.parametrize(("floor", "stalls"), [(0.0, False), (0.12, True)])
-def test_the_knee_after_a_first_plunge_is_a_stall_only_if_the_loss_then_stands_still(floor, stalls):
-    belief = Knowledge(Levers()).admit(spec(target_loss=0.04), None)
-    steps = (1, 3, 6, 10, 15, 23, 48, 93, 200)
-    losses = (0.372, 0.316, 0.197, 0.144, 0.129, 0.111, 0.088, 0.067, 0.046)  # From `student`.
-    for step in range(1, 200):
-        loss = max(float(np.interp(step, steps, losses)), floor)
-        belief.observe(
-            Measurement("job", 1, step, 1, Setting(4.0, 1), 1.0, 0.5, 0, (), Signals(loss))
-        )
-        belief.check_losses()
-    assert bool(belief.memory.failures) == stalls
-
-
 @pytest.mark.parametrize("noise", [0.02, 0.25])
 def test_ordinary_noise_rules_out_nothing(noise):
     for seed in range(6):
@@ -184,3 +170,21 @@ def test_only_a_setting_seen_to_work_below_the_failure_is_cleared():
     neighbour = Setting(1.0, 2)
     assert chances([COARSE], {neighbour: 1.8})[neighbour] < 0.25
     assert chances([COARSE], {neighbour: 2.2})[neighbour] == chances([COARSE])[neighbour] > 0.4
+
+
+@pytest.mark.parametrize(("accumulation", "bars_coarser"), [(1, True), (8, False)])
+def test_a_divergence_at_the_owners_batch_rules_out_every_coarser_rung(accumulation, bars_coarser):
+    student = Student(Model())
+    student.train(Setting(4.0, accumulation), steps=5)
+    student.belief.restart("diverged", 0, None)
+    barred, index = student.belief.outlook().ruled_out, student.belief.grid.index
+    assert bool(barred[index[Setting(4.0, 4)]] and barred[index[Setting(1.0, 1)]]) == bars_coarser
+    assert not barred[index[Setting(8.0, 1)]]
+
+
+def test_one_lucky_stretch_of_losses_does_not_pass_for_the_end_of_the_run():
+    student = Student(Model(steps=200), noise=0.02)
+    student.train(SAFE, until=0.4)
+    before = student.belief.outlook().progress_left
+    student.belief.memory.trace.blocks[-1].loss.value = 2.1
+    assert student.belief.outlook().progress_left > before / 4

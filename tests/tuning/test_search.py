@@ -2,6 +2,7 @@
 
 import math
 from itertools import pairwise
+from pathlib import Path
 from statistics import geometric_mean, median
 
 import numpy as np
@@ -228,3 +229,10 @@ def test_a_job_that_diverges_at_once_on_every_quantised_rung_is_soon_given_float
         policy.observe_step(0.0, step)
         tried.append(policy.start(0.0, "job", "diverged", 0, {}).setting)
     assert len(tried) <= 7, [str(each) for each in tried]
+
+
+def test_the_knee_after_a_first_plunge_is_no_stall(tmp_path):
+    recording = Path(__file__).parents[2] / "scenarios" / "recordings" / "student.csv"
+    job = {"recording": str(recording), "target_loss": 0.05, "loss_noise": 0.0003, "min_bits": 4}
+    _, jobs = play(tmp_path, jobs=(job,))
+    assert "stalled" not in {each.configuration.reason.code for each in jobs["a"].versions}

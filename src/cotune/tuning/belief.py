@@ -18,7 +18,7 @@ from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.slowdown import Points
 from cotune.tuning.timing import Timing
-from cotune.tuning.trace import PROGRESS_OFFSET, phase_of
+from cotune.tuning.trace import BLOCK_PHASE, PROGRESS_OFFSET, phase_of
 
 # Each knob that leaves the owner's recipe must save this share of the job's time.
 LEAST_GAIN = 0.015
@@ -175,10 +175,9 @@ class Belief:
         made = memory.trace.progress + PROGRESS_OFFSET
         left = math.nan
         if fit and spec.target_loss is not None and math.isfinite(memory.trace.loss):
-            final = fit.curves.phase_reaching(
-                spec.recipe, math.log(made), memory.trace.loss, spec.target_loss
-            )
+            final = fit.curves.phase_reaching(spec.recipe, memory.trace, spec.target_loss)
             left = min(math.exp(min(final, 30.0)) - made, max(5 * made, _USUAL_PROGRESS * 4))
+            left = max(left, BLOCK_PHASE * made)  # It has not got there, whatever the curve says.
         if spec.length:
             left = np.fmin(left, spec.length * spec.default.accumulation - memory.trace.batches)
         if math.isnan(left):

@@ -7,10 +7,12 @@ import numpy as np
 from cotune.tuning.arrays import Indices, Reals
 from cotune.tuning.observations import RIPPLE_PHASE, Observations
 from cotune.tuning.slowdown import FADING, SPREAD, WARM_UP_PHASE
-from cotune.tuning.trace import BLOCK_PHASE, phase_of
+from cotune.tuning.trace import BLOCK_PHASE, Trace, phase_of
 
 # The slope is constant within a cell of phase.
 CELL = 2 * BLOCK_PHASE
+# The curve is carried on at its mean slope over this much phase, as the last cells are the noisiest.
+_LATELY = 1.0
 
 
 class Curves:
@@ -53,17 +55,33 @@ class Curves:
         near = np.exp(-np.abs(self._cells - min(phase, self._cells[-1])) / RIPPLE_PHASE)
         return float(self._slopes(recipe) @ near / near.sum())
 
-    def phase_reaching(self, recipe: str, phase: float, loss: float, target: float) -> float:
+    def phase_reaching(self, recipe: str, trace: Trace, target: float) -> float:
         """Along the curve as far as any job has gone, and from there as a power law."""
         if recipe not in self._recipes:
             return math.nan
+        phase, loss = phase_of(trace.progress), self._level(recipe, trace)
         seen = max(self._last_phases[self._recipes.index(recipe)], phase)
         ends = np.clip(self._cells + CELL, phase, seen)
         losses = loss - np.cumsum(self._slopes(recipe) * np.diff(ends, prepend=phase))
         if losses[-1] <= target:
             return float(np.interp(-target, -losses, ends))
-        last, slope = float(losses[-1]), self.slope(recipe, seen)
+        lately = np.diff(np.clip(self._cells + CELL, seen - _LATELY, seen), prepend=seen - _LATELY)
+        last, slope = float(losses[-1]), float(self._slopes(recipe) @ lately) / _LATELY
         return seen + (last * math.log(last / target) if target > 0 else last - target) / slope
+
+    def _level(self, recipe: str, trace: Trace) -> float:
+        """A job's present loss: its recent ones, each carried forward along the curve."""
+        edges = np.array(trace.edges())
+        middles = (edges[:-1] + edges[1:]) / 2
+        fallen = np.r_[0.0, np.cumsum(self._slopes(recipe)) * CELL]
+        fallen = np.interp(
+            np.r_[middles, edges[-1]], np.r_[self._cells, self._cells[-1] + CELL], fallen
+        )
+        loss, samples = np.array(
+            [(b.loss.value, b.loss.count * b.setting.batches) for b in trace.blocks]
+        ).T
+        weights = samples * np.exp((middles - edges[-1]) / RIPPLE_PHASE)
+        return float(np.average(np.nan_to_num(loss) + fallen[:-1] - fallen[-1], weights=weights))
 
     def _slopes(self, recipe: str) -> Reals:
         index = self._recipes.index(recipe)

@@ -77,6 +77,12 @@ class Hazards:
         memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
         suspects = (self._flat | self._left_unproven()) - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
+        own = self._spec.default
+        for failure in memory.failures:
+            # Only the rung can be to blame, and a coarser one would be no better.
+            is_rung = failure.setting != own == replace(failure.setting, bits=own.bits)
+            if failure.kind == "diverged" and is_rung:
+                bars[self._grid.bits <= failure.setting.bits] = 1.0
         for age, failure in enumerate(memory.failures):
             if failure.kind != "interrupted" and failure.setting in index:
                 bars[index[failure.setting]] = 2 + age

@@ -56,7 +56,9 @@ def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Re
             return _safe(held, spec), Reason("harm", f"nothing shows that {wanted} does no harm")
     largest = job.spoilage.largest_accumulation(spec.default.accumulation)
     if wanted.accumulation > largest:
-        fitting = (s for s in spec.harmless if s.bits == wanted.bits and s.accumulation <= largest)
+        # The policy did not choose this setting, and may have seen a coarser one fail.
+        bits = max(wanted.bits, (held or wanted).bits)
+        fitting = (s for s in spec.harmless if s.bits == bits and s.accumulation <= largest)
         why = Reason("spoilage", f"bad micro-batches would spoil too many steps at {wanted}")
         return _safe(max(fitting, default=None), spec), why
     return None
