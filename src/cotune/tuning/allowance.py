@@ -55,7 +55,10 @@ def affordable(
     spent = sum(
         harm[grid.index[b.setting]] * b.batches for b in trace.blocks if b.setting in grid.index
     )
-    allowed = ~can_hurt | (can_show & (spent + harm * progress_left <= budget))
+    # Estimates waver, so a job takes a setting only with room to spare, and then keeps it.
+    is_present = np.arange(len(grid)) == grid.index.get(memory.setting or spec.default)
+    margin = np.where(is_present, 1.0, 1.5)
+    allowed = ~can_hurt | (can_show & (spent + margin * harm * progress_left <= budget))
     # What the fastest of those leaves goes to the setting that saves most time for its harm.
     batch_s = memory.timing.round_s(grid, spec) / grid.batches
     fastest = np.where(allowed, batch_s, np.inf).argmin()
@@ -63,8 +66,9 @@ def affordable(
     due = budget * min(1.0, 0.25 + trace.progress / (trace.progress + progress_left))
     spare = min(due, budget - harm[fastest] * progress_left) - spent
     extra = harm - harm[fastest]
-    fits = can_show & ~allowed & (extra * grid.batches * FEWEST_ROUNDS * 4 < spare)
+    rounds = FEWEST_ROUNDS * np.where(is_present, 1, 6)
+    fits = can_show & ~allowed & (extra * grid.batches * rounds < spare)
     saved = fits * (batch_s[fastest] - batch_s) / np.maximum(extra, 1e-9)
     # The one that it is on is not left for a slightly better one.
-    saved *= 1 + (np.arange(len(grid)) == grid.index.get(memory.setting or spec.default))
+    saved *= 1 + is_present
     return np.asarray(allowed | ((saved > 0) & (saved == saved.max())))

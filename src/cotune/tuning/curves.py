@@ -11,7 +11,7 @@ from cotune.tuning.trace import BLOCK_PHASE, Trace, phase_of
 
 # The slope is constant within a cell of phase.
 CELL = 2 * BLOCK_PHASE
-# The curve is carried on at its mean slope over this much phase, as the last cells are the noisiest.
+# The curve is carried on at its mean slope over this much phase, as its last cells are noisy.
 _LATELY = 1.0
 
 

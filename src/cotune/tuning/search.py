@@ -269,6 +269,8 @@ class SearchPolicy:
             return Reason(objection.code, f"{objection.text}; {new} is next best")
         if new == belief.spec.default and move.gain > 0.999:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
+        if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
+            return Reason("harm", f"more of {move.old} could raise the final loss")
         if move.gain <= 0:
             return Reason("unproven", f"{move.old} is not shown to be harmless; {new} is next best")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
