@@ -15,7 +15,7 @@ scenario moves by 2 to 3% with any change at all.
 | --- | --- |
 | a job waits out a hump or a first plateau, as a switch begins the wait again | 1.11 to 0.99 on a first pass of the corpus |
 | a check against a harmless setting, for 2% of a family's time | a rung twelve times slower than its prior: 3,372 s to 887 s |
-| no loss is expected to keep falling faster than the root of the progress | 1.04 to 0.98 on seeds 0 to 23 of the whole corpus |
+| no loss is expected to keep falling faster than the root of the progress (later its fourth root, for `muon-lm` live) | 1.04 to 0.98 on seeds 0 to 23 of the whole corpus |
 | ignoring the codec's reported error | 2.4% slower, so it stays in the prior |
 | a tenth of a link's jobs may move at once even when it is urgent, not a fifth | 4% slower |
 

@@ -73,15 +73,14 @@ class Curves:
         """A job's present loss: its recent ones, each carried forward along the curve."""
         edges = np.array(trace.edges())
         middles = (edges[:-1] + edges[1:]) / 2
-        fallen = np.r_[0.0, np.cumsum(self._slopes(recipe)) * CELL]
-        fallen = np.interp(
-            np.r_[middles, edges[-1]], np.r_[self._cells, self._cells[-1] + CELL], fallen
-        )
+        bounds = np.append(self._cells, self._cells[-1] + CELL)
+        by_bound = np.append(0.0, np.cumsum(self._slopes(recipe)) * CELL)
+        since = np.interp(edges[-1], bounds, by_bound) - np.interp(middles, bounds, by_bound)
         loss, samples = np.array(
             [(b.loss.value, b.loss.count * b.setting.batches) for b in trace.blocks]
         ).T
         weights = samples * np.exp((middles - edges[-1]) / RIPPLE_PHASE)
-        return float(np.average(np.nan_to_num(loss) + fallen[:-1] - fallen[-1], weights=weights))
+        return float(np.average(np.nan_to_num(loss) - since, weights=weights))
 
     def _slopes(self, recipe: str) -> Reals:
         index = self._recipes.index(recipe)

@@ -16,7 +16,7 @@ from cotune.tuning.trace import BLOCK_PHASE, Trace
 # A healthy loss keeps at least this share of the slope that it had over this much phase before.
 _HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7
 # No loss is expected to keep falling faster than this power of the progress.
-_STEEPEST_POWER = 0.5
+_STEEPEST_POWER = 0.25
 # No slope must beat that one by these log odds.
 _LOG_ODDS = 4.0
 # Runs often sit still in warm-up, which is over by this step, and rest for a tenth as long later.
