@@ -111,11 +111,12 @@ def verdict(race, ours, ddp, crossing_s):
     return {"cotune": mine, "ddp": theirs, "ratio": mine / theirs, "kept": kept}
 
 
-def compare(name, races, seed, gradient_bytes):
+def compare(name, races, links, seed, gradient_bytes):
     """A row for each link and race."""
     ddp = {race: launch(name, race, seed, {"COTUNE_DISABLE": "1"}) for race in races}
     slow_s = STEPS_PER_CROSSING * ddp[races[0]]["median_step_s"]
-    for link, crossing_s in (("idle", 0.0), ("slow", slow_s)):
+    for link in links:
+        crossing_s = slow_s if link == "slow" else 0.0
         with cluster(gradient_bytes / crossing_s if crossing_s else None) as admit:
             for race in races:
                 ours = launch(name, race, seed, admit(race))
@@ -124,12 +125,12 @@ def compare(name, races, seed, gradient_bytes):
                 yield row | verdict(race, ours, ddp[race], crossing_s)
 
 
-def report(name, races, seed):
+def report(name, races, links, seed):
     """One workload's failure is a row too, so that it costs no other its result."""
     weights = find(name).model().parameters()
     gradient_bytes, rows = sum(weight.nbytes for weight in weights if weight.requires_grad), []
     try:
-        for row in compare(name, races, seed, gradient_bytes):
+        for row in compare(name, races, links, seed, gradient_bytes):
             rows.append(row)
             line = "{workload:14} {link} {race} {cotune:8.4g} over DDP's {ddp:8.4g} = {ratio:.3f}"
             flag = "ok" if row["kept"] else "HARM"
@@ -143,6 +144,7 @@ def report(name, races, seed):
 def main(
     names: Annotated[list[str] | None, typer.Argument(help="Default: the open corpus.")] = None,
     race: Annotated[list[str] | None, typer.Option(help="budget or target. Default: both.")] = None,
+    idle_only: Annotated[bool, typer.Option(help="Leave out the slow link.")] = False,
     set_aside: Annotated[bool, typer.Option(help="Add those set aside: final figures.")] = False,
     seed: int = 1,
     at_once: Annotated[int, typer.Option(help="Workloads; each needs over two cores.")] = 1,
@@ -155,8 +157,10 @@ def main(
         raise typer.BadParameter(f"a race is one of {', '.join(RACES)}")
     if unplanned := [name for name in names if find(name).budget is None]:
         raise typer.BadParameter(f"{unplanned[0]} has no budget")
+    links = ("idle",) if idle_only else ("idle", "slow")
     with ThreadPoolExecutor(at_once) as pool:
-        rows = [row for some in pool.map(lambda n: report(n, races, seed), names) for row in some]
+        reports = pool.map(lambda name: report(name, races, links, seed), names)
+        rows = [row for some in reports for row in some]
     if as_json:
         print(json.dumps({"rows": rows}))
     sys.exit(0 if all(row["kept"] for row in rows) else 1)
