@@ -283,10 +283,10 @@ class JobLead:
         self._roster.cause = cause
         token = muster.launch << ledger_side.TOKEN_BITS
         token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
-        unopposed = self._roster.is_unopposed(answers)
+        unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
         self._perform(
             self._lead.request_generation(
-                now, muster.spec, cause, token, muster.after, muster.held, unopposed
+                now, muster.spec, cause, token, muster.after, muster.held, unopposed, whole
             )
         )
 

@@ -79,6 +79,28 @@ def test_two_sides_are_found_even_if_one_was_fenced_in_the_end(absent, steps, br
     assert judge_losses(world) == ([f"two sides: {breach}"] if breach else [])
 
 
+@pytest.mark.parametrize("replaced_at", [20, 24.5])
+def test_a_side_that_fell_behind_waits_for_a_worker_that_holds_later_steps(replaced_at):
+    world = calm(steps=300, checkpoint_every=600)
+
+    def blocks(*ends):
+        return len({0, 1}.intersection(ends)) == 1
+
+    def replace_their_lead():
+        worker = world.ranks[2]
+        worker.process.pause()
+        world.at(30, worker.process.resume)
+        world.restart(worker, 0)
+
+    world.at(3, world.network.cut, blocks)
+    world.at(replaced_at, replace_their_lead)
+    world.at(25, world.network.heal, blocks)
+    world.restarts_failed = True
+    finish(world)
+    assert [each.absent for each in world.of(Regrouped)][:1] == [(0, 1)]
+    assert not any(each.steps_done_again for each in regroups(world.events))
+
+
 @pytest.mark.parametrize("killed", [None, 0, 3])
 @pytest.mark.parametrize("elastic", [False, True])
 def test_a_pre_empted_job_saves_its_last_step_within_seconds(killed, elastic):

@@ -41,6 +41,9 @@ HEALTHY_STEPS = 3
 # or less often, where a worker's part takes over a two-hundredth of that to pack.
 COPY_EVERY_S, _TRAINING_PER_COPYING = 30.0, 200
 PACKING_SPEED, _STATE_PER_GRADIENT = 1e9, 3
+# A crew that has missed a generation gives absent ranks this long to bring its steps. They may
+# first have to find that their own lead is silent.
+LATER_STEPS_AWAITED_S = 15.0
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
 UNLIMITED = Grant(ceiling=1e15, floor=1e15)
@@ -106,7 +109,7 @@ class Lead:
         self._tokens: set[int | None] = set()
         # Of the request that began the generation of `_entry`.
         self._token: int | None = None
-        self._launch, self._unopposed = 0, True
+        self._launch, self._overrules_at = 0, -inf
         # The newest step whose configuration is final, and that configuration.
         self._announced = 0
         self._in_force: Configuration | None = None
@@ -165,6 +168,7 @@ class Lead:
         after: int = 0,
         held: tuple[Position | None, Position | None] = (None, None),
         unopposed: bool = True,
+        whole: bool = True,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -175,9 +179,10 @@ class Lead:
         self._leave_generation()
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
-        self._launch, self._unopposed = token >> TOKEN_BITS, unopposed
+        self._launch = token >> TOKEN_BITS
+        self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
         self._request = GenerationRequest(after, token, spec, cause, *held)
-        return self._follow_ledger() or self._report(now)
+        return self._follow_ledger(now) or self._report(now)
 
     def superseded(self, after: int, launch: int) -> Reason | None:
         """Why workers that were last in generation `after` of `launch` must not go on."""
@@ -190,12 +195,12 @@ class Lead:
         is_over = entry.ending and entry.ending.outcome != "failed"
         return Reason("fenced", "the job has already finished") if is_over else None
 
-    def _follow_ledger(self) -> list[Work]:
+    def _follow_ledger(self, now: float) -> list[Work]:
         request, entry = self._request, self._entry
         if request and entry and entry.configuration.generation > request.after:
             if reason := self.superseded(self._left, self._launch):
                 return self._stop(reason)
-            if self._unopposed or self._token in self._tokens:
+            if now >= self._overrules_at or self._token in self._tokens:
                 self._request = replace(request, after=entry.configuration.generation)
         return []
 
@@ -307,7 +312,7 @@ class Lead:
         waiting = self._request or self._missed or self._phase == "finished"
         unsent = self._backlog.unsent or self._snapshots.published
         if (waiting or unsent) and now - self._reported_at >= self._interval:
-            return self._report(now)
+            return self._follow_ledger(now) or self._report(now)
         quiet_s = now - max(self._reported_at, self._kept_alive_at)
         if whole and self._phase == "running" and quiet_s >= KEEPALIVE_S and not unsent:
             # It must not hold back the report of the step under way.
@@ -368,7 +373,7 @@ class Lead:
             if token == self._request.token:
                 work.append(self._begin(now, entry))
             else:
-                work += self._follow_ledger()
+                work += self._follow_ledger(now)
             return work + self._report(now)
         if self._phase == "between":
             return work
@@ -473,6 +478,7 @@ class SoloLead(Lead):
         after: int = 0,
         held: tuple[Position | None, Position | None] = (None, None),
         unopposed: bool = True,
+        whole: bool = True,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []
