@@ -63,10 +63,23 @@ class _PacedConnector(aiohttp.TCPConnector):
     async def connect(self, *args: Any, **options: Any) -> aiohttp.connector.Connection:
         connection = await super().connect(*args, **options)
         transport: Any = connection.transport
-        transport.set_write_buffer_limits(_UNSENT_BYTES)
+        if transport is None or transport.is_closing():
+            return connection
+        transport.set_write_buffer_limits(1)
         if transport.get_extra_info("sslcontext"):
             transport.set_read_buffer_limits(_UNSENT_BYTES)
+            # The plain transport beneath holds 64 kB more, and has no public name.
+            transport._ssl_protocol._transport.set_write_buffer_limits(0)
         return connection
+
+
+class _Pieces(aiohttp.payload.AsyncIterablePayload):
+    """aiohttp would write 64 kB before it looks whether any has left."""
+
+    async def write_with_length(self, writer: Any, content_length: int | None) -> None:
+        async for piece in self._value:
+            await writer.write(piece)
+            await writer.drain()
 
 
 class Bucket:
@@ -80,7 +93,7 @@ class Bucket:
     async def put(self, key: str, data: bytes) -> None:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
-            async with self._request("PUT", key, {}, headers, self._pace(data, silence)):
+            async with self._request("PUT", key, {}, headers, _Pieces(self._pace(data, silence))):
                 pass
 
     async def byte_at(self, key: str, place: int) -> bytes:
@@ -170,7 +183,7 @@ class Bucket:
                 raise failure
             yield reply
 
-    async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[memoryview]:
+    async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[Any]:
         for start in range(0, len(data), self._piece_bytes):
             piece = memoryview(data)[start : start + self._piece_bytes]
             await self._progress(len(piece), silence)
