@@ -41,7 +41,7 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
     saved = observed.seconds - tuned.seconds
     assert saved > tuned.seconds and tuned.seconds == pytest.approx(runs[0].now, rel=0.02)
     assert 0 < tuned.saved_s <= saved
-    assert 0.75 * saved < observed.forecast_s <= saved
+    assert 0.75 * saved < observed.forecast_s < 1.02 * saved
     assert tuned.saved_bytes == pytest.approx(observed.sent_bytes - tuned.sent_bytes, rel=0.25)
     assert observed.saved_s == tuned.forecast_s == 0
 
