@@ -5,7 +5,7 @@ wrong assumption that both share would pass. So a model that had written none of
 promises from the docs, and built its own clients and judge in `benchmarks/audit`.
 
 ```sh
-python -m benchmarks.audit run /tmp/audit    # as root, with nft and etcdctl; about 4 minutes
+python -m benchmarks.audit run /tmp/audit    # as root, with nft and etcdctl; 6 to 9 minutes
 ```
 
 ## Options
@@ -18,9 +18,9 @@ python -m benchmarks.audit run /tmp/audit    # as root, with nft and etcdctl; ab
 | bytes sent | nftables counters by group ID | the pacer's own count |
 | who strikes? | each host derives the same schedule from the seed | a driver, which partitions would cut off too |
 
-Each of the 16 checks must also catch a spoiled copy of the record, in every run.
+Each of the 21 checks must also catch a spoiled copy of the record, or the run fails.
 
-## Runs
+## Runs on 0.1.0
 
 Live training of tiny models: six jobs, 17 workers, three pods, three controllers and three stores.
 
@@ -63,12 +63,92 @@ No run had a mixed round, a wrong sum, a repeated sample, a lost entry or checkp
 - It called a version skipped that had run just before a restart, which then carried it over as pending.
 - It took a spare process, kept waiting because the holder woke in time, for a woken one that was not refused.
 
+## The second check, for 0.2.0
+
+Eleven jobs with 30 workers now also meet outages of 13 to 18 s, pods split while both sides reach the controller, SIGTERM,
+a second launch, a revoked ticket, and two full stores followed by the third's lost disk. Pauses and partitions are made
+with signals and nftables; power cuts and new machines come from outside. It is live training of a linear model, under `joint`.
+
+| new question | how it is judged |
+| --- | --- |
+| who was in a round, if ranks may be absent? | the mean loss and the count of samples name the contributions |
+| does each sample count once? | a round takes the samples that follow those already in its weights |
+| and under local steps, where a script sees no rounds? | gradients do not depend on the weights, so each restore, export and end must be the sum of a known set of samples |
+| was a committed step done again? | only after a divergence, a trial or a second launch, or if all that held it were lost |
+| did only one side go on? | no round ran without a process between two of its own steps |
+| no harm | the ledger's settings against the owner's options and the operator's pins |
+
+| where | commit | faults | rounds; local steps | result |
+| --- | --- | --- | --- | --- |
+| ten machines, seed 2; and seed 3 with power cuts | before `0189337` | | | jobs never came back (7) |
+| ten machines, seed 2 | `725e53f` | 181 | 1,913; 1,207 | (8) |
+| ten machines, seed 3, a store replaced | `725e53f` | | | (8), and twice 28 to 39 kB over a grant. A slip started one replica twice; the second was refused |
+| one machine, seeds 4 to 8; 6 to 8 cut short by a slip | `725e53f` | | | (8), (9), (10) |
+| ten machines, seed 2; a replica, a store and a pod's machine replaced | `b4e51ad` | 181 | 1,341; 2,501 | no breach. One alarm: a job ended without the two ranks whose machine was being replaced, as it may |
+| ten machines, seed 3; five power cuts on one, then one on all, after some jobs had ended | `b4e51ad` | 236 | 2,356; 2,326 | no breach. Eight alarms: the hosts launched five ended jobs again, and those took two more steps |
+| one machine, seed 4 | `b4e51ad` | 154 | 1,150; 2,105 | passed |
+| one machine, seed 8 | `b4e51ad` | 166 | 1,241; 2,017 | (8), which ended that launch; 5 kB over a grant; one step done again, whose one live holder had been replaced |
+| one machine, seeds 4 and 8 | `d22ebd6` | | 1,735 rounds | neither (8) nor (9). Two new alarms: the first two of those that remain |
+
+Each of the ten machines had one or two cores. Their runs have yet to be repeated with the fixes of (8) to (10), and no live run has had
+that of (10). Every check caught its spoiled copy in the ten-machine runs of `b4e51ad`.
+
+Beside it, on `b4e51ad` unless named:
+
+- **10,240 workers** (live replay, six machines of 8 cores, `cotune run scenarios/live/full-size.toml --workers-per-process 1
+  --scale 300 --machines ...`): all 40 jobs reached their target, in 199 s (geometric mean; worst 257 s), with no breach. The next
+  configuration was saved 1.3 s after the leader was killed. A killed worker held its job for 2.7 s and its return for 5.4 s, with
+  no step done again. `largest_move` was 0.325. On `ce40823`, with other recordings, it passed too.
+- **The explorer** (simulated, seeds 0 to 8,999), also with the fix of (9): six breaches. In 668 and 2095 a pre-emption during
+  a partition saves a step that is one behind. In 2612, 5246, 6248 and 6730 workers of a replaced generation, cut off, send beside the
+  new one for 0.8 s. Seeds 1504, 1753, 2831, 6254, 6388 and 8747, which once breached, pass.
+- **`live_faults.py scenarios/live/faults-training.toml --seeds 1`** (live training): 80 faults on `deep-lm`, and no breach.
+- **400 jobs for 40 minutes** on `b157afd`, on 4 cores (`benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 40`, with real
+  leads that stand for their workers). The leader and its etcd member had 403, 415, 426 and 428 MB at each ten minutes, and at most 428.
+  Open files stayed at 443.
+
+### What it found
+
+7. **A dead job waited for ever to start again.** On a capped link, a job that dies while no replica leads waits out a lease
+   of 120 s, and each new leader began that afresh. Four of ten jobs never came back. The silence is now saved.
+8. **A job returned to a setting that had diverged,** in four runs of seven. It tried lower rungs or a larger batch first, and
+   the controller's rule on bad micro-batches cut that batch back. Rungs at or below one that diverged are now barred.
+9. **Seven committed steps were done again.** The losing side of a partition and one new process made a quorum, and evicted
+   a live worker that held later steps. A crew that is behind and not whole now waits 15 s for them.
+10. **An upload left in one burst after a cut:** 87 kB in 0.25 s, at a grant of 67 kB/s. aiohttp and asyncio's TLS held what the
+    pacer had let through. A stalled upload now takes 32 kB from the pacer, and took 80.
+
+These remain:
+
+- After `stop(reached_target=True)`, a rank that was cut off as the job ended read `job.outcome` as `missed`. The ledger was right.
+- All ranks were started anew while one old process lived on, and the job went back 182 steps to its checkpoint. A second launch
+  takes no state from the first.
+- That lease still costs a job two minutes of a leader's time, and under these faults over five minutes in all. Several jobs
+  stood still for most of each run, which also thins the evidence. A relaunch at the old lead's address could prove it dead.
+- A lead that is cut off just after a commit may be the only one to hear it, and the others do that step again.
+- SIGTERM in a trial saves the step before the trial: 45 steps back, once.
+- With two stores full, `cotune revoke` says that it is unconfirmed until there is room.
+- A new process that reaches a lead which is being fenced fails with that lead's error, and must be started again.
+
+### Where the audit was wrong this time
+
+Each of these was changed after a run had shown it, and the judge now also excuses the errors and the one step listed above.
+
+- It gave jobs 90 s to end, less than that lease. They now get 210.
+- It allowed 4 kB a window before a job's first grant. TLS handshakes take about 2.4 kB a rank, so that is now for each rank.
+- It counted bytes that its own firewall then dropped, which TCP retries at once.
+- It held 4-bit local steps to 10% of the sum. The codec alone gives 6 to 10.5% on the 64 weights that are read; the limit is 15%.
+- It added up the ceilings of jobs whose lease had lapsed, and took the empty steps that end local steps for a divergence.
+- It expected a job to end on samples that it had gone back from, and a pin's local steps even from a crew in one pod.
+
 ## Not covered
 
 - Below 1 bit the sum itself is not checked, only that all ranks agree and that each contributed once. At 2
   and 1 bits the check is loose, because feedback delays part of a gradient.
 - A rate may exceed its grant unseen by up to about 30%, as few windows are wholly bound.
-- Jobs of over four workers, link monitors, other tenants, herding, clock skew, full disks, five replicas,
-  `override`, `restore`, and training on from a fork.
+- The sixth promise's limits on loss and time, and whether a claim of evidence is true.
+- Under local steps: the round at which a version lands, and whether only one side goes on. The tuner's own choice of local
+  steps is allowed in one job only.
+- Jobs of over four workers, link monitors, other tenants, herding, clock skew, five replicas, a replica's full disk, torchrun,
+  `override`, `restore`, `rotate`, and training on from a fork.
 - Between machines the stores seldom finish comparing before the next fault, so few of their disks were lost there.
-- A machine replaced under load. The two that were replaced rejoined, but no job was running (6).

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from benchmarks.audit import spoilers
@@ -21,7 +22,8 @@ def report(folder: Path, as_json: bool) -> bool:
     for promise in (*OF_EACH_JOB, *OF_THE_CLUSTER):
         evidence, breaches = weigh(promise, record)
         spoiled = Record(json.loads(text))
-        getattr(spoilers, promise.__name__)(spoiled)
+        with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
+            getattr(spoilers, promise.__name__)(spoiled)
         noticed = not set(weigh(promise, spoiled)[1]) <= set(breaches)
         verdicts[promise.__name__] = {
             "evidence": evidence,
