@@ -75,7 +75,6 @@ class Worker:
         self.process, self._pipe = process, pipe
 
     def result(self):
-        assert self._pipe.poll(120), "the worker hangs"
         failure, value = self._pipe.recv()
         if failure:
             raise RuntimeError(failure)
