@@ -29,6 +29,9 @@ scenario moves by 2 to 3% with any change at all.
 - *A job should open exactly as written.* Two rounds pass before a change can land. With 40 jobs in fp32 on a full link
   that cost 3 to 5% overall, and once 200 s of a run of 300. So where a link is known to be crowded, a job opens at its
   owner's batch and a harmless rung.
+- *A finite schedule can spend a budget on low rungs.* It was allowed what workers' readings put at 1% of its final loss.
+  Live, 16 models kept within 2%, but `dino-lora` ended 1 to 12% above DDP, and over 2% at eight seeds of ten. Even 12 steps
+  at 0.5 bits and 26 at 2, of 400, went with 4 to 6%. The budget is gone, and `dino-lora` no longer counts as unseen.
 - *A scheduler means a finite schedule.* Many only warm up. `torch/foresight.py` reads the simple ones ahead.
 
 **The ceiling.** The oracle rides each wiggle of single recorded runs, and `best-fixed` is picked from the same runs, which

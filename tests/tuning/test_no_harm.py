@@ -218,15 +218,12 @@ def test_a_warm_up_alone_is_no_finite_schedule(scheduler, decays):
     assert job._spec.finite == job._spec.decays == decays
 
 
-def test_a_finite_schedule_earns_low_rungs_only_as_far_as_workers_measure_no_harm():
-    def lossy_share(slowdown):
-        run = Run(declared(scheduler=True, epochs=6), CONGESTED_S, slowdown=slowdown)
-        settings = run.train(600)
-        assert {each.batches for each in settings} == {1}
-        assert run.steps[-1].signals.loss < 1.02 * (1 + 40 / 700**0.5)
-        return sum(each.bits < 4 for each in settings) / len(settings)
-
-    assert lossy_share(-0.15) > 2 * lossy_share(0.7) > 0
+@pytest.mark.parametrize(("word", "goes_low"), [({}, False), ({"min_bits": 0.5}, True)])
+def test_a_finite_schedule_takes_a_low_rung_on_its_owners_word_but_not_on_a_reading(word, goes_low):
+    run = Run(declared(scheduler=True, epochs=6, **word), CONGESTED_S, slowdown=-0.15)
+    settings = run.train(600)
+    assert {each.batches for each in settings} == {1}
+    assert any(each.bits < 4 for each in settings) == goes_low
 
 
 def test_a_job_tells_how_long_its_schedule_is():

@@ -7,7 +7,6 @@ import numpy as np
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
-from cotune.tuning.allowance import affordable, is_finite
 from cotune.tuning.arrays import Grid, Mask, knobs
 from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family
@@ -125,7 +124,7 @@ class Belief:
             sent_bytes=sent_bytes,
             recipe=self.default,
             recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
-            ruled_out=self.hazards.ruled_out() + _UNAFFORDABLE * ~self._affordable(progress_left),
+            ruled_out=self.hazards.ruled_out() + _UNAFFORDABLE * self._unaffordable(progress_left),
             unproven=self.can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
             may_try=self.hazards.may_try(),
             progress=progress,
@@ -162,12 +161,21 @@ class Belief:
             each * trace.pods,
         )
 
-    def _affordable(self, progress_left: float) -> Mask:
-        spec, memory, fit = self.spec, self.memory, self.family.fit
-        if not is_finite(spec, memory, progress_left):
-            return np.ones(len(self.grid), dtype=bool)
-        slope = fit.curves.slope(spec.recipe, phase_of(memory.trace.progress)) if fit else math.nan
-        return affordable(spec, self.grid, memory, self.worst_slowdown, slope, progress_left)
+    def _unaffordable(self, progress_left: float) -> Mask:
+        """A finite schedule cannot make up lost progress, and no measurement that we have is sharp
+        enough to show that its final loss would be within the promise."""
+        return np.asarray(self.can_hurt & self._is_finite(progress_left))
+
+    def _is_finite(self, progress_left: float) -> bool:
+        """The rate's own record has the last word. A cap far beyond the target is no limit."""
+        spec, memory = self.spec, self.memory
+        if memory.trace.is_cooling:
+            return True
+        needed = memory.trace.batches + progress_left
+        has_slack = spec.target_loss is not None and not spec.decays and memory.step > 100
+        return spec.finite and not (
+            has_slack and (spec.length or 0) * spec.default.accumulation > 3 * needed
+        )
 
     def _progress_left(self) -> float:
         """By the schedule, or the curve; failing those, as much again, or a few hundred steps."""

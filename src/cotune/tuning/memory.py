@@ -36,8 +36,6 @@ class JobMemory(Struct, array_like=True):
     first_skipped: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
-    # The loss that the job began with.
-    first_loss: float = math.nan
     # For how much longer its steps can be undone.
     risky_s: float = -math.inf
 
@@ -68,8 +66,6 @@ class Observer:
             if 0 < error < LARGEST and 0 < bits < HARMLESS_BITS * 2:
                 (errors.get(bits) or errors.setdefault(bits, Mean())).add(error, span)
         if signals.loss is not None:
-            if math.isnan(memory.first_loss):
-                memory.first_loss = signals.loss
             self._recent_losses.append(signals.loss)
         if len(self._recent_losses) == 3:
             # A second difference has six times the noise's variance, and none of the trend.
