@@ -226,6 +226,14 @@ def test_a_finite_schedule_takes_a_low_rung_on_its_owners_word_but_not_on_a_read
     assert any(each.bits < 4 for each in settings) == goes_low
 
 
+def test_a_short_schedule_keeps_8_bits_unless_its_owner_allows_fewer():
+    def least(**options):
+        return min(each.bits for each in Run(declared(**options), CONGESTED_S).train(40))
+
+    assert least(max_steps=400) == 8
+    assert least(max_steps=400, min_bits=4) == least(max_steps=4000) == 4
+
+
 def test_a_job_tells_how_long_its_schedule_is():
     assert not declared(target_loss=1).finite
     assert declared(scheduler=True).length is None

@@ -14,6 +14,8 @@ StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged
 
 # Below this, codecs err enough to cost a model its final loss, and the lookahead comes in.
 HARMLESS_BITS = 4.0
+# A schedule of fewer steps ends while its loss is still steep, so it needs twice the bits.
+_SHORT_SCHEDULE = 500
 DEFAULT_MAX_ACCUMULATION = 32
 
 
@@ -78,7 +80,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         A larger batch would use up a finite schedule in fewer updates, and end higher.
         """
         own = self.default
-        least = min(HARMLESS_BITS, own.bits) if min_bits is None else min_bits
+        is_short = self.length is not None and self.length < _SHORT_SCHEDULE
+        least = min(HARMLESS_BITS * (1 + is_short), own.bits) if min_bits is None else min_bits
         harmless = tuple(
             each
             for each in self.offered
