@@ -19,9 +19,9 @@ _context.set_forkserver_preload(["torch._dynamo", "cotune.torch"])
 
 
 def free_port():
-    """Below the kernel's own range, from which any outgoing connection might take it meanwhile."""
+    """Between the ranges from which a cluster or an outgoing connection might take it meanwhile."""
     while True:
-        port = random.SystemRandom().randrange(10_000, 20_000)
+        port = random.SystemRandom().randrange(17_000, 29_000)
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
             return port
 
