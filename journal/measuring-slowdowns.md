@@ -32,7 +32,7 @@ scenario moves by 2 to 3% with any change at all.
 - *A finite schedule can spend a budget on low rungs.* It was allowed what workers' readings put at 1% of its final loss.
   Live, 16 models kept within 2%, but `dino-lora` ended 1 to 12% above DDP, and over 2% at eight seeds of ten. Even 12 steps
   at 0.5 bits and 26 at 2, of 400, went with 4 to 6%. With the budget gone, the four runs that stayed at 4 bits still
-  ended 0.8 to 2.6% above, and five at 8 bits ended level. So a schedule of under 500 steps keeps 8 bits. That limit was
+  ended 0.8 to 2.6% above, and twelve at 8 bits ended within 0.1%. So a schedule of under 500 steps keeps 8 bits. That limit was
   chosen on `dino-lora`, which is therefore no longer unseen in live runs.
 - *A scheduler means a finite schedule.* Many only warm up. `torch/foresight.py` reads the simple ones ahead.
 
