@@ -5,7 +5,6 @@ import sys
 from collections import Counter
 from itertools import islice
 
-from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 
 from cotune.lab.workloads.catalogue import find
@@ -19,10 +18,7 @@ PATIENCE = 3
 
 def train(workload, to_target, seed):
     model = workload.seeded_model(seed)
-    optimizer = workload.optimizer(model.parameters())
-    for group in optimizer.param_groups:
-        group["lr"] = 1.0
-    scheduler = LambdaLR(optimizer, lambda done: workload.rate_at(done + 1, accumulation=1))
+    optimizer, scheduler = workload.scheduled_optimizer(model)
     batches = workload.most_batches(workload.budget * (PATIENCE if to_target else 1))
     numbers = list(islice(shuffled(workload.samples, seed), batches * workload.batch_size))
     loader = DataLoader(numbers, workload.batch_size // PODS, collate_fn=workload.batch)

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
-from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 
 import cotune
@@ -31,10 +30,7 @@ from cotune.torch import Job
 def train_with_cotune(workload, options, seed, to_target):
     """An owner's script. `joint` gives its `Job` no tuning option; `pin` is for fixed settings."""
     model = workload.seeded_model(seed)
-    optimizer = workload.optimizer(model.parameters())
-    for group in optimizer.param_groups:
-        group["lr"] = 1.0
-    scheduler = LambdaLR(optimizer, lambda done: workload.rate_at(done + 1, accumulation=1))
+    optimizer, scheduler = workload.scheduled_optimizer(model)
     order = sample_order(workload, seed).tolist()
     loader = DataLoader(order, workload.batch_size // PODS, collate_fn=workload.batch)
     given = {"target_loss": workload.target_loss, "stop_at_target": False}

@@ -1,9 +1,9 @@
 """One real cluster: what a relay sees of a job, and the end of a ticket and of the secret."""
 
 import asyncio
-import json
 import shutil
 import time
+from functools import partial
 
 import pytest
 import yarl
@@ -21,6 +21,7 @@ from cotune.core.tickets import Address, read_ticket
 from cotune.storage.checkpoints import Store, StoreError
 from cotune.storage.checkpoints.witnesses import Witnesses
 from cotune.transport import Refused, Revoked, connect
+from tests.cluster.commands import run_command
 from tests.controller.rig import LiveJob, synchronous, until
 from tests.transport.tap import Tap
 
@@ -62,10 +63,7 @@ async def assert_refused_everywhere(ticket, shard, how, why):
 async def test_a_job_is_unreadable_until_revoked_and_its_work_outlasts_the_secret(
     cluster, tmp_path
 ):
-    async def cotune(*words):
-        words = [*map(str, words), "--cluster", str(cluster.folder)]
-        result = await asyncio.to_thread(CliRunner().invoke, app, words, catch_exceptions=False)
-        return json.loads(result.stdout) if "--json" in words else result.stdout
+    cotune = partial(run_command, cluster)
 
     async def launch(ticket):
         job = LiveJob(ticket)

@@ -1,17 +1,15 @@
 """The operator's commands, against a real cluster of etcd and Garage."""
 
 import asyncio
-import json
 import os
 import signal
 import subprocess
 import time
+from functools import partial
 
 import aiohttp
 import pytest
-from typer.testing import CliRunner
 
-from cotune.cli.main import app
 from cotune.cli.operate import parse_steps
 from cotune.cluster import create_cluster, issue_ticket, wait_until_ready
 from cotune.controller.web import authorization
@@ -20,6 +18,7 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import read_ticket
 from cotune.storage.checkpoints.store import Store
+from tests.cluster.commands import run_command
 from tests.controller.core.world import FAST, SAFE
 from tests.controller.rig import LiveJob, synchronous, until
 
@@ -57,10 +56,7 @@ def cluster(tmp_path):
 
 @synchronous
 async def test_a_night_with_a_job_whose_loss_looks_wrong(cluster, tmp_path):
-    async def cotune(*words):
-        words = [*map(str, words), "--cluster", str(cluster.folder)]
-        result = await asyncio.to_thread(CliRunner().invoke, app, words, catch_exceptions=False)
-        return json.loads(result.stdout) if "--json" in words else result.stdout
+    cotune = partial(run_command, cluster)
 
     async def launch(ticket):
         job = LiveJob(ticket)

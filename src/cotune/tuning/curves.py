@@ -76,9 +76,7 @@ class Curves:
         bounds = np.append(self._cells, self._cells[-1] + CELL)
         by_bound = np.append(0.0, np.cumsum(self._slopes(recipe)) * CELL)
         since = np.interp(edges[-1], bounds, by_bound) - np.interp(middles, bounds, by_bound)
-        loss, samples = np.array(
-            [(b.loss.value, b.loss.count * b.setting.batches) for b in trace.blocks]
-        ).T
+        loss, samples = np.array([(b.loss.value, b.loss_batches) for b in trace.blocks]).T
         weights = samples * np.exp((middles - edges[-1]) / RIPPLE_PHASE)
         return float(np.average(np.nan_to_num(loss) - since, weights=weights))
 

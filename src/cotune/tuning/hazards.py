@@ -77,11 +77,9 @@ class Hazards:
         memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
         suspects = (self._flat | self._left_unproven()) - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
-        own = self._spec.default
         for failure in memory.failures:
             # Only the rung can be to blame, and a coarser one would be no better.
-            is_rung = failure.setting != own == replace(failure.setting, bits=own.bits)
-            if failure.kind == "diverged" and is_rung:
+            if failure.kind == "diverged" and self._differs_only_in_rung(failure.setting):
                 bars[self._grid.bits <= failure.setting.bits] = 1.0
         for age, failure in enumerate(memory.failures):
             if failure.kind != "interrupted" and failure.setting in index:
@@ -105,10 +103,12 @@ class Hazards:
 
     def _is_as_written(self, setting: Setting) -> bool:
         """The owner's setting, or that at a rung too precise to be why a loss stops falling."""
+        is_precise = setting.bits > HARMLESS_BITS
+        return setting == self._spec.default or (is_precise and self._differs_only_in_rung(setting))
+
+    def _differs_only_in_rung(self, setting: Setting) -> bool:
         own = self._spec.default
-        return setting == own or (
-            setting.bits > HARMLESS_BITS and replace(setting, bits=own.bits) == own
-        )
+        return setting != own and replace(setting, bits=own.bits) == own
 
     def _check_for_stall(self, present: Setting, losses: Losses) -> None:
         memory, family = self._memory, self._family

@@ -57,7 +57,7 @@ class Observations:
 
         self.loss = column(lambda _, block: block.loss.value)
         self.has_loss = ~np.isnan(self.loss)
-        samples = column(lambda _, block: block.setting.batches * block.loss.count)
+        samples = column(lambda _, block: block.loss_batches)
         self.loss_variance = column(lambda trace, _: trace.loss_variance) / np.maximum(samples, 1)
         # A loss above the job's best shows no progress, however far above it is.
         margin = 2 * np.sqrt(self.loss_variance)

@@ -37,13 +37,7 @@ class Losses:
     def __init__(self, trace: Trace, stalled_at: Sequence[float]) -> None:
         self._trace, edges = trace, trace.edges()
         rows = [
-            (
-                at,
-                sum(edges[at : at + 2]) / 2,
-                b.loss.value,
-                b.setting.batches * b.loss.count,
-                b.steps,
-            )
+            (at, sum(edges[at : at + 2]) / 2, b.loss.value, b.loss_batches, b.steps)
             for at, b in enumerate(trace.blocks)
             if b.loss.count
         ]

@@ -61,6 +61,11 @@ class Block(Struct, array_like=True):
     def steps(self) -> int:
         return self.rounds * self.setting.local_steps
 
+    @property
+    def loss_batches(self) -> float:
+        """The batches that its loss is the mean of."""
+        return self.setting.batches * self.loss.count
+
     def absorb(self, later: "Block") -> None:
         self.last_step = later.last_step
         self.rounds += later.rounds

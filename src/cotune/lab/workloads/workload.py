@@ -9,6 +9,7 @@ from typing import Any, TypedDict
 
 import torch
 from torch import Tensor, nn
+from torch.optim.lr_scheduler import LambdaLR
 
 from cotune.core.errors import CotuneError
 from cotune.lab.workloads.schedules import constant
@@ -56,6 +57,13 @@ class Workload:
         warmth = min(1.0, step / max(1, self.warm_up_steps))
         shape = self.schedule(min(1.0, batches / self.budget)) if self.budget else 1.0
         return self.learning_rate * self.rate_scaling(accumulation) * warmth * shape
+
+    def scheduled_optimizer(self, model: nn.Module) -> tuple[torch.optim.Optimizer, LambdaLR]:
+        """As its owner would write them, with a stock scheduler."""
+        optimizer = self.optimizer(model.parameters())
+        for group in optimizer.param_groups:
+            group["lr"] = 1.0
+        return optimizer, LambdaLR(optimizer, lambda done: self.rate_at(done + 1, accumulation=1))
 
     def steady(self) -> "Workload":
         """A warm-up, and then the mean of the schedule's rates.
