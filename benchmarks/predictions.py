@@ -98,7 +98,7 @@ def simulated(name, share, place):
     simulation.control._perform(controller.command(asked_at, 1, Pin(JOB, predicted.setting)))
     simulation.run()
     left_s = ended - asked_at if (ended := reached_at(events)) else None
-    return verdict(predicted, explanation.job.step, events, left_s)
+    return verdict(predicted, explanation.job.rounds, events, left_s)
 
 
 async def pin_when_due(cluster, batches, place, run):
@@ -109,10 +109,10 @@ async def pin_when_due(cluster, batches, place, run):
             told = await jobs.operator(cluster).ask(Explain(JOB, 0, LAST_STEP), status.Explanation)
         except CotuneError:
             continue  # The job has yet to start.
-        if sum((s.last - s.first + 1) * s.setting.batches for s in told.steps) >= batches:
+        if told.job.totals.batches >= batches:
             setting = (predicted := chosen(told, place)).setting
             await jobs.pin(cluster, JOB, setting.bits, setting.accumulation, setting.local_steps)
-            return told.job.step, predicted
+            return told.job.rounds, predicted
     run.result()
     raise no_harm.RunFailed("the job ended before it was due to be explained")
 

@@ -113,7 +113,7 @@ class Desk(Host):
         began, which = time.time(), () if step is None else ("--step", step)
         if answer := self._ask("export", name, folder, *which, must=step is not None):
             weights = safetensors.numpy.load_file(folder / "model.safetensors")["weight"]
-            facts = {"began": began, "newest": step is None, "step": answer["step"]}
+            facts = {"began": began, "newest": step is None, "step": answer["round"]}
             facts |= {"weights": digest(weights), "corner": corner_of(weights)}
             self.note("export", name=name, job=source, **facts)
 

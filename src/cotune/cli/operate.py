@@ -174,8 +174,9 @@ def export(
     from cotune.cluster import find_cluster, jobs
 
     manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination))
-    result = {"job": job, "step": manifest.step, "folder": str(destination)}
-    _tell(result, f"Wrote step {manifest.step} of {job} to {destination}", json)
+    result = {"job": job, "step": manifest.own_step, "round": manifest.step}
+    result["folder"] = str(destination)
+    _tell(result, f"Wrote step {manifest.own_step} of {job} to {destination}", json)
 
 
 @app.command()

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -16,6 +16,7 @@ from rich.table import Table
 
 from cotune.core.configuration import Configuration
 from cotune.core.entries import Entry
+from cotune.core.odometer import Odometer, in_own_steps
 from cotune.history import events
 
 _POLL_S = 0.5
@@ -36,6 +37,7 @@ class _Job:
     loss: float | None = None
     configuration: Configuration | None = None
     ended: bool = False
+    odometer: Odometer = field(default_factory=Odometer)
 
 
 class _Tail:
@@ -107,14 +109,18 @@ class Story:
             case events.LinkCounted():
                 self._loads[event.pod] = event.load
             case events.StepMeasured() if job := self._jobs.get(event.measurement.job):
-                job.step = event.measurement.step
-                if (loss := event.measurement.signals.loss) is not None:
+                step = event.measurement
+                if step.signals.own_steps is not None:
+                    job.odometer.add(step.step, step.signals.own_steps)
+                job.step = job.odometer.after(step.step)
+                if (loss := step.signals.loss) is not None:
                     job.loss = job.loss + _LOSS_SMOOTHING * (loss - job.loss) if job.loss else loss
         return None
 
     def _entry(self, entry: Entry) -> str | None:
         configuration = entry.configuration
         if job := self._jobs.get(configuration.job):
+            configuration = in_own_steps(configuration, job.odometer)
             job.configuration, job.ended = configuration, job.ended or entry.kind == "finish"
         if (ending := entry.ending) and ending.outcome != "reached":
             return f"{configuration.job} ends as {ending.outcome}{ending.why and ': '}{ending.why}."

@@ -15,11 +15,10 @@ from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
 from cotune.controller.client import NoLeader, Operator
-from cotune.controller.core.status import Explanation, FleetStatus
+from cotune.controller.core.status import Explanation, FleetStatus, KeptCheckpoint
 from cotune.controller.core.work import Cancel, Pin, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Setting
-from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
@@ -101,8 +100,8 @@ async def fork(
 ) -> Fork:
     """The new job gets its own copy, so it depends neither on the source's key nor on its life."""
     asker = operator(cluster)
-    manifest = await asker.ask(FindCheckpoint(source, step), Manifest)
-    name = f"{source}-from-{manifest.step}" if name is None else name
+    manifest = await asker.ask(FindCheckpoint(source, step), KeptCheckpoint)
+    name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
     if name in fleet.archived or any(job.name == name for job in fleet.jobs):
         raise InputError(f"there is already a job named {name!r}; choose another with --name")
@@ -115,16 +114,17 @@ async def fork(
     except OSError as error:
         raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
     origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
-    await asker.command(Seed(name, await target.copy_from(origin, manifest, _FORKED_GENERATION)))
-    return Fork(name, source, manifest.step, str(ticket_path))
+    copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
+    await asker.command(Seed(name, copy, manifest.own_step))
+    return Fork(name, source, manifest.own_step, str(ticket_path))
 
 
-async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> Manifest:
+async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> KeptCheckpoint:
     """The folder appears whole, or not at all."""
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
-        manifest = await operator(cluster).ask(FindCheckpoint(job, step), Manifest)
+        manifest = await operator(cluster).ask(FindCheckpoint(job, step), KeptCheckpoint)
         store = Store(cluster.store_access(job))
         destination = destination.resolve()
         destination.parent.mkdir(parents=True, exist_ok=True)

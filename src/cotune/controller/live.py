@@ -74,7 +74,7 @@ class Recent:
                 (
                     FaultContent(began - origin, ended - origin, "a restart or a retry", held)
                     for job in steps
-                    for began, ended in job.books.account.holds
+                    for began, ended, _ in job.books.account.holds
                     if ended > origin and (held := {job.name: ended - began})
                 ),
                 key=attrgetter("at"),

@@ -14,6 +14,7 @@ from msgspec.structs import asdict, astuple, replace
 
 from cotune.core.configuration import Position, Setting
 from cotune.core.measurements import Measurement
+from cotune.core.odometer import Odometer
 
 _KEPT_HOLDS = 8
 
@@ -115,6 +116,8 @@ class Quote(NamedTuple):
 class Hold(NamedTuple):
     began: float
     ended: float
+    # A `StartCause`; or "retry", for a round that was done again.
+    cause: str = ""
 
 
 class Account(Struct, omit_defaults=True):
@@ -137,6 +140,9 @@ class Account(Struct, omit_defaults=True):
     opened_at: float = 0.0
     is_setback: bool = False
     is_rest: bool = False
+    # Why it began, unless that is not known.
+    cause: str = ""
+    odometer: Odometer = field(default_factory=Odometer)
 
     @property
     def advised(self) -> Setting | None:
@@ -152,10 +158,14 @@ class Account(Struct, omit_defaults=True):
             self._restart(step.step, ended_at - seconds)
         if step.attempts > 1 and seconds > self.step_s > 0:
             totals.faults_s += seconds - self.step_s
-            self._hold(ended_at - seconds, ended_at - self.step_s)
+            self._hold(Hold(ended_at - seconds, ended_at - self.step_s, "retry"))
             seconds = self.step_s
         self.position, self.ended_at, self.step_s = (step.generation, step.step), ended_at, seconds
-        self.is_setback = self.is_rest = False
+        self.is_setback, self.is_rest, self.cause = False, False, ""
+        if (own_steps := step.signals.own_steps) is not None:
+            if step.step == 1:  # Beyond what one round can make, it resumes from an export.
+                self.odometer = Odometer(own_steps - 1 if own_steps > step.setting.batches else 0)
+            self.odometer.add(step.step, own_steps)
         if not self.stay or self.stay[0] != step.setting:
             self.stay = (step.setting, self.race.least_tuned)
         self._add_parts(step, seconds)
@@ -234,7 +244,7 @@ class Account(Struct, omit_defaults=True):
         )
         if began_at > self.ended_at and not self.is_rest:
             lost_s += began_at - self.ended_at
-            self._hold(self.ended_at, began_at)
+            self._hold(Hold(self.ended_at, began_at, self.cause))
         self.totals = replace(
             Totals(*(kept * each for each in astuple(old))),
             sent_bytes=old.sent_bytes,
@@ -242,8 +252,8 @@ class Account(Struct, omit_defaults=True):
             setbacks_s=old.setbacks_s + lost_s * self.is_setback,
         )
 
-    def _hold(self, began: float, ended: float) -> None:
-        self.holds = (*self.holds, Hold(began, ended))[-_KEPT_HOLDS:]
+    def _hold(self, hold: Hold) -> None:
+        self.holds = (*self.holds, hold)[-_KEPT_HOLDS:]
 
 
 def _gain(made: float, twin_made: float) -> float:

@@ -30,6 +30,8 @@ class Signals(Struct, frozen=True, array_like=True):
     # As the workers measure it: the logarithm of the batches that this setting needs for some
     # progress, over those that exact steps at the same accumulation would need.
     slowdown: float | None = None
+    # The steps that the owner's own loop would have made by now. A replay has no such loop.
+    own_steps: float | None = None
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -91,7 +91,7 @@ class Learner(Generic[Batch]):
         progress.finished = self.goal.met(progress)
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
-            _log.warning("the job %s, from its state after step %d", news, progress.step)
+            _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
         self.stop_requested, self.target_claimed = bool(progress.stopping), False
         self.claims_target, progress.stopping = progress.stopping == "reached", ""
         self._step_is_open = False
@@ -216,18 +216,20 @@ class Learner(Generic[Batch]):
             self.state.progress.noise_scale = in_counts / one_micro_batch_each
 
     def signals(self, result: StepResult, tally: Tally) -> Signals:
+        own_steps = self.state.progress.batches_seen
         if math.isinf(result.grad_norm):
-            return Signals(math.nan)
+            return Signals(math.nan, own_steps=own_steps)
         if not result.applied:
             # A loss tells the step loop that this skip is no sign of divergence.
             routine = self.loss_scale.can_shrink and tally.count > 0 and math.isfinite(tally.loss)
-            return Signals(tally.loss / tally.count if routine else None)
+            return Signals(tally.loss / tally.count if routine else None, own_steps=own_steps)
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
             codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
             learning_rate=None if math.isnan(result.lr) else result.lr,
             slowdown=self.meter.read(result),
+            own_steps=own_steps,
         )
 
     def _forget_statistics(self) -> None:

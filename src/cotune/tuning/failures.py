@@ -33,7 +33,7 @@ class Failure(Struct, frozen=True, array_like=True):
     @property
     def reason(self) -> Reason:
         verb = "was on trial when it restarted" if self.kind == "interrupted" else self.kind
-        return Reason(self.kind, f"{self.job} {verb} at {self.setting}, at step {self.step}")
+        return Reason(self.kind, f"{self.job} {verb} at {self.setting}")
 
 
 def suspicion(grid: Grid, failures: Sequence[Failure], healthy: Mapping[Setting, float]) -> Reals:

@@ -86,4 +86,6 @@ def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: fl
 def _explain(held: Grant, grant: Grant) -> Reason:
     if grant.priority == held.priority:
         return Reason("share", "the number of jobs on its links changed")
-    return Reason("priority", f"its claim on the link is now {grant.priority:.2g} times the usual")
+    if grant.priority < held.priority:
+        return Reason("priority", "it gives way more on a busy link: others lose more by waiting")
+    return Reason("priority", "it gives way less on a busy link: it loses more by waiting")

@@ -73,7 +73,7 @@ def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
     run(account, range(1, 61))
     account.is_setback = is_setback
     totals = run(account, range(41, 101), generation=2, gap=7)
-    assert totals.seconds == pytest.approx(127) and account.holds == ((60, 67),)
+    assert totals.seconds == pytest.approx(127) and account.holds == ((60, 67, ""),)
     assert totals.parts["setbacks" if is_setback else "faults"] == pytest.approx(27)
     assert totals.saved_s == pytest.approx(100 - 27 * is_setback)
 

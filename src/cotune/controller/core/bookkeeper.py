@@ -1,21 +1,25 @@
 """Keeps a job's account: dates its steps, and has the policy price them."""
 
+from collections import deque
 from collections.abc import Sequence
 from itertools import accumulate
 from math import inf, isfinite
 
 from cotune.core.accounts import Account, Price, Quote
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.entries import Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment, Policy
 
 _QUOTE_LASTS_S = 2.0
+_RECENT_STEPS = 10
 
 
 class Bookkeeper:
     def __init__(self, account: Account) -> None:
         self.account = account
+        self.recent: deque[Measurement] = deque(maxlen=_RECENT_STEPS)
         self._quoted: tuple[float, Setting | None] = (-inf, None)
 
     def ends(self, now: float, steps: Sequence[Measurement], is_running: bool) -> list[float]:
@@ -43,18 +47,27 @@ class Bookkeeper:
         if spec.default in prices and tuned in prices:
             self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
 
-    def moved(self, step: Measurement, newest: Configuration | None) -> None:
-        stay = self.account.stay
+    def add(
+        self,
+        step: Measurement,
+        ended_at: float,
+        newest: Configuration | None,
+        checkpoints: Sequence[Manifest],
+    ) -> None:
+        account, stay = self.account, self.account.stay
         is_first = newest and stay and step.version == newest.version and step.setting != stay[0]
         if newest and is_first and newest.reason.code == "stalled":
-            self.account.stalled()
+            account.stalled()
+        account.add(step, ended_at)
+        account.odometer.thin(checkpoint.step for checkpoint in checkpoints)
+        self.recent.append(step)
 
     def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
         quote = self.account.quote
         was_tuned = bool(quote and not quote.is_forecast and quote.tuned != quote.own)
         self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
         self.account.is_rest |= had_ended
-        self.account.opened_at = now
+        self.account.opened_at, self.account.cause = now, self.account.cause or cause
 
 
 def _price(each: Assessment) -> Price | None:

@@ -17,7 +17,7 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
             if job.latest.checkpoints == (checkpoint,):
                 return
             _require_unused(job)
-            job.seeded(checkpoint)
+            job.seeded(checkpoint, command.own_step)
         case Adopt():
             if not job.behind:
                 raise InputError(f"the ledger has lost no entry of job {job.name!r}")

@@ -217,8 +217,7 @@ class Job:
         self.progress.step_s = measurement.step_s
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)
-            self.books.moved(measurement, self.newest)
-            self.books.account.add(measurement, ended_at)
+            self.books.add(measurement, ended_at, self.newest, self.latest.checkpoints)
             self.spoilage.observe(measurement)
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)
@@ -305,8 +304,9 @@ class Job:
         self._commands.append(command_id)
         self.must_save = True
 
-    def seeded(self, checkpoint: Manifest) -> None:
+    def seeded(self, checkpoint: Manifest, own_step: int | None) -> None:
         self.seed = checkpoint
+        self.books.account.odometer.add(checkpoint.step, own_step or checkpoint.step)
 
     def pin(self, setting: Setting | None) -> None:
         self.pinned = setting

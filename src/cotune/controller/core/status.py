@@ -1,11 +1,11 @@
-"""What an operator sees of the fleet and of one job."""
+"""What an operator sees of the fleet and of one job. Its steps are those that its script counts."""
 
 from collections.abc import Iterable
-from math import isfinite
+from math import inf, isfinite
 from typing import Literal, get_args
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
@@ -17,6 +17,7 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.errors import InputError
 from cotune.core.jobs import Mode
+from cotune.core.odometer import Odometer, in_own_steps
 from cotune.tuning.policy import Assessment
 
 JobState = Literal[
@@ -43,6 +44,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     mode: Mode | None
     generation: int
     step: int
+    # The exchanges that made those steps, and the length of the last.
+    rounds: int
     step_s: float | None
     # The mean over the last few steps. JSON has no NaN, so divergence is told apart.
     loss: float | None
@@ -64,12 +67,12 @@ class LinkStatus(Struct, frozen=True, kw_only=True):
     pod: int
     capacity: float
     fleet_cap: float | None
-    # The sum of the jobs' ceilings.
+    # The sum of the ceilings that jobs may be obeying.
     granted: float
     monitor: Literal["none", "fresh", "stale"]
-    # Shares of the capacity, from the monitor's last sample.
+    # Shares of the capacity, by its monitor. Without one, the fleet's is as its jobs report.
     load: float | None
-    fleet_load: float | None
+    fleet_load: float
 
 
 class FleetStatus(Struct, frozen=True, kw_only=True):
@@ -92,8 +95,12 @@ class Choice(Struct, frozen=True):
     checkpoint_step: int | None
 
 
+class KeptCheckpoint(Manifest, frozen=True):
+    own_step: int = 0
+
+
 class Steps(Struct, frozen=True, kw_only=True):
-    """One step, or the mean loss and worst codec error of several in a row."""
+    """One round, or the mean loss and worst codec error of several in a row."""
 
     generation: int
     first: int
@@ -131,7 +138,7 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
 
 def job_status(job: Job, now: float) -> JobStatus:
     spec = job.saved.spec or (job.request.spec if job.request else None)
-    recent = job.trace.last_steps(_LOSS_STEPS)
+    recent, odometer = job.trace.last_steps(_LOSS_STEPS), job.books.account.odometer
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
     return JobStatus(
         name=job.name,
@@ -141,15 +148,16 @@ def job_status(job: Job, now: float) -> JobStatus:
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
         generation=job.generation,
-        step=job.step,
+        step=odometer.after(job.step),
+        rounds=job.step,
         step_s=recent[-1].seconds if recent else None,
         loss=sum(losses) / len(losses) if losses else None,
         diverged=bool(recent) and recent[-1].diverged,
         target_loss=spec.target_loss if spec else None,
-        current=job.confirmed,
-        pending=job.pending if job.live else None,
+        current=job.confirmed and in_own_steps(job.confirmed, odometer),
+        pending=in_own_steps(job.pending, odometer) if job.pending and job.live else None,
         pinned=job.pinned,
-        checkpoints=tuple(manifest.step for manifest in job.saved.checkpoints),
+        checkpoints=tuple(odometer.after(manifest.step) for manifest in job.saved.checkpoints),
         silent_s=now - job.progress.heard_at,
         own=spec.default if spec else None,
         advised=job.books.account.advised,
@@ -162,30 +170,40 @@ def explain(
 ) -> Explanation:
     """`log` is the job's kept entries, in order."""
     job = find_job(controller, now, name)
-    entries = [entry for entry in log if entry.configuration.effective_step <= last]
+    odometer = job.books.account.odometer
+    entries = [
+        Choice(
+            entry.number,
+            entry.kind,
+            in_own_steps(entry.configuration, odometer),
+            odometer.after(entry.checkpoint.step) if entry.checkpoint else None,
+        )
+        for entry in log
+    ]
+    entries = [entry for entry in entries if entry.configuration.effective_step <= last]
     # The last entry before the range is the one in force as the range begins.
     earlier = [entry for entry in entries if entry.configuration.effective_step < first]
-    entries = [entry for entry in entries if entry not in earlier[:-1]]
+    steps = (_steps(span, odometer) for span in job.trace.spans())
     return Explanation(
         job=job_status(job, now),
-        steps=tuple(_steps(s) for s in job.trace.spans() if s.last >= first and s.first <= last),
-        entries=tuple(
-            Choice(e.number, e.kind, e.configuration, e.checkpoint.step if e.checkpoint else None)
-            for e in entries
-        ),
+        steps=tuple(each for each in steps if each.last >= first and each.first <= last),
+        entries=tuple(entry for entry in entries if entry not in earlier[:-1]),
         assessments=tuple(controller.tuner.policy.assess(name)) if job.admitted else (),
     )
 
 
-def kept_checkpoint(controller: Controller, now: float, name: str, step: int | None) -> Manifest:
+def kept_checkpoint(
+    controller: Controller, now: float, name: str, step: int | None
+) -> KeptCheckpoint:
     """The job's kept checkpoint of a step, or its newest."""
-    kept = find_job(controller, now, name).saved.checkpoints
+    job = find_job(controller, now, name)
+    kept = {job.books.account.odometer.after(each.step): each for each in job.saved.checkpoints}
     if not kept:
         raise InputError(f"job {name!r} has no acknowledged checkpoint")
-    for manifest in reversed(kept):
-        if step in (None, manifest.step):
-            return manifest
-    steps = ", ".join(str(manifest.step) for manifest in kept)
+    for own_step, manifest in reversed(kept.items()):
+        if step in (None, own_step):
+            return KeptCheckpoint(**asdict(manifest), own_step=own_step)
+    steps = ", ".join(map(str, kept))
     raise InputError(f"job {name!r} has no checkpoint of step {step}; it keeps steps {steps}")
 
 
@@ -214,11 +232,11 @@ def _state(job: Job, now: float) -> JobState:
     return "running" if job.running and not silent else "out-of-reach"
 
 
-def _steps(span: Span) -> Steps:
+def _steps(span: Span, odometer: Odometer) -> Steps:
     return Steps(
         generation=span.generation,
-        first=span.first,
-        last=span.last,
+        first=odometer.during(span.first),
+        last=max(odometer.after(span.last), odometer.during(span.first)),
         setting=span.setting,
         loss=None if span.diverged else span.loss,
         diverged=span.diverged,
@@ -231,18 +249,32 @@ def _steps(span: Span) -> Steps:
 
 def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
     links = controller.links
-    link, sample = links.specs[pod], links.samples.get(pod)
-    load = fleet_load = None
-    if sample:
-        room = sample.seconds * link.capacity
-        load = sample.total_bytes / room
-        fleet_load = None if sample.fleet_bytes is None else sample.fleet_bytes / room
+    link, is_stale = links.specs[pod], links.is_stale(now, pod)
+    jobs = [job for job in controller.jobs.values() if is_on(pod, job)]
+    load, fleet_rate = None, sum(_send_rate(job, pod) for job in jobs if job.running)
+    if not is_stale and (sample := links.samples.get(pod)):
+        load = sample.total_bytes / sample.seconds / link.capacity
+        if sample.fleet_bytes is not None:
+            fleet_rate = sample.fleet_bytes / sample.seconds
     return LinkStatus(
         pod=pod,
         capacity=link.capacity,
         fleet_cap=link.fleet_cap,
-        granted=sum(job.granted for job in controller.jobs.values() if is_on(pod, job)),
-        monitor="none" if not link.monitored else "stale" if links.is_stale(now, pod) else "fresh",
+        granted=sum(map(_ceiling, jobs)),
+        monitor="none" if not link.monitored else "stale" if is_stale else "fresh",
         load=load,
-        fleet_load=fleet_load,
+        fleet_load=fleet_rate / link.capacity,
     )
+
+
+def _send_rate(job: Job, pod: int) -> float:
+    steps = job.books.recent
+    sent = sum(each.sent_bytes for step in steps for each in step.transfers if each.pod == pod)
+    return sent / (sum(step.step_s for step in steps) or inf)
+
+
+def _ceiling(job: Job) -> float:
+    """`Job.granted` also holds back, until a restart's first step, what the job had before it."""
+    if (newest := job.newest) and job.trace.position[0] < newest.generation:
+        return min(job.granted, newest.grant.ceiling)
+    return job.granted

@@ -36,6 +36,8 @@ class Seed(Struct, frozen=True, tag=True):
 
     job: str
     checkpoint: Manifest
+    # Its step as the script counts, where that is not its round.
+    own_step: int | None = None
 
 
 class Adopt(Struct, frozen=True, tag=True):

@@ -82,7 +82,7 @@ def _blame(job: JobTimeline, suspects: list[Outage]) -> None:
     holds.append((Hold(job.submitted, first), False))
     if job.steps and not job.reached:
         holds.append((Hold(job.steps[-1].at, min(job.ended, job.left_at)), False))
-    for (began, ended), is_whole in holds:
+    for (began, ended, _), is_whole in holds:
         during = [each for each in suspects if each.at < ended and (each.until or math.inf) > began]
         if is_whole or began > first:  # Losing a controller or a store stops no running job.
             own = [each for each in during if " worker:" in each.text]
