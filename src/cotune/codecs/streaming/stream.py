@@ -1,0 +1,152 @@
+"""One pod's side of streaming: what it sends of its distance, and how all pods' pieces land."""
+
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh32_intdigest
+
+from cotune.codecs.streaming import blocks as kernels
+from cotune.codecs.streaming import payload
+from cotune.codecs.streaming.blocks import Term
+from cotune.codecs.streaming.layout import Shard, is_flat, lay_out, shard_count
+from cotune.codecs.streaming.payload import FLOORS, SCALE_UNIT, SIGN_BYTES, Entries
+from cotune.core.gradients import Floats
+
+# Without a floor, a model of a few hundred values would never send a block.
+LEAST_BYTES = 128
+# They leave less of a block's distance than fp32 can tell.
+MOST_PASSES = 32
+# Of the other pods' share of a late piece, what is given up as it leaves. It damps the swing that
+# a delay causes.
+EAGER = 0.5
+
+
+class Piece(NamedTuple):
+    pod: int
+    shard: int
+    late: bool
+    payload: bytes | memoryview
+
+
+def piece_bytes(values: int, bits: float) -> int:
+    """The most that a pod's pieces of one kind take in a step, for all shards together."""
+    shards = shard_count(values)
+    least = LEAST_BYTES if bits else payload.HEADER.size
+    return shards * max(int(values * bits / 8 / shards), least)
+
+
+class Stream:
+    """Every worker of the pod has one, and they stay equal to the bit.
+
+    `own` and `agreed` have one flat fp32 array for each tensor, and are changed in place.
+    """
+
+    def __init__(self, own: Sequence[Floats], agreed: Sequence[Floats], pod: int) -> None:
+        self._pod, self._shards = pod, lay_out(own, agreed)
+        self._values = sum(tensor.size for tensor in own)
+        self.shards = len(self._shards)
+        # Each block's mean squared gradient. Only the worker that codes a shard keeps it up.
+        self._steepness = [np.zeros(shard.blocks, np.float32) for shard in self._shards]
+        # By shard, oldest first: this pod's late pieces, with the share given up of each.
+        self._flying: list[list[Term]] = [[] for _ in self._shards]
+
+    def code(
+        self, shard: int, gradient: Floats | None, on_time_bits: float, late_bits: float, seed: int
+    ) -> list[Piece]:
+        """An on-time piece and, with `late_bits`, a late one of what the first leaves.
+
+        `gradient` is the pod's mean, if there is a new one. Bits are for each value of the whole
+        model. Different shards may be coded at once, and the weights do not change.
+        """
+        if gradient is not None and not is_flat(gradient, self._values):
+            raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
+        if not (0 <= on_time_bits < math.inf and 0 <= late_bits < math.inf):
+            raise ValueError("bits must be finite, and not negative")
+        part, steepness = self._shards[shard], self._steepness[shard]
+        ahead = [Term(each.entries, each.to_own - 1) for each in self._flying[shard]]
+        needs, mask_bytes = np.empty(part.blocks, np.int32), np.empty(part.blocks, np.uint8)
+        floor = _floor(kernels.measure(part, ahead, gradient, steepness, needs, mask_bytes))
+        pieces = []
+        for late, bits in enumerate([on_time_bits, late_bits] if late_bits else [on_time_bits]):
+            size = piece_bytes(self._values, bits) // self.shards
+            room, entry_bits = payload.room(size, part.blocks)
+            positions = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
+            count = kernels.choose(needs, mask_bytes, room, entry_bits, MOST_PASSES, positions)
+            own_seed = xxh32_intdigest(f"{seed} {self._pod} {shard} {late}".encode())
+            entries = _encoded(part, ahead, own_seed, floor, positions[:count])
+            ahead.append(Term(entries, -1))
+            pieces.append(Piece(self._pod, shard, bool(late), payload.pack(entries, part.blocks)))
+        return pieces
+
+    def land(
+        self,
+        due: Sequence[Piece],
+        leaving: Sequence[Piece],
+        shares: Mapping[int, float],
+        each: Callable[..., Iterable[Any]] = map,
+    ) -> None:
+        """Moves the agreed weights by the mean of `due`, and own by that less what this pod sent.
+
+        `leaving` are this pod's late pieces of this step, and `shares` each pod's weight in the
+        mean. `each` may map over shards on several cores. After a ValueError nothing has changed.
+        """
+        arriving, departing = self._by_shard(due, shares), self._by_shard(leaving, shares)
+        if any(piece.pod != self._pod or not piece.late for piece in leaving):
+            raise ValueError("only this pod's late pieces can leave")
+
+        def plan(part: Shard) -> tuple[list[Term], list[Term]]:
+            terms, flying = [], self._flying[part.number].copy()
+            for piece in arriving[part.number]:
+                share, sent = shares[piece.pod], float(piece.pod == self._pod)
+                if sent and piece.late and flying:
+                    sent -= flying.pop(0).to_own
+                terms.append(Term(payload.unpack(piece.payload, part.blocks), share - sent, share))
+            for piece in departing[part.number]:
+                # A copy, as the caller's buffer may not last.
+                entries = payload.unpack(bytes(piece.payload), part.blocks)
+                eager = EAGER * (1 - shares[self._pod])
+                terms.append(Term(entries, -eager))
+                flying.append(Term(entries, eager))
+            return terms, flying
+
+        plans = list(each(plan, self._shards))
+        list(each(lambda part: kernels.land(part, plans[part.number][0]), self._shards))
+        self._flying = [flying for _, flying in plans]
+
+    def recall(self) -> None:
+        """The late pieces in flight will never land, so this takes back what they were given."""
+        for part, flying in zip(self._shards, self._flying, strict=True):
+            kernels.land(part, flying)
+            flying.clear()
+
+    def adopt_agreed(self) -> None:
+        """After a settling, drops what is left of the distance, in flight or not."""
+        for own, agreed in zip(self._shards[0].own, self._shards[0].agreed, strict=True):
+            np.copyto(own, agreed)
+        self._flying = [[] for _ in self._shards]
+
+    def _by_shard(self, pieces: Sequence[Piece], shares: Mapping[int, float]) -> list[list[Piece]]:
+        """In an order that is the same in every pod."""
+        if len({piece[:3] for piece in pieces}) < len(pieces):
+            raise ValueError("a streamed piece came twice")
+        by_shard: list[list[Piece]] = [[] for _ in self._shards]
+        for piece in sorted(pieces, key=lambda piece: piece[:3]):
+            if piece.pod not in shares or not 0 <= piece.shard < self.shards:
+                raise ValueError(f"this job has no pod {piece.pod} with a shard {piece.shard}")
+            by_shard[piece.shard].append(piece)
+        return by_shard
+
+
+def _floor(largest_energy: float) -> int:
+    """No scale is above its block's length, so the longest block sets the top of their range."""
+    top = int(np.float32(math.sqrt(largest_energy)).view(np.int32)) // SCALE_UNIT
+    return max(top - (payload.NOT_FINITE - 1), FLOORS.start)
+
+
+def _encoded(part: Shard, ahead: list[Term], seed: int, floor: int, at: kernels.Ints) -> Entries:
+    signs, changes = np.empty((2, len(at) * SIGN_BYTES), np.uint8)
+    entries = Entries(seed, floor, at, np.empty(len(at), np.uint8), signs, changes)
+    masked = kernels.encode(part, ahead, entries)
+    return entries._replace(changes=changes[: masked * SIGN_BYTES])
