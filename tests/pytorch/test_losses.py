@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
@@ -54,7 +55,10 @@ def script(folder, kind, options, after_step=None):
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.99)
     loader = loader_of(kind, rank, workers)
+    may_shrink = options.pop("may_shrink", False)
     job = Job(model, optimizer, loader, epochs=EPOCHS, scheduler=scheduler, **options)
+    if may_shrink:  # As if it had its owner's word, and ended by a target.
+        job._spec = replace(job._spec, fixed_batch=False, finite=False)
     for step in job.steps():
         taken = []
         for batch in step:
@@ -140,12 +144,14 @@ def test_a_pinned_job_ends_as_if_no_worker_had_been_lost(tmp_path, kind, lost):
     assert schedule == calm[0][1]
 
 
-def test_a_batch_too_small_to_share_out_shrinks_and_the_schedule_counts_samples(tmp_path):
-    launch = Launcher(tmp_path, "cotune", 3)
-    (_, schedule), _ = through_a_loss(launch, tmp_path, "strided", {}, 2, 20)
+@pytest.mark.parametrize("may_shrink", [False, True])
+def test_a_batch_too_small_to_share_out_stays_whole_unless_it_may_shrink(tmp_path, may_shrink):
+    launch, options = Launcher(tmp_path, "cotune", 3), {"may_shrink": may_shrink}
+    (_, schedule), _ = through_a_loss(launch, tmp_path, "strided", options, 2, 20)
     assert_each_sample_once(tmp_path)
     assert schedule == EPOCHS * SAMPLES // 6
-    assert {round(note[3], 6) for note in notes_of(tmp_path)} == {1, round(math.sqrt(2 / 3), 6)}
+    least = round(math.sqrt(2 / 3), 6) if may_shrink else 1
+    assert {round(note[3], 6) for note in notes_of(tmp_path)} == {1, least}
 
 
 def test_a_job_waits_for_a_rank_whose_stream_no_other_can_read_and_loses_no_step(tmp_path):

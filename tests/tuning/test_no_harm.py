@@ -3,11 +3,12 @@
 import math
 import random
 from collections import Counter
+from types import MappingProxyType
 
 import pytest
 import torch
 from msgspec.structs import replace
-from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, LinearLR
+from torch.optim.lr_scheduler import ConstantLR, CosineAnnealingLR, LambdaLR, LinearLR, SequentialLR
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import LONGEST_TRIAL_S
@@ -26,6 +27,7 @@ TWO_PODS, ONE_POD = {0: 1, 1: 1}, {0: 2}
 MICRO_BATCH_S, GRADIENT_BYTES = 0.25, 4_000_000
 # The time that a gradient takes to cross at 32 bits.
 IDLE_S, CONGESTED_S = 0.002, 40.0
+ANY_BATCH = {"target_loss": 1.01, "min_bits": 4, "max_local_steps": 1, "max_accumulation": 32}
 
 
 def declared(pods=TWO_PODS, scheduler=False, **options):
@@ -42,6 +44,8 @@ class Run:
     """A job under `joint`, whose gradient is so noisy that a larger batch always looks good."""
 
     monitored = True
+    # What the workers have seen of the rate.
+    seen = MappingProxyType({})
 
     def __init__(self, spec, crossing_s, bad_share=0.0, seed=0, slowdown=None):
         self.capacity = GRADIENT_BYTES / crossing_s
@@ -80,7 +84,7 @@ class Run:
         slowdown = self.slowdown and self.slowdown * (bits < 4)
         self.batches += accumulation * (not bad) * math.exp(-(slowdown or 0))
         loss = max(1 + 40 / (100 + self.batches) ** 0.5, floor) + self.random.gauss(0, 0.002)
-        signals = Signals(None) if bad else Signals(loss, 500.0, slowdown=slowdown)
+        signals = Signals(None) if bad else Signals(loss, 500.0, slowdown=slowdown, **self.seen)
         where = spec.name, ran.generation, self.job.step_number, ran.version, ran.setting
         transfers = (Transfer(0, sent, busy_s),) if sent else ()
         return Measurement(*where, compute_s + busy_s, compute_s, 0, transfers, signals, bad)
@@ -88,7 +92,6 @@ class Run:
 
 FINITE = [
     {"scheduler": True},
-    {"lr": lambda seen: 0.1 / (1 + seen)},
     {"epochs": 50},
     {"max_samples": 10**6},
 ]
@@ -166,10 +169,10 @@ def test_a_loss_that_levels_off_on_an_idle_link_changes_nothing(scheduler):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed):
-    clean = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S).train(100)
+    clean = Run(declared(**ANY_BATCH), CONGESTED_S).train(100)
     assert max(each.accumulation for each in clean) == 32
     run = Run(
-        declared(target_loss=1.01, min_bits=4, max_local_steps=1),
+        declared(**ANY_BATCH),
         CONGESTED_S,
         bad_share=0.02,
         seed=seed,
@@ -182,7 +185,7 @@ def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed
 
 
 def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
-    run = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S)
+    run = Run(declared(**ANY_BATCH), CONGESTED_S)
     assert run.train(60)[-1].accumulation == 32
     run.bad_share = 1.0
     with pytest.raises(AssertionError, match="training diverged"):
@@ -191,9 +194,45 @@ def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_calle
 
 
 def test_the_tuner_asks_for_no_checkpoint():
-    run = Run(declared(target_loss=1.01, min_bits=4, max_local_steps=1), CONGESTED_S)
+    run = Run(declared(**ANY_BATCH), CONGESTED_S)
     run.train(200)
     assert run.world.now > 300 and not run.snapshots
+
+
+@pytest.mark.parametrize("options", [{}, {"lr": lambda _: 0.1}, {"max_steps": 10**6}], ids=list)
+def test_no_evidence_gives_a_job_another_batch_without_its_owners_word(options):
+    spec = declared(target_loss=1.01, accumulation=2, **options)
+    assert {each.accumulation for each in Run(spec, CONGESTED_S).train(300)} == {2}
+    assert spec.keeps_batch
+
+
+def test_only_a_job_with_its_owners_word_and_no_budget_may_shrink_its_batch():
+    assert not declared(**ANY_BATCH).keeps_batch
+    assert declared(**ANY_BATCH, max_steps=1000).keeps_batch
+
+
+@pytest.mark.parametrize("has_fallen", [False, True])
+def test_a_rate_that_is_seen_to_fall_makes_a_schedule_finite(has_fallen):
+    run = Run(declared(target_loss=1.01, lr=lambda _: 0.1), CONGESTED_S)
+    run.seen = {"learning_rate": 0.1, "rate_has_fallen": has_fallen}
+    assert (min(each.bits for each in run.train(100)) >= 4) == has_fallen
+
+
+def test_a_script_that_counts_its_steps_gets_its_own_batch_back():
+    run = Run(declared(epochs=500, max_accumulation=8), CONGESTED_S)
+    assert run.train(30)[-1].accumulation == 8
+    run.seen = {"learning_rate": 0.1, "counts_steps": True}
+    assert set(run.train(30)[33:]) == {Setting(4, 1)}
+
+
+@pytest.mark.parametrize("fixed_batch", [False, True])
+def test_no_policy_can_change_a_fixed_batch_even_on_evidence(fixed_batch):
+    world, larger = World(), Setting(SAFE.bits, 2 * SAFE.accumulation)
+    world.start(offered=(SAFE, larger), harmless=(), fixed_batch=fixed_batch)
+    world.wishes["job"] = Decision("job", larger, OPEN, WHY, warrant="evidence")
+    world.tick()
+    world.settle()
+    assert world.newest().setting == (SAFE if fixed_batch else larger)
 
 
 def warm_up(step):
@@ -206,8 +245,7 @@ def warm_up(step):
         (lambda optimizer: LambdaLR(optimizer, warm_up), False),
         (lambda optimizer: LinearLR(optimizer, 0.1), False),
         (lambda optimizer: LinearLR(optimizer, 1.0, 0.1), True),
-        (lambda optimizer: LambdaLR(optimizer, lambda step: warm_up(step) * (step < 10**6)), True),
-        (lambda optimizer: LambdaLR(optimizer, lambda step: [1.0, 1.0][step]), True),
+        (lambda o: SequentialLR(o, [LinearLR(o, 0.1), ConstantLR(o, 1.0)], [5]), True),
         (lambda optimizer: CosineAnnealingLR(optimizer, 100), True),
     ],
 )

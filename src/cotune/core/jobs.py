@@ -41,9 +41,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     default: Setting
     # The offered settings that need no evidence. The owner's own never does.
     harmless: tuple[Setting, ...] = ()
+    # Its owner has allowed no other batch, so no evidence can: the script may count its steps.
+    fixed_batch: bool = False
     # The job may end, or its learning rate run down, before it reaches a target.
     finite: bool = False
-    # Its learning rate may run down.
+    # Its scheduler is of a kind that runs the rate down. Any other fall shows in `Signals`.
     decays: bool = False
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None
@@ -68,17 +70,14 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     @property
     def keeps_batch(self) -> bool:
-        """Its owner has fixed its setting, so not even a lost worker may change its batch."""
-        return self.mode != "full" or len(self.offered) == 1
+        """Not even a lost or slow worker may shrink its batch."""
+        return self.fixed_batch or self.finite or self.mode != "full" or len(self.offered) == 1
 
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
 
     def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
-        """With what is harmless. A limit that the owner gave is their word for all that it allows.
-
-        A larger batch would use up a finite schedule in fewer updates, and end higher.
-        """
+        """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
         is_short = self.length is not None and self.length < _SHORT_SCHEDULE
         least = min(HARMLESS_BITS * (1 + is_short), own.bits) if min_bits is None else min_bits
@@ -87,9 +86,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             for each in self.offered
             if each.bits >= least
             and each.local_steps <= max(local_steps, own.local_steps)
-            and (each.accumulation == own.accumulation or frees_batch or not self.finite)
+            and (each.accumulation == own.accumulation or frees_batch)
         )
-        return replace(self, harmless=harmless)
+        return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
         """The job on these pods. One pod has no use for local steps, nor one worker for a codec."""

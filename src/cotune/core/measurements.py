@@ -32,6 +32,11 @@ class Signals(Struct, frozen=True, array_like=True):
     slowdown: float | None = None
     # The steps that the owner's own loop would have made by now. A replay has no such loop.
     own_steps: float | None = None
+    # In this step or an earlier one, however the rate was set.
+    rate_has_fallen: bool = False
+    # The script sets the rate by a count of its own, which another batch would put out of step
+    # with the job's budget.
+    counts_steps: bool = False
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -17,6 +17,8 @@ class Job(Stepper[Batch]):
         result = step.commit()
     """
 
+    _shows_updates = True
+
     def steps(self) -> Iterator[Step[Batch]]:
         """Each step until the job ends. After a restart they go on from the last checkpoint."""
         with self.running():

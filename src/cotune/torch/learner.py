@@ -230,6 +230,8 @@ class Learner(Generic[Batch]):
             learning_rate=None if math.isnan(result.lr) else result.lr,
             slowdown=self.meter.read(result),
             own_steps=own_steps,
+            rate_has_fallen=self.state.progress.rate_has_fallen,
+            counts_steps=self.state.progress.counts_steps,
         )
 
     def _forget_statistics(self) -> None:

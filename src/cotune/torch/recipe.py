@@ -1,9 +1,9 @@
 """What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
 
-import inspect
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from itertools import islice
+from types import FunctionType
 from typing import Any
 
 import numpy as np
@@ -13,12 +13,11 @@ from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset, IterableDataset
 
 from cotune.core.errors import InputError
+from cotune.torch.functions import numbers_in
 from cotune.torch.schedule import Schedule
 
 # These say which parameters, and by what code; not what becomes of them.
 _NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
-# A scheduler's functions are in no state dict, so they are known by their values at these steps.
-_PROBES = (0, *(3**power for power in range(13)))
 # Data is known by this many values from each of its arrays, and items of each of its lists.
 _VALUES, _ITEMS, _DEPTH = 256, 8, 4
 
@@ -38,6 +37,10 @@ class Recipe:
             sharded or isinstance(data, IterableDataset)
         )
         self._functions = dict(_functions("the scheduler", schedule.scheduler))
+        # No state dict holds a function.
+        self._numbers = {
+            f"{name}'s numbers": _text(numbers_in(each)) for name, each in self._functions.items()
+        }
         self._opening = self._facts()
 
     def state_dict(self) -> dict[str, Any]:
@@ -47,8 +50,7 @@ class Recipe:
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
         """Equal for jobs that differ only in their seed, which may also draw or split the data."""
         shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
-        rate = self.schedule.lr
-        rates = list(_values("lr", rate)) if rate else []
+        rates = numbers_in(self.schedule.lr)
         size = self._size if self._data_is_whole else ""  # A part's size differs by rank.
         facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
         return xxhash.xxh3_64_hexdigest(_text((*facts, max_grad_norm)).encode())
@@ -62,6 +64,8 @@ class Recipe:
             for name, value in self._opening.items()
             if name in opening and value not in (opening[name], latest.get(name))
         }
+        if other_batch:
+            changes |= self._changed_values(opening, latest)
         refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
         refused = [change for name, change in changes.items() if name not in refitted]
         if saved["data"] != self._data and (self._data_is_whole or saved["place"] == self._place):
@@ -72,8 +76,18 @@ class Recipe:
                 "the weights from an export, and train under a new job name"
             )
         if not refitted:
-            self._opening = opening
+            self._opening |= {name: opening[name] for name in self._opening.keys() & opening}
         return bool(refitted)
+
+    def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
+        """0.2.0 knew a function by its values. Only steps that are past may be asked for again."""
+        reached, changes = float(latest.get("the scheduler's last_epoch", 0)), {}
+        for name, was in opening.items():
+            function, is_value, step = name.partition(" at step ")
+            is_past = is_value and function in self._functions and int(step) <= reached
+            if is_past and (value := _text(self._functions[function](int(step)))) != was:
+                changes[name] = f"{name} was {was}, and is now {value}"
+        return changes
 
     def _facts(self) -> Facts:
         optimizer, scheduler = self.schedule.optimizer, self.schedule.scheduler
@@ -88,7 +102,7 @@ class Recipe:
             facts |= _leaves(f"parameter group {number}", options)
         if scheduler:
             facts |= _leaves("the scheduler", scheduler.state_dict())
-        return facts | self._functions
+        return facts | self._numbers
 
 
 def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:
@@ -117,20 +131,12 @@ def _text(value: object) -> str:
     return str(value)
 
 
-def _functions(name: str, scheduler: object) -> Iterator[tuple[str, str]]:
+def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
     for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
         yield from _functions(f"{name}'s part {number}", inner)
     for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        if inspect.isfunction(function) or isinstance(function, partial):
-            yield from _values(f"{name}'s function {number}", function)
-
-
-def _values(name: str, function: Callable[[int], float]) -> Iterator[tuple[str, str]]:
-    for step in _PROBES:
-        try:
-            yield f"{name} at step {step}", _text(function(step))
-        except Exception:  # It need not be defined past the schedule's end.
-            break
+        if isinstance(function, FunctionType | partial):
+            yield f"{name}'s function {number}", function
 
 
 def _size(data: Any) -> str:

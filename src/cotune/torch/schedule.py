@@ -6,13 +6,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from dataclasses import dataclass
-from typing import Literal, TypeAlias, get_args
+from operator import lt
+from typing import Any, Literal, TypeAlias, get_args
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, OneCycleLR
+from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, LRScheduler, OneCycleLR
 
 from cotune.core.errors import CotuneError, InputError
+from cotune.torch.functions import ignores_argument
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
 # A rule's name, or a function of the batch over the owner's own batch.
@@ -28,7 +30,12 @@ class Schedule:
     # A step at the owner's accumulation: in samples, or in micro-batches if their size is unknown.
     own_batch: int
     batch_is_in_samples: bool
+    # The last update had a lower rate than the one before, in some group.
+    has_fallen: bool = False
     _position: int | None = None
+    # Each group's rate in the last update; and as the job left it, with its value at the time.
+    _used: tuple[float, ...] = ()
+    _left: tuple[tuple[Any, float], ...] = ()
 
     def __post_init__(self) -> None:
         if self.lr is not None and self.scheduler is not None:
@@ -51,6 +58,31 @@ class Schedule:
         if self.scheduler is not None:
             options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
             self._as_written = deepcopy((self.scheduler.state_dict(), options))
+        self._lr_ignores_samples = self.lr is not None and ignores_argument(self.lr)
+
+    @property
+    def decays(self) -> bool:
+        """By a scheduler's kind. Of a function, or a rate set by hand, only its course can tell."""
+        scheduler, kind = self.scheduler, type(self.scheduler)
+        if scheduler is None:
+            # Any scheduler leaves this key, also one that the script steps by itself.
+            return self.lr is None and any("initial_lr" in group for group in self._groups)
+        if kind is LinearLR:
+            return bool(vars(scheduler)["end_factor"] < vars(scheduler)["start_factor"])
+        return kind not in (LambdaLR, ConstantLR)
+
+    @property
+    def is_set_by_script(self) -> bool:
+        """Before an update: its rate comes from a count that the job does not keep."""
+        return self._lr_ignores_samples or any(
+            group["lr"] is not left or float(left) != value
+            for group, (left, value) in zip(self._groups, self._left, strict=False)
+        )
+
+    @property
+    def _groups(self) -> list[dict[str, Any]]:
+        """An optimizer that chooses its own rate has None."""
+        return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
 
     def factor(self, ratio: float, noise_scale: float | None) -> float:
         """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""
@@ -73,12 +105,14 @@ class Schedule:
         """
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
-        # An optimizer that chooses its own rate has None.
-        groups = [group for group in self.optimizer.param_groups if group.get("lr") is not None]
+        groups = self._groups
         if self.lr is not None:
+            rate = self.lr(samples_seen)
             for group in groups:
-                group["lr"] = self.lr(samples_seen)
+                group["lr"] = rate
         bases = [group["lr"] for group in groups]
+        before, self._used = self._used, tuple(map(float, bases))
+        self.has_fallen = any(map(lt, self._used, before))
         scaled = list(zip(groups, bases, strict=True)) if factor != 1 else []
         for group, base in scaled:
             group["lr"] = base * factor
@@ -87,6 +121,7 @@ class Schedule:
         finally:
             for group, base in scaled:
                 group["lr"] = base
+            self._leave_rates()
 
     def advance(self, before: float, after: float, may_overrun: bool = False) -> None:
         """Steps the scheduler once for each of the owner's own batches that has now passed."""
@@ -97,7 +132,8 @@ class Schedule:
                 steps = min(steps, self.scheduler.total_steps - self.scheduler.last_epoch)
             for _ in range(steps):
                 self.scheduler.step()
-            self.note_position()
+            self._position = getattr(self.scheduler, "last_epoch", None)
+            self._leave_rates()
 
     def replay(self, batches: float) -> None:
         """Drops a checkpoint's schedule for the script's own, as it stands after `batches`."""
@@ -110,7 +146,15 @@ class Schedule:
             self.advance(0, batches, may_overrun=True)
 
     def note_position(self) -> None:
-        self._position = getattr(self.scheduler, "last_epoch", None)
+        """Call it once the schedule has been put elsewhere, as by a restore."""
+        self._position, self._used = getattr(self.scheduler, "last_epoch", None), ()
+        self._leave_rates()
+
+    def _leave_rates(self) -> None:
+        for group in self._groups:
+            if type(group["lr"]) is float:
+                group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
+        self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)
 
 
 def _whole(batches: float) -> int:

@@ -55,6 +55,9 @@ class Progress(msgspec.Struct):
     parted: bool = False
     # Under local steps: the script has called `stop`, in steps that a restart would not repeat.
     stopping: Literal["", "stopped", "reached"] = ""
+    # As in `Signals`.
+    rate_has_fallen: bool = False
+    counts_steps: bool = False
 
     @property
     def own_steps(self) -> int:

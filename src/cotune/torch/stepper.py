@@ -30,7 +30,6 @@ from cotune.torch import snapshots
 from cotune.torch.buffers import Buffers
 from cotune.torch.data import Batch, Batches
 from cotune.torch.engine import Engine
-from cotune.torch.foresight import may_decay
 from cotune.torch.generators import Generator
 from cotune.torch.gradients import Gradients
 from cotune.torch.launch import Launch
@@ -53,6 +52,9 @@ _log = logging.getLogger(__name__)
 
 class Stepper(Generic[Batch]):
     """Inside `running`, call `next_step` until it gives None. docs/pytorch.md has the options."""
+
+    # A trainer shows its hooks the owner's own steps, however many of them an update takes.
+    _shows_updates = False
 
     def __init__(
         self,
@@ -110,9 +112,6 @@ class Stepper(Generic[Batch]):
             getattr(loader, "batch_sampler", None), "batch_size", None
         )
         global_micro_batch = batch_size and batch_size * self.workers
-        decays = may_decay(optimizer, scheduler, lr if callable(lr) else None)
-        # With no target, the script ends the job by a count of its own.
-        finite = decays or target_loss is None or bool(epochs or max_samples or max_steps)
         batch_limits = max_accumulation, max_global_batch, global_micro_batch
         limits = Limits(accumulation, pin, min_bits, *batch_limits, max_local_steps)
         offered = limits.offered()
@@ -121,6 +120,8 @@ class Stepper(Generic[Batch]):
         gradients = Gradients(model, optimizer)
         own_batch = accumulation * (global_micro_batch or self.workers)
         schedule = Schedule(optimizer, lr, scheduler, lr_scaling, own_batch, bool(batch_size))
+        has_budget = bool(epochs or max_samples or max_steps)
+        counts = has_budget and self._shows_updates
         loss_scale = LossScale(scaler)
         saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
         saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
@@ -139,7 +140,7 @@ class Stepper(Generic[Batch]):
             gradients=gradients,
             buffers=Buffers(model),
             loss_scale=loss_scale,
-            updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation),
+            updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation, counts),
             state=TrainingState(
                 parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
             ),
@@ -152,8 +153,9 @@ class Stepper(Generic[Batch]):
             name=self._placement.ticket.job if self._placement else "",
             offered=offered,
             default=limits.default,
-            finite=finite,
-            decays=decays,
+            # With no target, the script ends the job by a count of its own.
+            finite=has_budget or schedule.decays or target_loss is None,
+            decays=schedule.decays,
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),

@@ -56,6 +56,8 @@ class Updater:
     workers: int
     # The accumulation for which the owner chose the learning rate and the schedule.
     own_accumulation: int
+    # The script can count updates, of which a larger batch leaves fewer in the job's budget.
+    script_may_count: bool = False
     # The step's batch over its setting's, which is less if workers are slow or absent.
     share: float = 1.0
     clipping: Clipping = field(init=False)
@@ -82,8 +84,10 @@ class Updater:
         noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
         accumulation = skipped.setting.accumulation * self.share
         factor = self.schedule.factor(accumulation / own, noise_scale)
+        progress.counts_steps |= self.script_may_count and self.schedule.is_set_by_script
         with self.schedule.applied(progress.samples_seen, factor) as lr:
             self.lookahead.step(skipped.setting.bits)
+        progress.rate_has_fallen |= self.schedule.has_fallen
         self.gradients.take_back()
         return replace(
             skipped,

@@ -6,7 +6,7 @@ import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec, StartCause
-from cotune.core.measurements import Measurement
+from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid, Mask, knobs
 from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family
@@ -41,6 +41,9 @@ class Belief:
         self._observer = Observer(memory)
         self.can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
         self._harmless_reach = grid.knobs[~self.can_hurt].max(axis=0, initial=-np.inf)
+        self._other_batch = grid.accumulation != spec.default.accumulation
+        # Of the newest step that had a learning rate.
+        self._signals = Signals(None)
         self._departures = (grid.knobs != knobs([spec.default])).sum(axis=1)
         self._codes = np.array([hash(each) for each in grid.settings], dtype=float)
         # Of each setting: its slowdown over the owner's, and the most that this may be.
@@ -81,6 +84,10 @@ class Belief:
         if step.updates == 0:
             return
         self._unseen += (step.setting != memory.setting) + 4 / (step.step + 2)
+        if step.signals.learning_rate is not None:
+            was, self._signals = self._signals, step.signals
+            self._unseen += step.signals.rate_has_fallen != was.rate_has_fallen
+            self._unseen += step.signals.counts_steps != was.counts_steps
         cooling = (step.signals.learning_rate or 0.0) / (memory.trace.highest_rate or math.inf)
         made = self._progress_made[index] * (cooling if 0 < cooling < 1 else 1.0)
         self.family.news += self._observer.observe(step, made)
@@ -164,12 +171,13 @@ class Belief:
     def _unaffordable(self, progress_left: float) -> Mask:
         """A finite schedule cannot make up lost progress, and no measurement that we have is sharp
         enough to show that its final loss would be within the promise."""
-        return np.asarray(self.can_hurt & self._is_finite(progress_left))
+        barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
+        return np.asarray(barred | self.can_hurt & self._is_finite(progress_left))
 
     def _is_finite(self, progress_left: float) -> bool:
         """The rate's own record has the last word. A cap far beyond the target is no limit."""
         spec, memory = self.spec, self.memory
-        if memory.trace.is_cooling:
+        if memory.trace.is_cooling or self._signals.rate_has_fallen:
             return True
         needed = memory.trace.batches + progress_left
         has_slack = spec.target_loss is not None and not spec.decays and memory.step > 100

@@ -12,7 +12,6 @@ from cotune.core.errors import InputError
 from cotune.lab.workloads.catalogue import WORKLOADS, find
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.lab.workloads.judge import Judge
-from cotune.lab.workloads.script import Script
 
 
 def test_low_rank_learns_about_as_fast_as_fp32():
@@ -70,9 +69,3 @@ def test_a_workload_trains_alone_from_the_command_line():
     command = [sys.executable, "-m", "cotune.lab.workloads", "tiny-lm", "--target-loss", "2.7"]
     outcome = json.loads(subprocess.check_output(command))
     assert outcome["reached"] and outcome["held_out_loss"] <= 2.7
-
-
-def test_a_script_lets_its_job_see_whether_the_rate_will_fall():
-    annealed = find("lion-lm")
-    assert Script(annealed, seed=0).job._spec.decays
-    assert not Script(annealed.steady(), seed=0).job._spec.decays

@@ -50,6 +50,7 @@ class Job:
         self.admitted: JobSpec | None = None
         self.memory: bytes | None = None
         self.spoilage = Spoilage()
+        self.counts_steps = False
         self.books = Bookkeeper(record.account or Account())
 
         # These go into the next record. Nothing undoes `cancelled`.
@@ -219,6 +220,8 @@ class Job:
             self.saved_trace.add(measurement, ended_at)
             self.books.add(measurement, ended_at, self.newest, self.latest.checkpoints)
             self.spoilage.observe(measurement)
+            if measurement.signals.learning_rate is not None:
+                self.counts_steps = measurement.signals.counts_steps
             loss = measurement.signals.loss
             diverged = loss is not None and not isfinite(loss)
             if diverged and not self._diverged:

@@ -54,6 +54,10 @@ def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Re
             return spec.default, Reason("opening", "a job starts from its owner's recipe")
         if spec.needs_evidence(wanted):
             return _safe(held, spec), Reason("harm", f"nothing shows that {wanted} does no harm")
+    if wanted.accumulation != spec.default.accumulation and (spec.fixed_batch or job.counts_steps):
+        own = Setting(max(wanted.bits, (held or wanted).bits), spec.default.accumulation)
+        cause = "its script counts steps" if job.counts_steps else "no max_accumulation was given"
+        return _safe(own, spec), Reason("batch", f"the job keeps its owner's batch, as {cause}")
     largest = job.spoilage.largest_accumulation(spec.default.accumulation)
     if wanted.accumulation > largest:
         # The policy did not choose this setting, and may have seen a coarser one fail.

@@ -97,7 +97,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,
         )
-        return spec.vouched(self.min_bits, self.max_accumulation is not None).placed(self.pod_sizes)
+        # It stands for a script that has given `max_accumulation`, at a rate that never falls.
+        return spec.vouched(self.min_bits, frees_batch=True).placed(self.pod_sizes)
 
     def scaled(self, factor: float) -> "ReplayJob":
         whole = self.stand_in.gradient_bytes

@@ -16,6 +16,7 @@ os.environ.setdefault("OMP_NUM_THREADS", "1")
 import typer
 
 from cotune.core.errors import CotuneError
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
 from cotune.lab.workloads.catalogue import find
 from cotune.lab.workloads.judge import Judge
 from cotune.lab.workloads.script import Script
@@ -26,6 +27,9 @@ def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> di
     """`options` go to the `Job`. Returns what happened, on rank 0."""
     if workload.budget and workload.schedule(1.0) < workload.schedule(0.5):
         options.setdefault("max_samples", workload.budget * workload.batch_size)
+    elif not options.get("pin") and not options.get("max_accumulation"):
+        # As a scenario's job does, whose recording is of this rate that never falls.
+        options["max_accumulation"] = DEFAULT_MAX_ACCUMULATION
     script = Script(workload, seed, **options)
     job, model = script.job, script.model
     judge, settings, outcome = Judge(workload), Counter[str](), None

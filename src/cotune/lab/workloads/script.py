@@ -18,12 +18,9 @@ class Rate:
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
         self.steps = self.batches = 0
-        # Until then, the job is looking ahead to see whether the rate will fall.
-        self.has_begun = False
 
     def __call__(self, samples_seen: int) -> float:
-        steps, batches = (self.steps, self.batches) if self.has_begun else (samples_seen,) * 2
-        return self._workload.rate_at(steps + 1, accumulation=1, batches=batches)
+        return self._workload.rate_at(self.steps + 1, accumulation=1, batches=self.batches)
 
     def state_dict(self) -> dict[str, Any]:
         return {"steps": self.steps, "batches": self.batches}
@@ -59,7 +56,6 @@ class Script:
             state={"warm_up": self.rate},
             **options,
         )
-        self.rate.has_begun = True
 
     def feed(self, step: Step[Batch]) -> None:
         for batch in step:
