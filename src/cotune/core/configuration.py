@@ -22,6 +22,11 @@ Position: TypeAlias = tuple[int, int]
 #   pending: it was saved under an earlier launch's limits, and no version is ever skipped
 Warrant = Literal["evidence", "rival", "pin", "pending"]
 
+# When what a streaming pod sends after a step is taken up: before the next step, or a step later.
+# It is empty where all workers hold one model.
+Landing = Literal["", "on-time", "split", "late"]
+_LATE_SHARES: dict[Landing, float] = {"": 0.0, "on-time": 0.0, "split": 0.75, "late": 1.0}
+
 
 class Setting(
     Struct, frozen=True, order=True, array_like=True, cache_hash=True, omit_defaults=True
@@ -32,6 +37,15 @@ class Setting(
     accumulation: int
     # Updates that each pod makes by itself in a round.
     local_steps: int = 1
+    landing: Landing = ""
+
+    @property
+    def on_time_bits(self) -> float:
+        return self.bits - self.late_bits
+
+    @property
+    def late_bits(self) -> float:
+        return self.bits * _LATE_SHARES[self.landing]
 
     @property
     def batches(self) -> int:
@@ -45,7 +59,8 @@ class Setting(
 
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""
-        return f"{self.bits:g} bits x{self.accumulation}{local}"
+        streaming = f", streaming {self.landing.replace('-', ' ')}" if self.landing else ""
+        return f"{self.bits:g} bits x{self.accumulation}{local}{streaming}"
 
 
 class Grant(Struct, frozen=True):

@@ -15,10 +15,10 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     """The offered setting fewest doublings from `wanted`; of equals, the more precise."""
 
-    def distance(setting: Setting) -> tuple[float, float]:
-        knobs = zip(astuple(setting), astuple(wanted), strict=True)
+    def distance(setting: Setting) -> tuple[bool, float, float]:
+        knobs = zip(astuple(setting)[:3], astuple(wanted)[:3], strict=True)
         doublings = sum(abs(math.log2(mine / other)) for mine, other in knobs)
-        return round(doublings, 9), -setting.bits
+        return setting.landing != wanted.landing, round(doublings, 9), -setting.bits
 
     return min(offered, key=distance)
 

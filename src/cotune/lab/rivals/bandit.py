@@ -99,7 +99,9 @@ class _Bandit:
         self._random = np.random.default_rng(
             [seed, zlib.crc32(spec.name.encode() + (memory or b""))]
         )
-        self._bits, self._batch, self._local = np.array(list(map(astuple, spec.offered))).T
+        self._bits, self._batch, self._local = np.array(
+            [astuple(setting)[:3] for setting in spec.offered]
+        ).T
         self._worth = self._batch / (self._batch + EXPECTED_CRITICAL_BATCH)
         self._features, priors = _fall_features(self._bits, self._batch, self._local)
         # The first weight is the loss itself, and the second its fall for an ordinary arm.

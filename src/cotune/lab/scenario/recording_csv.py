@@ -64,7 +64,7 @@ def write_recording(path: Path, runs: Iterable[Run]) -> None:
     table = []
     for run in runs:
         last = [Row(run.diverges_at, math.inf)] if run.diverges_at < math.inf else []
-        bits, accumulation, local_steps = astuple(run.setting)
+        bits, accumulation, local_steps, _ = astuple(run.setting)
         for step, *values in run.rows + last:
             cells = [_cell(value) for value in values]
             table.append([f"{bits:g}", accumulation, int(step), *cells, local_steps])
