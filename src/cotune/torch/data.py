@@ -74,6 +74,8 @@ class Batches(Generic[Batch]):
         self._mark: Callable[[], bytes | None] | None = None
         # Equal on all workers if they hold the same data, which dealing it out assumes.
         self.fingerprint = 0
+        # If set, so must the first batches of a dealt stream be, however they were augmented.
+        self.compares_streams = False
         self._data_digest: int | None = None
 
         self._epoch: int | None = None
@@ -311,6 +313,8 @@ class Batches(Generic[Batch]):
             # A sampler's own generator, if the script seeds it by rank, is meant to differ.
             own = [origin for name, origin in self._origins.items() if name.startswith(OF_SAMPLERS)]
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
+        elif self.compares_streams:
+            self.fingerprint = mix(contents.digest(first))
         dealt = (zip(*each, strict=False) for each in chain([(row, first)], hands))
         return (item for rank, item in chain.from_iterable(dealt) if rank == self._rank)
 

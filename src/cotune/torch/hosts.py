@@ -1,14 +1,93 @@
 """What the trainers of other libraries share, where they host a `Stepper`."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib import metadata
+from typing import Any
+
+from packaging.requirements import Requirement
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.torch.launch import Launch
+from cotune.torch.state import Stateful
+from cotune.torch.stepper import Stepper
+from cotune.torch.tuned import Tuned
 
 WHOLE_MODEL = "every worker must hold the whole model"
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
+
+
+class Hosted(Stepper[Any]):
+    """A job inside a trainer's loop."""
+
+    def __init__(self, *parts: Any, **options: Any) -> None:
+        super().__init__(*parts, **options)
+        self._learner.batches.compares_streams = True
+
+    def join(self, has_own_checkpoint: bool) -> None:
+        """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
+        if has_own_checkpoint and self.progress.step:
+            raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
+        if isinstance(self._running, Tuned):
+            self._running.join()
+
+    def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
+        super().start_at(steps, epoch, batches_done)
+        self.progress.finished = self._learner.goal.met(self.progress)
+
+    def stop_in_step(self) -> None:
+        """Ends the job, and drops what the step under way has done so far."""
+        assert self._step
+        self.progress.finished = self._learner.stop_requested = True
+        self._step.forget()
+        self._step.commit()
+
+    @property
+    def is_waiting(self) -> bool:
+        """The script's thread is waiting for the other workers."""
+        return isinstance(self._running, Tuned) and self._running.inside
+
+    def ask_every_rank(self, name: str, part: Stateful) -> None:
+        """Unlike a shared part, it is asked for its state on all ranks, for each checkpoint."""
+        self._learner.state.own[name] = part
+
+    @property
+    def step_is_own(self) -> bool:
+        """Whether every worker has the owner's micro-batches in the step under way, and no more."""
+        assert self._step
+        own, setting = self._learner.updater.own_accumulation, self._step.setting
+        counts = {setting.accumulation, *self._learner.shift.quotas}
+        return counts == {own} and setting.local_steps == 1
+
+
+@contextmanager
+def swapped(owner: object, **values: object) -> Iterator[None]:
+    """Sets attributes of an instance for a while."""
+    held = vars(owner)
+    before = {name: held[name] for name in values if name in held}
+    held.update(values)
+    try:
+        yield
+    finally:
+        for name in values:
+            del held[name]
+        held.update(before)
+
+
+def require_tested_version(library: str) -> None:
+    """The trainers override private methods. The extra of the library's name holds the range."""
+    for requirement in map(Requirement, metadata.requires("cotune") or ()):
+        in_extra = requirement.marker and requirement.marker.evaluate({"extra": library})
+        if in_extra and requirement.name == library:
+            found = metadata.version(library)
+            if not requirement.specifier.contains(found, prereleases=True):
+                wanted = f"{library}{requirement.specifier}"
+                raise InputError(
+                    f"cotune.{library} does not work with {library} {found}: pip install '{wanted}'"
+                )
 
 
 def is_asked_for() -> bool:

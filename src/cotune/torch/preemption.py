@@ -101,6 +101,8 @@ class Preemption:
         reminded, self._reminded = self._reminded, False
         if self._delivering:  # The script's handler is calling the one that it found.
             return
+        # torchrun passes a second Ctrl-C on as SIGTERM.
+        is_ctrl_c = signal.SIGINT in (number, self.pending)
         if os.getpid() != self._pid:  # A loader's process.
             self._pass_on(number, frame)
         elif self.pending is None and not reminded:
@@ -109,7 +111,7 @@ class Preemption:
             threading.Thread(target=self._remind, args=(self._since,), daemon=True).start()
         elif self.pending is not None and reminded:
             self._on_overdue()
-        elif number == signal.SIGINT and time.monotonic() - self._since > _IMPATIENT_S:
+        elif is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
             self.deliver()
 
     def _remind(self, since: float) -> None:

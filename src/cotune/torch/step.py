@@ -1,6 +1,7 @@
 """One optimizer step, as the training script sees it."""
 
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Generic
 
@@ -29,17 +30,25 @@ class Step(Generic[Batch]):
         self._learner, self._engine, self._on_commit = learner, engine, on_commit
         self._started = time.perf_counter()
         self._taken = self._samples = 0
+        self._loaded: deque[Batch] = deque()
         self._awaits_backward = False
         self._count = self._loss = 0.0
         self._quota = learner.begin(setting.accumulation)
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
-            self._taken += 1
+            self.peek(1)
             self._awaits_backward = True
+            yield self._loaded.popleft()
+
+    def peek(self, most: int) -> list[Batch]:
+        """The next micro-batches of this step, which the loop over it will still give."""
+        while len(self._loaded) < most and self._can_load:
             batch, samples = self._learner.batches.take()
+            self._loaded.append(batch)
+            self._taken += 1
             self._samples += samples
-            yield batch
+        return list(self._loaded)[:most]
 
     def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
         """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
@@ -55,6 +64,13 @@ class Step(Generic[Batch]):
         self._count += float(count)
         self._loss += loss.item()
         self._engine.backward(self._learner.loss_scale.scale(loss), last=not self.has_more)
+
+    def forget(self) -> None:
+        """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
+        self._loaded.clear()
+        self._taken = self._samples = 0
+        self._count = self._loss = 0.0
+        self._learner.gradients.begin()
 
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""
@@ -74,6 +90,10 @@ class Step(Generic[Batch]):
 
     @property
     def has_more(self) -> bool:
+        return bool(self._loaded) or self._can_load
+
+    @property
+    def _can_load(self) -> bool:
         if self.committed or self._learner.state.progress.finished or self._learner.resting:
             return False
         return self._taken < self._quota and self._learner.batches.more

@@ -87,7 +87,11 @@ class _Trainer:
         self._keepsake: bytes | None = None
         self._order_kept: object = None
         # For a restart before the first checkpoint.
-        self._start = snapshots.Spilled(learner.state.pack())
+        self._start: snapshots.Spilled | None = None
+
+    def note_start(self) -> snapshots.Spilled:
+        self._start = self._start or snapshots.Spilled(self._learner.state.pack())
+        return self._start
 
     @property
     def gradient(self) -> Floats:
@@ -160,7 +164,7 @@ class _Trainer:
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:
-            packed = await asyncio.to_thread(self._start.read)
+            packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:
             packed = await asyncio.gather(*map(fetch, range(shards)))
         await self._call(lambda: self._load(packed))
@@ -198,7 +202,7 @@ class Tuned:
         self._computing: _Compute | None = None
         self._digest: int | None = None
         # The script's thread is in here; and the job is over for it, or it has been let go.
-        self._inside = self._over = False
+        self.inside = self._over = False
         self._loop = asyncio.new_event_loop()
         self._notice = Notice(lambda: self._requests.put(_Released()))
         self._preemption = Preemption(
@@ -214,7 +218,18 @@ class Tuned:
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         self._thread.start()
 
+    def join(self) -> None:
+        """Returns once the job's checkpoint is restored, or it is known that there is none."""
+        beginnings = self._trainer.note_start, self._learner.offer_start
+        while isinstance(request := self._next_request(), _Call) and request.work not in beginnings:
+            self._serve(request)
+        if isinstance(request, _Ended) and request.error is not None:
+            self._over = True
+            raise request.error
+        self._unserved = request
+
     def next_step(self) -> Setting | None:
+        self._trainer.note_start()
         self._preemption.arm()
         with self._serving():
             while True:
@@ -289,12 +304,12 @@ class Tuned:
 
     @contextlib.contextmanager
     def _serving(self) -> Iterator[None]:
-        self._inside = True
+        self.inside = True
         try:
             with self._preemption.deaf_to_children():
                 yield
         finally:
-            self._inside = False
+            self.inside = False
 
     def _next_request(self) -> _Request:
         request, self._unserved = self._unserved or self._requests.get(), None
@@ -313,7 +328,7 @@ class Tuned:
 
     def _interrupt(self) -> None:
         """The script is busy with something else, which may be using other weights."""
-        if self._inside or self._over:
+        if self.inside or self._over:
             return
         if self._preemption.is_too_late:
             self._let_go()
