@@ -2,6 +2,9 @@
 
 `encode` and `decode` are one payload's, chunk by chunk. `round` is all that one pod of two does in
 a step: add the residual, encode, decode and add both payloads, and take its own from the residual.
+
+With `--streaming`: milliseconds for one core to code all shards of a model, and to land two pods'
+pieces, beside plain passes over the same memory. The best of the repeats counts.
 """
 
 import argparse
@@ -18,8 +21,11 @@ from cotune.codecs import kernels, ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.payloads import Format
 from cotune.codecs.probe import probe
+from cotune.codecs.streaming import Stream
 
 REPEATS = 7
+# On time, and late.
+STREAMED_BITS = [(0.06, 0), (0.5, 0), (0.06, 0.2), (4, 0)]
 
 
 def transformer(width, layers):
@@ -61,12 +67,68 @@ def measure(bits, shapes, gradient):
     return {"bits": bits, "wire_bits": ladder.wire_bits(bits, shapes)} | speeds
 
 
+def measure_streaming(values, tensors):
+    random = np.random.default_rng(0)
+    agreed, gradient = random.random((2, values), np.float32) - np.float32(0.5)
+    agreed *= 0.05
+    own, cuts = agreed + gradient * 1e-3, np.linspace(0, values, tensors + 1, dtype=int)[1:-1]
+    stream = Stream(np.split(own, cuts), np.split(agreed, cuts), 0)
+
+    def timed(times, name, work, *arguments):
+        began = time.thread_time()
+        result = work(*arguments)
+        times[name] = min(times.get(name, np.inf), (time.thread_time() - began) * 1e3)
+        return result
+
+    def code(bits, seed):
+        shards = range(stream.shards)
+        return [piece for shard in shards for piece in stream.code(shard, gradient, *bits, seed)]
+
+    def read():
+        # Three arrays' worth, as `code` must read.
+        return own @ agreed, gradient @ gradient
+
+    def rewrite():
+        for weights in own, agreed:
+            np.negative(weights, out=weights)
+
+    for bits in STREAMED_BITS:
+        times, flying = {}, []
+        for step in range(max(3, min(200, 10**8 // values))):
+            # Like the other pod's, each step's pieces name other blocks than the last step's.
+            theirs = code(bits, step)
+            own += np.roll(gradient, 999 * step) * np.float32(1e-3)
+            ours = timed(times, "code", code, bits, step)
+            pieces = ours + [piece._replace(pod=1) for piece in theirs]
+            due = flying + [piece for piece in pieces if not piece.late]
+            flying = [piece for piece in pieces if piece.late]
+            leaving = [piece for piece in ours if piece.late]
+            timed(times, "land", stream.land, due, leaving, {0: 0.5, 1: 0.5})
+            timed(times, "read", read)
+            timed(times, "rewrite", rewrite)
+        stream.recall()
+        yield {"values": values, "on_time": bits[0], "late": bits[1]} | times
+
+
+def print_table(rows):
+    print(*(f"{name:>10}" for name in rows[0]))
+    for row in rows:
+        print(*(f"{value:>10.3g}" for value in row.values()))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--json", action="store_true")
     parser.add_argument("--width", type=int, default=512, help="of the transformer")
     parser.add_argument("--layers", type=int, default=8)
+    parser.add_argument("--streaming", type=float, nargs="+", metavar="MILLIONS", help="of values")
+    parser.add_argument("--tensors", type=int, default=50, help="of a streamed model")
     options = parser.parse_args()
+    if options.streaming:
+        sizes = [round(millions * 1e6) for millions in options.streaming]
+        rows = [row for values in sizes for row in measure_streaming(values, options.tensors)]
+        print(json.dumps(rows)) if options.json else print_table(rows)
+        return
     shapes = transformer(options.width, options.layers)
     gradient = np.random.default_rng(0).standard_normal(split(shapes)[-1].stop, np.float32)
     result = {
@@ -80,9 +142,7 @@ def main():
         print(json.dumps(result))
         return
     print(f"{gradient.nbytes / 1e6:.0f} MB; a probe takes {result['probe_s'] * 1e3:.1f} ms")
-    print(*(f"{name:>10}" for name in result["rungs"][0]))
-    for rung in result["rungs"]:
-        print(*(f"{value:>10.3g}" for value in rung.values()))
+    print_table(result["rungs"])
 
 
 if __name__ == "__main__":

@@ -27,6 +27,8 @@ LEVELS = 3 * 128 * OCTAVE // LEVEL
 PASS_LEVELS = 47
 # Weights still decay where there is no gradient, so no block counts as much flatter than is usual.
 FLATTEST = 10 * OCTAVE
+# From here on a block's energy may overflow, so it counts as not finite.
+LARGEST_SCALE = 2.0**53
 
 
 class Term(NamedTuple):
@@ -40,7 +42,7 @@ class Term(NamedTuple):
 @np.errstate(all="ignore")
 def measure(
     shard: Shard,
-    ahead: Sequence[Term],
+    ahead: list[Term],
     gradient: Floats | None,
     steepness: Floats,
     needs: Ints,
@@ -80,7 +82,7 @@ def choose(
 
 
 @np.errstate(all="ignore")
-def encode(shard: Shard, ahead: Sequence[Term], entries: Entries, /) -> int:
+def encode(shard: Shard, ahead: list[Term], entries: Entries, /) -> int:
     """Fills in the scales, signs and changes of `entries`. Returns how many are masked."""
     distance, zeros = _distance(shard, ahead)
     flips = _flips(entries)
@@ -91,7 +93,7 @@ def encode(shard: Shard, ahead: Sequence[Term], entries: Entries, /) -> int:
         shape = _shape(turned < 0, flips[at], zeros[blocks])
         scale = _add_up(np.abs(turned)) / np.maximum(_add_up(np.square(shape)), 1)
         code = (scale.view(np.int32) + SCALE_UNIT // 2) // SCALE_UNIT - entries.floor
-        code = np.where(np.isfinite(_add_up(np.square(distance[blocks]))), code.clip(0, 126), 127)
+        code = np.where(scale < LARGEST_SCALE, code.clip(0, NOT_FINITE - 1), NOT_FINITE)
         entries.scales[at] = code + MASKED * zeros[blocks].any(axis=1)
         distance[blocks] -= _scaled(shape, code, entries.floor, zeros[blocks])
     changes = _changes(zeros[entries.positions[entries.scales >= MASKED]])
@@ -100,7 +102,7 @@ def encode(shard: Shard, ahead: Sequence[Term], entries: Entries, /) -> int:
 
 
 @np.errstate(all="ignore")
-def land(shard: Shard, terms: Sequence[Term], /) -> None:
+def land(shard: Shard, terms: list[Term], /) -> None:
     """Each side adds the terms up in order, and then adds their sum where it is not zero."""
     to_own, to_agreed = np.zeros((2, shard.blocks, BLOCK), np.float32)
     for term in terms:
@@ -133,7 +135,7 @@ def _gather(shard: Shard, tensors: Sequence[Floats]) -> Floats:
     return whole[_numbers(shard)]
 
 
-def _distance(shard: Shard, ahead: Sequence[Term]) -> tuple[Floats, NDArray[np.bool_]]:
+def _distance(shard: Shard, ahead: list[Term]) -> tuple[Floats, NDArray[np.bool_]]:
     distance = _gather(shard, shard.own) - _gather(shard, shard.agreed)
     zeros = distance == 0
     for term in ahead:

@@ -7,12 +7,16 @@ from typing import Any, NamedTuple
 import numpy as np
 from xxhash import xxh32_intdigest
 
-from cotune.codecs.streaming import blocks as kernels
 from cotune.codecs.streaming import payload
-from cotune.codecs.streaming.blocks import Term
+from cotune.codecs.streaming.blocks import Ints, Term
 from cotune.codecs.streaming.layout import Shard, is_flat, lay_out, shard_count
 from cotune.codecs.streaming.payload import FLOORS, SCALE_UNIT, SIGN_BYTES, Entries
 from cotune.core.gradients import Floats
+
+try:
+    from cotune.codecs.streaming import _blocks as kernels
+except ImportError:
+    from cotune.codecs.streaming import blocks as kernels  # type: ignore[no-redef]
 
 # Without a floor, a model of a few hundred values would never send a block.
 LEAST_BYTES = 128
@@ -145,7 +149,7 @@ def _floor(largest_energy: float) -> int:
     return max(top - (payload.NOT_FINITE - 1), FLOORS.start)
 
 
-def _encoded(part: Shard, ahead: list[Term], seed: int, floor: int, at: kernels.Ints) -> Entries:
+def _encoded(part: Shard, ahead: list[Term], seed: int, floor: int, at: Ints) -> Entries:
     signs, changes = np.empty((2, len(at) * SIGN_BYTES), np.uint8)
     entries = Entries(seed, floor, at, np.empty(len(at), np.uint8), signs, changes)
     masked = kernels.encode(part, ahead, entries)

@@ -1,0 +1,502 @@
+/* The passes over a shard. blocks.py states and explains them in numpy, and payload.py the entries.
+ *
+ * As in _native.c, both give the same bits on every processor. All memory is reached through the
+ * shard's table, so no position in an entry can lead outside a tensor.
+ */
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <math.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "payloads are little-endian"
+#endif
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+#define INLINE static inline __attribute__((always_inline))
+#define UNROLL _Pragma("GCC unroll 16")
+#define EACH_ROW UNROLL for (int i = 0; i < ROWS; i++)
+
+enum { LANES = 8, ROWS = 16, BLOCK = LANES * ROWS, RUN = 64, LINE = 16, FETCH_AHEAD = 4 };
+enum { MASKED = 128, NOT_FINITE = 127, SCALE_UNIT = 1 << 21 };
+enum { OCTAVE = 1 << 23, LEVEL = 1 << 18, LEVELS = 3 * 128 * 32, PASS_LEVELS = 47 };
+enum { FLATTEST = 10 * OCTAVE, INFINITE = 0x7F800000 };
+static const float STEEPNESS_GAIN = 0.02f, LEAST_STEEPNESS = 1e-30f, LARGEST_SCALE = 0x1p53f;
+
+typedef float Floats __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef int32_t Ints __attribute__((vector_size(4 * LANES)));
+/* A bit for each value of a block, and so a byte for each row. */
+typedef union { uint8_t rows[ROWS]; uint32_t words[4]; uint64_t halves[2]; } Bits;
+
+typedef struct { int64_t start, stop, flat, own, agreed; } Tensor;
+typedef struct { const Tensor *first, *end; int number, shards, blocks; } Shard;
+typedef struct { float *own, *agreed; const float *gradient; } Place;
+/* Some entries, and how far a pass has come through them. */
+typedef struct {
+    uint32_t seed, floor;
+    const int32_t *positions;
+    uint8_t *scales, *signs, *changes;
+    size_t count, masks, next, next_mask;
+    float to_own, to_agreed;
+    const Tensor *fetched;
+    Py_buffer buffers[4];
+} Term;
+
+/* For each byte: its bits as 1 or -1, and their transform. */
+static Floats UNITS[256] __attribute__((aligned(64))), MIXED[256] __attribute__((aligned(64)));
+
+INLINE int32_t bits_of(float value) { return (union { float f; int32_t i; }){.f = value}.i; }
+INLINE float float_of(int32_t bits) { return (union { float f; int32_t i; }){.i = bits}.f; }
+INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
+INLINE int64_t most(int64_t a, int64_t b) { return a > b ? a : b; }
+
+INLINE Floats mix_lanes(Floats v) {
+    v = (Floats){v[1], v[0], v[3], v[2], v[5], v[4], v[7], v[6]}
+        + v * (Floats){1, -1, 1, -1, 1, -1, 1, -1};
+    v = (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]}
+        + v * (Floats){1, 1, -1, -1, 1, 1, -1, -1};
+    return (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]}
+        + v * (Floats){1, 1, 1, 1, -1, -1, -1, -1};
+}
+
+INLINE void mix_rows(Floats rows[ROWS]) {
+    UNROLL for (int gap = 1; gap < ROWS; gap *= 2) EACH_ROW {
+        if (i & gap) continue;
+        Floats low = rows[i], high = rows[i + gap];
+        rows[i] = low + high;
+        rows[i + gap] = low - high;
+    }
+}
+
+/* It spoils `rows`. */
+INLINE float add_up(Floats rows[ROWS]) {
+    UNROLL for (int half = ROWS / 2; half; half /= 2)
+        UNROLL for (int i = 0; i < half; i++) rows[i] += rows[i + half];
+    Floats v = rows[0];
+    v += (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]};
+    v += (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]};
+    return v[0] + v[1];
+}
+
+INLINE float energy(const Floats rows[ROWS]) {
+    Floats squares[ROWS];
+    EACH_ROW squares[i] = rows[i] * rows[i];
+    return add_up(squares);
+}
+
+INLINE uint32_t or_lanes(Ints v) {
+    v |= (Ints){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]};
+    v |= (Ints){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]};
+    return v[0] | v[1];
+}
+
+INLINE Bits packed(const Ints truths[ROWS]) {
+    Bits bits;
+    UNROLL for (int word = 0; word < 4; word++) {
+        Ints set = {0};
+        UNROLL for (int i = 0; i < 4; i++)
+            set |= truths[4 * word + i] & (Ints){1, 2, 4, 8, 16, 32, 64, 128} << 8 * i;
+        bits.words[word] = or_lanes(set);
+    }
+    return bits;
+}
+
+INLINE int any(Bits bits) { return (bits.halves[0] | bits.halves[1]) != 0; }
+
+INLINE void wipe(Floats rows[ROWS], Bits zeros) {
+    EACH_ROW rows[i] = (Floats)((Ints)rows[i] & (UNITS[zeros.rows[i]] > 0));
+}
+
+INLINE Bits changes_of(Bits zeros) {
+    uint64_t low = zeros.halves[0], high = zeros.halves[1];
+    return (Bits){.halves = {low ^ low << 1, high ^ high << 1 ^ low >> 63}};
+}
+
+INLINE Bits zeros_of(Bits changes) {
+    uint64_t low = changes.halves[0], high = changes.halves[1];
+    for (int gap = 1; gap < 64; gap *= 2) low ^= low << gap, high ^= high << gap;
+    return (Bits){.halves = {low, high ^ -(low >> 63)}};
+}
+
+INLINE Bits flips_of(const Term *term) {
+    Bits flips;
+    for (int half = 0; half < 2; half++) {
+        uint64_t word = ((uint64_t)term->seed << 32) + 2 * term->next + half;
+        word = (word + 1) * 0x9E3779B97F4A7C15u;
+        word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9u;
+        word = (word ^ word >> 27) * 0x94D049BB133111EBu;
+        flips.halves[half] = word ^ word >> 31;
+    }
+    return flips;
+}
+
+INLINE void shape_of(const Term *term, Floats shape[ROWS]) {
+    Bits flips = flips_of(term);
+    EACH_ROW shape[i] = MIXED[term->signs[ROWS * term->next + i]];
+    mix_rows(shape);
+    EACH_ROW shape[i] *= UNITS[flips.rows[i]];
+}
+
+/* The term's next entry, which it then moves past. */
+INLINE void decode(Term *term, Floats values[ROWS]) {
+    uint32_t byte = term->scales[term->next], code = byte % MASKED;
+    float scale = code == NOT_FINITE ? NAN : code ? float_of((code + term->floor) * SCALE_UNIT) : 0;
+    shape_of(term, values);
+    EACH_ROW values[i] *= scale;
+    if (byte >= MASKED && term->next_mask < term->masks) {
+        Bits changes;
+        memcpy(&changes, term->changes + ROWS * term->next_mask++, ROWS);
+        wipe(values, zeros_of(changes));
+    }
+    term->next++;
+}
+
+INLINE int32_t position(const Term *term) {
+    return term->next < term->count ? term->positions[term->next] : INT32_MAX;
+}
+
+/* Where a block starts in the model. `tensor` moves on to the first that may hold it. */
+INLINE int64_t seek(const Shard *shard, const Tensor **tensor, uint32_t block) {
+    int64_t start = (((int64_t)(block / RUN) * shard->shards + shard->number) * RUN + block % RUN);
+    while (*tensor < shard->end && (*tensor)->stop <= start * BLOCK) ++*tensor;
+    return start * BLOCK;
+}
+
+INLINE int holds(const Shard *shard, const Tensor *tensor, int64_t start) {
+    return tensor < shard->end && tensor->start <= start && start + BLOCK <= tensor->stop;
+}
+
+INLINE Place place_in(const Tensor *tensor, int64_t start, const float *gradient) {
+    int64_t at = start - tensor->start;
+    return (Place){(float *)(intptr_t)tensor->own + at, (float *)(intptr_t)tensor->agreed + at,
+                   gradient ? gradient + tensor->flat + at : NULL};
+}
+
+/* Between the tensors and `spare`, for a block that no one tensor holds. */
+static void copy_parts(const Shard *shard, const Tensor *tensor, int64_t start,
+                       const float *gradient, float spare[3][BLOCK], int back) {
+    if (!back) memset(spare, 0, 3 * sizeof *spare);
+    for (; tensor < shard->end && tensor->start < start + BLOCK; tensor++) {
+        int64_t from = most(start, tensor->start), at = from - start;
+        size_t size = sizeof(float) * most(least(start + BLOCK, tensor->stop) - from, 0);
+        Place part = place_in(tensor, from, gradient);
+        if (back) memcpy(part.own, spare[0] + at, size), memcpy(part.agreed, spare[1] + at, size);
+        else memcpy(spare[0] + at, part.own, size), memcpy(spare[1] + at, part.agreed, size);
+        if (gradient) memcpy(spare[2] + at, part.gradient, size);
+    }
+}
+
+INLINE Place open_block(const Shard *shard, const Tensor **tensor, uint32_t block,
+                        const float *gradient, float spare[3][BLOCK]) {
+    int64_t start = seek(shard, tensor, block);
+    if (holds(shard, *tensor, start)) return place_in(*tensor, start, gradient);
+    copy_parts(shard, *tensor, start, gradient, spare, 0);
+    return (Place){spare[0], spare[1], spare[2]};
+}
+
+INLINE void fetch(const Shard *shard, const Tensor **tensor, uint32_t block,
+                  const float *gradient) {
+    int64_t start = seek(shard, tensor, block);
+    if (!holds(shard, *tensor, start)) return;
+    Place place = place_in(*tensor, start, gradient);
+    UNROLL for (int at = 0; at < BLOCK; at += LINE) {
+        __builtin_prefetch(place.own + at), __builtin_prefetch(place.agreed + at);
+        if (gradient) __builtin_prefetch(place.gradient + at);
+    }
+}
+
+INLINE void fetch_ahead(const Shard *shard, Term *term) {
+    if (term->next + FETCH_AHEAD < term->count)
+        fetch(shard, &term->fetched, term->positions[term->next + FETCH_AHEAD], NULL);
+}
+
+/* Returns the block's mask. */
+INLINE Bits distance_of(Place place, int32_t block, Term *ahead, Term *end, Floats out[ROWS]) {
+    Ints truths[ROWS], some = {0};
+    Bits zeros = {0};
+    EACH_ROW out[i] = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
+    EACH_ROW some |= out[i] == 0;
+    if (or_lanes(some)) {
+        EACH_ROW truths[i] = out[i] == 0;
+        zeros = packed(truths);
+    }
+    for (Term *term = ahead; term < end; term++) {
+        while (position(term) < block) term->next_mask += term->scales[term->next++] >= MASKED;
+        while (position(term) == block) {
+            Floats values[ROWS];
+            decode(term, values);
+            EACH_ROW out[i] += term->to_own * values[i];
+        }
+    }
+    if (any(zeros)) wipe(out, zeros);
+    return zeros;
+}
+
+FOR_EACH_PROCESSOR
+static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const float *gradient,
+                            float *steepness, int32_t *needs, uint8_t *mask_bytes) {
+    const Tensor *tensor = shard->first, *fetched = tensor;
+    int64_t total = 0, steep = 0;
+    int32_t largest = 0, blocks = shard->blocks;
+    for (int32_t block = 0; block < blocks; block++) {
+        float spare[3][BLOCK];
+        Floats distance[ROWS];
+        fetch(shard, &fetched, block + FETCH_AHEAD, gradient);
+        Place place = open_block(shard, &tensor, block, gradient, spare);
+        if (gradient) {
+            float before = steepness[block];
+            float moved = before + STEEPNESS_GAIN * (energy((Floats *)place.gradient) - before);
+            if (isfinite(moved)) steepness[block] = moved >= LEAST_STEEPNESS ? moved : 0;
+        }
+        total += bits_of(steepness[block]), steep += steepness[block] != 0;
+        Bits zeros = distance_of(place, block, ahead, end, distance), changes = changes_of(zeros);
+        needs[block] = bits_of(energy(distance)) & INT32_MAX;
+        int bytes = 2 * any(zeros);
+        for (int i = 0; bytes && i < ROWS; i++) bytes += changes.rows[i] != 0;
+        mask_bytes[block] = bytes;
+    }
+    int32_t flattest = total / most(steep, 1) - FLATTEST;
+    for (int32_t block = 0; block < blocks; block++) {
+        int32_t bits = needs[block], weight = bits_of(steepness[block]);
+        int32_t level = ((uint32_t)bits + (weight > flattest ? weight : flattest) / 2) / LEVEL + 1;
+        needs[block] = bits >= INFINITE ? LEVELS - 1 : bits ? level : 0;
+        bits = bits < INFINITE ? bits : 0;
+        largest = bits > largest ? bits : largest;
+    }
+    return float_of(largest);
+}
+
+/* Counts in `costs` the bits that each level takes, to find where the room runs out. */
+static size_t choose_blocks(int32_t *needs, const uint8_t *mask_bytes, size_t blocks, int64_t room,
+                            int entry_bits, int most_passes, int64_t *costs, int32_t *out,
+                            size_t capacity) {
+    int32_t last = 0, span = most_passes * PASS_LEVELS;
+    for (size_t block = 0; block < blocks; block++) {
+        needs[block] = least(most(needs[block], 0), LEVELS - 1);
+        costs[needs[block]] += entry_bits + 8 * mask_bytes[block];
+        last = most(last, needs[block]);
+    }
+    for (int32_t level = 0; level + span <= last; level++) costs[level] -= costs[level + span];
+    for (; last > 0 && (costs[last] += costs[last + PASS_LEVELS]) <= room; last--)
+        room -= costs[last];
+    size_t count = 0;
+    for (size_t block = 0; block < blocks; block++) {
+        int32_t above = needs[block] - last;
+        if (above < 0) continue;
+        int passes = least((above + PASS_LEVELS - 1) / PASS_LEVELS, most_passes);
+        if (last && above == passes * PASS_LEVELS && passes < most_passes)
+            passes += (room -= entry_bits + 8 * mask_bytes[block]) >= 0;
+        needs[block] = most(needs[block] - passes * PASS_LEVELS, 0);
+        while (passes-- && count < capacity) out[count++] = block;
+    }
+    return count;
+}
+
+FOR_EACH_PROCESSOR
+static void encode_blocks(const Shard *shard, Term *ahead, Term *end, Term *out) {
+    const Tensor *tensor = shard->first;
+    for (int32_t block; (block = position(out)) != INT32_MAX;) {
+        float spare[3][BLOCK];
+        Floats left[ROWS], rows[ROWS];
+        Place place = open_block(shard, &tensor, block, NULL, spare);
+        Bits zeros = distance_of(place, block, ahead, end, left), changes = changes_of(zeros);
+        for (;;) {
+            Ints negative[ROWS];
+            Bits flips = flips_of(out);
+            fetch_ahead(shard, out);
+            EACH_ROW rows[i] = mix_lanes(left[i] * UNITS[flips.rows[i]]);
+            mix_rows(rows);
+            EACH_ROW negative[i] = rows[i] < 0, rows[i] = (Floats)((Ints)rows[i] & INT32_MAX);
+            memcpy(out->signs + ROWS * out->next, packed(negative).rows, ROWS);
+            float sizes = add_up(rows), scale = sizes / (BLOCK * BLOCK);
+            if (any(zeros)) {
+                shape_of(out, rows);
+                wipe(rows, zeros);
+                scale = sizes / most(energy(rows), 1);
+                memcpy(out->changes + ROWS * out->next_mask, &changes, ROWS);
+            }
+            int64_t code = ((int64_t)bits_of(scale) + SCALE_UNIT / 2) / SCALE_UNIT - out->floor;
+            code = scale < LARGEST_SCALE ? least(most(code, 0), NOT_FINITE - 1) : NOT_FINITE;
+            out->scales[out->next] = code + MASKED * any(zeros);
+            if (out->next + 1 == out->count || out->positions[out->next + 1] != block) break;
+            decode(out, rows);
+            EACH_ROW left[i] -= rows[i];
+        }
+        out->next++, out->next_mask += any(zeros);
+    }
+}
+
+INLINE void move(float *values, const Floats by[ROWS]) {
+    /* Taking away zero leaves even a negative zero as it is. */
+    EACH_ROW ((Floats *)values)[i] -= 0 - by[i];
+}
+
+FOR_EACH_PROCESSOR
+static void land_blocks(const Shard *shard, Term *terms, Term *end) {
+    for (const Tensor *tensor = shard->first;;) {
+        int32_t block = INT32_MAX, is_agreed = 0;
+        for (Term *term = terms; term < end; term++) block = least(block, position(term));
+        if (block == INT32_MAX) return;
+        float spare[3][BLOCK];
+        Floats to_own[ROWS], to_agreed[ROWS], values[ROWS];
+        EACH_ROW to_own[i] = to_agreed[i] = (Floats){0};
+        for (Term *term = terms; term < end; term++) {
+            while (position(term) == block) {
+                float own = term->to_own, agreed = term->to_agreed;
+                fetch_ahead(shard, term);
+                decode(term, values);
+                EACH_ROW to_own[i] += own * values[i];
+                if (agreed == 0) continue;
+                EACH_ROW to_agreed[i] += agreed * values[i];
+                is_agreed = 1;
+            }
+        }
+        Place place = open_block(shard, &tensor, block, NULL, spare);
+        move(place.own, to_own);
+        if (is_agreed) move(place.agreed, to_agreed);
+        if (place.own == spare[0])
+            copy_parts(shard, tensor, seek(shard, &tensor, block), NULL, spare, 1);
+    }
+}
+
+/* What every call but `choose` is given. The last term may be the entries to fill. */
+typedef struct { Shard shard; Py_buffer table; Term *terms, *end; } Call;
+
+static void *refused(void) {
+    return PyErr_Format(PyExc_ValueError, "the arrays do not fit the shard or each other");
+}
+
+static void release(Py_buffer *buffers, int count) {
+    while (count--) PyBuffer_Release(&buffers[count]);
+}
+
+static int add_term(Call *call, PyObject *entries, const char *format) {
+    Term *term = call->end;
+    Py_buffer *given = term->buffers;
+    if (!PyArg_Parse(entries, format, &term->seed, &term->floor, given, given + 1, given + 2,
+                     given + 3))
+        return 0;
+    call->end++;
+    term->positions = given[0].buf, term->scales = given[1].buf, term->count = given[1].len;
+    term->signs = given[2].buf, term->changes = given[3].buf, term->masks = given[3].len / ROWS;
+    term->fetched = call->shard.first;
+    return (given[0].len == 4 * given[1].len && given[2].len == ROWS * given[1].len) || refused();
+}
+
+static int begin(Call *call, PyObject *shard, PyObject *terms) {
+    PyObject *own, *agreed, *entries;
+    Shard *part = &call->shard;
+    Py_ssize_t count = PyList_Size(terms);
+    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOO)", &call->table, &part->number, &part->shards,
+                                  &part->blocks, &own, &agreed))
+        return 0;
+    part->first = call->table.buf, part->end = part->first + call->table.len / sizeof(Tensor);
+    if (!(call->end = call->terms = calloc(count + 1, sizeof(Term)))) return !!PyErr_NoMemory();
+    for (Term *term = call->terms; term < call->terms + count; term++)
+        if (!PyArg_Parse(PyList_GetItem(terms, term - call->terms), "(Off)", &entries,
+                         &term->to_own, &term->to_agreed)
+            || !add_term(call, entries, "(IIy*y*y*y*)"))
+            return 0;
+    return 1;
+}
+
+static PyObject *ended(Call *call, PyObject *result) {
+    for (Term *term = call->terms; term < call->end; term++) release(term->buffers, 4);
+    PyBuffer_Release(&call->table);
+    free(call->terms);
+    return result;
+}
+
+static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *shard, *ahead, *result = NULL;
+    Py_buffer given[4], *gradient = given, *steepness = given + 1, *needs = given + 2;
+    Py_buffer *masks = given + 3;
+    Call call = {0};
+    if (!PyArg_ParseTuple(args, "OOz*w*w*w*", &shard, &ahead, gradient, steepness, needs, masks))
+        return NULL;
+    if (begin(&call, shard, ahead)) {
+        const Tensor *end = call.shard.end;
+        int64_t values = end > call.shard.first ? end[-1].flat + end[-1].stop - end[-1].start : 0;
+        int64_t blocks = call.shard.blocks;
+        int valid = (!gradient->buf || gradient->len == 4 * values) && steepness->len == 4 * blocks
+            && needs->len == 4 * blocks && masks->len == blocks;
+        float largest = 0;
+        Py_BEGIN_ALLOW_THREADS
+        if (valid)
+            largest = measure_blocks(&call.shard, call.terms, call.end, gradient->buf,
+                                     steepness->buf, needs->buf, masks->buf);
+        Py_END_ALLOW_THREADS
+        result = valid ? PyFloat_FromDouble(largest) : refused();
+    }
+    release(given, 4);
+    return ended(&call, result);
+}
+
+static PyObject *choose(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer given[3], *needs = given, *masks = given + 1, *out = given + 2;
+    long long room;
+    unsigned char entry_bits, most_passes;
+    if (!PyArg_ParseTuple(args, "w*y*Lbbw*", needs, masks, &room, &entry_bits, &most_passes, out))
+        return NULL;
+    int64_t *costs = calloc(LEVELS + PASS_LEVELS, sizeof *costs);
+    int valid = costs && needs->len == 4 * masks->len;
+    size_t count = 0;
+    Py_BEGIN_ALLOW_THREADS
+    if (valid)
+        count = choose_blocks(needs->buf, masks->buf, masks->len, room, entry_bits, most_passes,
+                              costs, out->buf, out->len / 4);
+    Py_END_ALLOW_THREADS
+    release(given, 3);
+    free(costs);
+    return valid ? PyLong_FromSize_t(count) : refused();
+}
+
+static PyObject *encode(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *shard, *ahead, *entries;
+    Call call = {0};
+    if (!PyArg_ParseTuple(args, "OOO", &shard, &ahead, &entries)) return NULL;
+    if (!begin(&call, shard, ahead) || !add_term(&call, entries, "(IIy*w*w*w*)"))
+        return ended(&call, NULL);
+    Term *out = call.end - 1;
+    if (out->masks < out->count) return ended(&call, refused());
+    Py_BEGIN_ALLOW_THREADS
+    encode_blocks(&call.shard, call.terms, out, out);
+    Py_END_ALLOW_THREADS
+    return ended(&call, PyLong_FromSize_t(out->next_mask));
+}
+
+static PyObject *land(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *shard, *terms;
+    Call call = {0};
+    if (!PyArg_ParseTuple(args, "OO", &shard, &terms)) return NULL;
+    if (!begin(&call, shard, terms)) return ended(&call, NULL);
+    Py_BEGIN_ALLOW_THREADS
+    land_blocks(&call.shard, call.terms, call.end);
+    Py_END_ALLOW_THREADS
+    return ended(&call, Py_NewRef(Py_None));
+}
+
+static PyMethodDef methods[] = {
+    {"measure", measure, METH_VARARGS, "measure(shard, ahead, gradient, steepness, needs, masks)"},
+    {"choose", choose, METH_VARARGS, "choose(needs, masks, room, entry_bits, most_passes, out)"},
+    {"encode", encode, METH_VARARGS, "encode(shard, ahead, entries)"},
+    {"land", land, METH_VARARGS, "land(shard, terms)"},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {
+    .m_base = PyModuleDef_HEAD_INIT, .m_name = "_blocks", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__blocks(void) {
+    for (int byte = 0; byte < 256; byte++) {
+        for (int lane = 0; lane < LANES; lane++) UNITS[byte][lane] = byte >> lane & 1 ? -1 : 1;
+        MIXED[byte] = mix_lanes(UNITS[byte]);
+    }
+    return PyModule_Create(&definition);
+}

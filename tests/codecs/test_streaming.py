@@ -1,0 +1,286 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from cotune.codecs.streaming import Match, Piece, Stream, blocks, layout, piece_bytes, stream
+
+RATES = [(0.5, 0), (0.06, 0.2), (0, 0.25), (2.5, 1.5), (0, 0), (0.015, 0.015), (4, 0)]
+SIZES = [3, 0, 20_000, 1, 127, 128, 129, 1024, 64, 30_001, 5]
+
+
+@pytest.fixture(autouse=True)
+def small_shards(monkeypatch):
+    monkeypatch.setattr(layout, "SHARD_VALUES", 2**14)
+
+
+class Pods:
+    """Each tensor is a view of its pod's row, with a gap after it that nothing may touch."""
+
+    def __init__(self, seed=0, sizes=SIZES, shares=(0.5, 0.5)):
+        self.random, self.shares = np.random.default_rng(seed), dict(enumerate(shares))
+        starts = np.cumsum([0, *(size + 1 for size in sizes)])
+        self.live = np.delete(np.arange(starts[-1]), starts[1:] - 1)
+        self.agreed = np.tile(self.random.standard_normal(starts[-1], np.float32), (len(shares), 1))
+        self.own, self.start = self.agreed.copy(), self.agreed[0].copy()
+
+        def tensors(row):
+            return [row[start:][:size] for start, size in zip(starts, sizes, strict=False)]
+
+        self.streams = [
+            Stream(tensors(self.own[pod]), tensors(self.agreed[pod]), pod) for pod in self.shares
+        ]
+        self.flying, self.steps = [], 0
+
+    def train(self, where=1):
+        moves = self.random.normal(0, 0.01, (len(self.shares), len(self.live))) * where
+        self.own[:, self.live] += moves.astype(np.float32)
+        return moves.astype(np.float32)
+
+    def code(self, on_time, late, gradients=None):
+        self.steps += 1
+        return [
+            piece
+            for pod, each in enumerate(self.streams)
+            for shard in range(each.shards)
+            for piece in each.code(
+                shard, None if gradients is None else gradients[pod], on_time, late, self.steps
+            )
+        ]
+
+    def cross(self, on_time, late=0, gradients=None, each=map):
+        pieces = self.code(on_time, late, gradients)
+        due = self.flying + [piece for piece in pieces if not piece.late]
+        self.flying = [piece for piece in pieces if piece.late]
+        for pod, side in enumerate(self.streams):
+            shuffled = [due[at] for at in self.random.permutation(len(due))]
+            side.land(shuffled, [p for p in self.flying if p.pod == pod], self.shares, each)
+        return pieces
+
+    def mean(self):
+        return np.array(list(self.shares.values())) @ self.own
+
+    def energy(self):
+        return np.square(self.own - self.agreed, dtype=float).sum()
+
+
+def drawn(seed):
+    """Pods of any sizes, with a model of any tensors, part of which never moves."""
+    random = np.random.default_rng(seed)
+    sizes = (2 ** random.uniform(-1, 14, random.integers(1, 40))).astype(int).tolist()
+    pods = Pods(seed, sizes, random.dirichlet(np.ones(random.integers(2, 6))).tolist())
+    values = sum(sizes)
+    rows = np.repeat(random.random(values) < 0.8, random.choice([24, 64, 300]))[:values]
+    scales = np.repeat(10 ** random.uniform(-2, 1, values), 500)[:values]
+    return pods, rows * scales * (random.random(values) < random.choice([0.5, 0.999, 1]))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_pods_agree_keep_their_mean_and_their_zeros_and_stay_within_their_bits(seed):
+    pods, where = drawn(seed)
+    mean, still = pods.mean(), np.delete(np.arange(len(pods.start)), pods.live[where != 0])
+    for rates in pods.random.permutation(RATES).tolist():
+        gradients = pods.train(where)
+        mean[pods.live] += np.array(list(pods.shares.values())) @ gradients
+        pieces = pods.cross(*rates, gradients)
+        for late, bits in enumerate(rates):
+            sent = sum(len(p.payload) for p in pieces if (p.pod, p.late) == (0, late))
+            assert sent <= piece_bytes(len(where), bits)
+        assert len({row.tobytes() for row in pods.agreed}) == 1
+        assert (pods.own[:, still] == pods.start[still]).all()
+        assert (pods.agreed[:, still] == pods.start[still]).all()
+    pods.cross(0)
+    np.testing.assert_allclose(pods.mean(), mean, atol=1e-5)
+    pods.cross(32)
+    np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
+    native = pytest.importorskip("cotune.codecs.streaming._blocks")
+
+    def run(kernels):
+        monkeypatch.setattr(stream, "kernels", kernels)
+        (pods, where), seen = drawn(seed), []
+        pods.own[:, pods.live[::50]] = pods.agreed[:, pods.live[::50]] = -0.0
+        for step, rates in enumerate([*RATES, (1, 1), (1, 1), (0.1, 0.1)]):
+            gradients = pods.train(where) * np.float32(10.0 ** pods.random.integers(-20, 20))
+            if step == len(RATES) + 1:
+                odd = pods.random.choice(pods.live, 4)
+                pods.own[0, odd] = gradients[0, :4] = np.nan, -np.inf, 1e25, 1e17
+            seen += pods.cross(*rates, gradients if step != 3 else None)
+        pods.streams[0].recall()
+        weights = np.stack([pods.own, pods.agreed])
+        return seen, np.where(np.isnan(weights), np.nan, weights).tobytes()
+
+    assert run(native) == run(blocks)
+
+
+@pytest.mark.parametrize("sizes", [[2**16], [61] * 1000, [1100] * 60])
+@pytest.mark.parametrize(("bits", "left"), [(0.06, 0.97), (0.5, 0.72), (1.2, 0.39), (4, 0.045)])
+def test_the_bits_are_spent_and_take_away_what_a_gaussian_allows(sizes, bits, left):
+    pods = Pods(sizes=sizes)
+    pods.train()
+    before, pieces = pods.energy(), pods.cross(bits)
+    assert pods.energy() < left * before
+    assert sum(len(each.payload) for each in pieces) > 2 * 0.85 * bits * sum(sizes) / 8
+
+
+def test_a_late_piece_codes_only_what_is_neither_on_time_nor_in_flight():
+    pods = Pods(sizes=[2**16])
+    pods.train()
+    before = pods.energy()
+    pods.cross(1.1, 1.1)
+    pods.cross(1.1, 1.1)
+    pods.cross(0)
+    assert pods.energy() < 0.4**4 * before
+
+
+def test_a_late_piece_gives_up_half_of_the_others_share_at_once_and_recall_takes_it_back():
+    pods = Pods(shares=(0.2, 0.8))
+    pods.train()
+    own, distance = pods.own.copy(), pods.own - pods.agreed
+    pods.cross(0, 16)
+    assert (pods.agreed == pods.start).all()
+    np.testing.assert_allclose(own - pods.own, [[0.4], [0.1]] * distance, atol=1e-4)
+    for each in pods.streams * 2:
+        each.recall()
+    np.testing.assert_allclose(pods.own, own, atol=1e-6)
+
+
+def test_steep_blocks_go_first():
+    pods = Pods(sizes=[2**14])
+    gradients = pods.train()
+    gradients[:, 2**13 :] *= 4
+    pods.cross(0.4, 0, gradients)
+    moved = np.flatnonzero(pods.agreed[0] != pods.start)
+    assert moved.min() >= 2**13
+
+
+def test_a_table_sends_only_its_touched_rows():
+    pods = Pods(sizes=[4096 * 64])
+    pods.train(np.repeat(np.arange(4096) % 100 == 7, 64))
+    before = pods.energy()
+    pods.cross(0.125)
+    assert pods.energy() < 0.1 * before
+    assert np.count_nonzero(pods.agreed[0] != pods.start) <= 41 * 64
+
+
+def test_a_model_of_a_few_values_still_crosses():
+    pods = Pods(sizes=[3, 1])
+    pods.train()
+    before = pods.energy()
+    pods.cross(0.06)
+    assert pods.energy() < 1e-3 * before
+
+
+@pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf])
+def test_a_distance_that_is_not_finite_lands_so(bad):
+    pods = Pods()
+    pods.train()
+    pods.own[1, 500] = bad
+    pods.cross(0.015)
+    assert np.isnan([pods.own[:, 500], pods.agreed[:, 500]]).all()
+
+
+def test_coding_changes_no_weight_and_adopting_makes_them_equal():
+    pods = Pods()
+    gradients, own = pods.train(), pods.own.copy()
+    pods.code(1, 1, gradients)
+    assert (pods.own == own).all() and (pods.agreed == pods.start).all()
+    pods.cross(1, 1)
+    for each in pods.streams:
+        each.adopt_agreed()
+        each.recall()
+    assert (pods.own == pods.agreed).all()
+
+
+def test_shards_may_land_on_several_threads():
+    alone, together = Pods(), Pods()
+    with ThreadPoolExecutor(4) as pool:
+        for rates in RATES:
+            alone.cross(*rates, alone.train())
+            together.cross(*rates, together.train(), pool.map)
+    assert together.streams[0].shards == 4
+    assert (alone.own == together.own).all()
+
+
+def test_a_damaged_payload_is_refused_before_anything_changes_or_stays_in_bounds():
+    pods = Pods()
+    pods.train(np.arange(len(pods.live)) % 300 > 0)
+    *good, last = pods.code(0.3, 0)
+    whole, gaps = last.payload, np.delete(np.arange(len(pods.start)), pods.live)
+    wrong_length = [whole[:size] for size in range(len(whole))] + [whole + b"\0"]
+    flipped = [
+        whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :]
+        for at in [*range(10), *range(len(whole) - 80, len(whole))]
+        for bit in range(8)
+    ]
+    refused = []
+    for payload in wrong_length + flipped:
+        before = pods.own.tobytes(), pods.agreed.tobytes()
+        try:
+            pods.streams[0].land([*good, last._replace(payload=payload)], [], pods.shares)
+        except ValueError:
+            refused.append(payload)
+            assert (pods.own.tobytes(), pods.agreed.tobytes()) == before
+    assert set(wrong_length) < set(refused)
+    assert (pods.own[0, gaps] == pods.start[gaps]).all()
+
+
+def test_pieces_and_arrays_that_do_not_belong_are_refused():
+    pods = Pods()
+    side, piece = pods.streams[0], pods.code(0.3, 0)[0]
+    for due, leaving in [
+        ([piece, piece], []),
+        ([piece._replace(pod=2)], []),
+        ([piece._replace(shard=-1)], []),
+        ([], [piece]),
+        ([], [Piece(1, 0, True, piece.payload)]),
+    ]:
+        with pytest.raises(ValueError, match=r"piece|pod"):
+            side.land(due, leaving, pods.shares)
+    with pytest.raises(ValueError, match="gradient"):
+        side.code(0, np.zeros(7, np.float32), 1, 0, 0)
+    for wrong in np.zeros(4), np.zeros(5, np.float32), np.zeros(8, np.float32)[::2]:
+        with pytest.raises(ValueError, match="flat fp32"):
+            Stream([np.zeros(4, np.float32)], [wrong], 0)
+
+
+def watch(match, shares, noise, steps, seed=0):
+    """The mean gradient has a signal of 1 and this much noise, both as squares."""
+    random = np.random.default_rng(seed)
+    for step in steps:
+        gradients = {
+            pod: random.normal(1, (noise / share) ** 0.5, 2000).astype(np.float32)
+            for pod, share in shares.items()
+        }
+        match.observe({pod: match.sample(each, step) for pod, each in gradients.items()}, shares)
+
+
+@pytest.mark.parametrize("shares", [(0.5, 0.5), (0.25,) * 4, (0.1, 0.3, 0.6)])
+@pytest.mark.parametrize("noise", [0, 1, 100])
+def test_the_match_is_the_ratio_of_a_pods_gradient_to_the_mean(shares, noise):
+    match = Match(2000)
+    assert match.rate(0) == match.norm_share(0) == 1
+    watch(match, dict(enumerate(shares)), noise, range(200))
+    for pod, share in enumerate(shares):
+        ratio = ((1 + noise / share) / (1 + noise)) ** 0.5
+        assert match.rate(pod) == pytest.approx(ratio, rel=0.06)
+        assert match.norm_share(pod) == pytest.approx(1 / ratio, rel=0.06)
+
+
+def test_a_joiner_follows_the_match_and_a_bad_step_teaches_it_nothing():
+    first, joiner, shares = Match(2000), Match(2000), {0: 0.3, 1: 0.7}
+    watch(first, shares, 1, range(20))
+    joiner.load(first.state())
+    sample = first.sample(np.ones(2000, np.float32), 1)
+    first.observe({0: sample}, shares)
+    first.observe({0: sample, 1: sample * np.nan}, shares)
+    assert joiner.rate(0) == first.rate(0) > 1
+    for match in first, joiner:
+        watch(match, shares, 1, range(20, 40), seed=1)
+    assert joiner.state() == first.state()
+    for state in b"", b"\x01", Match(10).state():
+        with pytest.raises(ValueError):
+            joiner.load(state)
