@@ -1,11 +1,13 @@
 """What the trainers of other libraries share, where they host a `Stepper`."""
 
+import math
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from importlib import metadata
 from typing import Any
 
+import torch
 from packaging.requirements import Requirement
 
 from cotune.core.environment import ticket_path
@@ -14,6 +16,7 @@ from cotune.torch.launch import Launch
 from cotune.torch.state import Stateful
 from cotune.torch.stepper import Stepper
 from cotune.torch.tuned import Tuned
+from cotune.torch.updates import StepResult
 
 WHOLE_MODEL = "every worker must hold the whole model"
 # The trainer's own process group cannot go on without a member.
@@ -25,7 +28,7 @@ class Hosted(Stepper[Any]):
 
     def __init__(self, *parts: Any, **options: Any) -> None:
         super().__init__(*parts, **options)
-        self._learner.batches.compares_streams = True
+        self._learner.counts_skipped = self._learner.batches.compares_streams = True
 
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
@@ -44,6 +47,11 @@ class Hosted(Stepper[Any]):
         self.progress.finished = self._learner.stop_requested = True
         self._step.forget()
         self._step.commit()
+
+    def fill_gradients(self, skipped: StepResult) -> None:
+        """A stock trainer's hooks hear of every step, and may count on its gradients."""
+        for parameter in self._learner.gradients.parameters:
+            parameter.grad = torch.full_like(parameter, math.nan if skipped.non_finite_ranks else 0)
 
     @property
     def is_waiting(self) -> bool:

@@ -67,6 +67,8 @@ class Learner(Generic[Batch]):
     target_claimed: bool = False
     # Under local steps: this pod has stopped, and takes no more data.
     resting: bool = False
+    # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
+    counts_skipped: bool = False
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     _step_is_open: bool = False
@@ -168,8 +170,9 @@ class Learner(Generic[Batch]):
             raise InputError(NO_BATCH)
         result = self.update(commit, tally, setting, len(self.shift.crew))
         accumulation = setting.accumulation * self.updater.share
-        if result.applied:
+        if result.applied or (self.counts_skipped and tally.micro_batches):
             self.updater.count(progress, tally, accumulation)
+        if result.applied:
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
