@@ -1,91 +1,146 @@
-"""Checks what cotune says it saved, and what observe mode forecasts, against other runs.
+"""Holds what cotune says it saved, and would save, against the runs that it speaks of.
 
-    python benchmarks/savings.py scenarios/small.toml scenarios/dozen.toml [--jobs 3]
-    python benchmarks/savings.py scenarios/live/savings.toml --processes 1   # real training
+    python benchmarks/savings.py scenarios/small.toml scenarios/dozen.toml [--jobs 3]   # simulated
+    python benchmarks/savings.py --live lstm-lm student    # live training, of a fixed budget
 
-Each scenario is run tuned; then again for each of some jobs, with that job alone in observe mode,
-which is what a claim assumes; and once with every job in it. Times are from a job's first step.
+A job is run with default options; in observe mode, which is what a claim assumes; and, live, with
+the first option that `explain` advised. Other jobs stay as they were. Times are from step 1.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
 import argparse
+import dataclasses
+import json
 import subprocess
 import sys
-import tempfile
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from statistics import median
 from unittest import mock
 
-import tomlkit
+import msgspec
+import no_harm
 from msgspec.structs import replace
 
+from cotune.controller.core.status import Explanation
 from cotune.history.events import JobAccounted
-from cotune.history.files import read_history
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.simulation import Simulation
 
-
-def live_history(path, observed):
-    scenario = tomlkit.parse(path.read_text())
-    for job in scenario["jobs"]:
-        if job["name"] in observed:
-            job["options"] = {**job.get("options", {}), "mode": "observe"}
-    with tempfile.TemporaryDirectory() as scratch:
-        copy, out = Path(scratch, path.name), Path(scratch, "run")
-        copy.write_text(tomlkit.dumps(scenario))
-        command = [sys.executable, "-m", "cotune", "run", copy, "--out", out, "--json"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        return read_history(out)
+# Live: the steps, and the time that a gradient in fp32 takes to cross the capped link.
+STEPS, CROSSING_S = 500, 0.4
 
 
-def totals(path, observed):
-    """Of each job, in a run where those named are only observed."""
+def simulate(path, observed):
+    """Each job's totals, in a run where the one named is only observed."""
     spec, found = ReplayJob.spec, {}
 
     def observing(job):
-        return replace(spec(job), mode="observe") if job.name in observed else spec(job)
+        return replace(spec(job), mode="observe") if job.name == observed else spec(job)
 
     def record(event):
         if isinstance(event, JobAccounted):
             found[event.job] = event.account.totals
 
-    if isinstance((scenario := load(path)).jobs[0], ReplayJob):
-        with mock.patch.object(ReplayJob, "spec", observing):
-            Simulation(scenario, "joint", record).run()
-    else:
-        for event in live_history(path, observed):
-            record(event)
+    with mock.patch.object(ReplayJob, "spec", observing):
+        Simulation(load(path), "joint", record).run()
+    return found
+
+
+def simulated(pool, path, jobs):
+    everyone = [job.name for job in load(path).jobs]
+    names = everyone[:: -(-len(everyone) // jobs)]
+    tuned, *observed = pool.map(partial(simulate, path), [None, *names])
+    for name, run in zip(names, observed, strict=True):
+        yield from claims(f"{path.stem} {name}", tuned[name], run[name])
+
+
+def claims(name, ours, own):
+    """Each is: whose, what, the truth, and the ends of the range."""
+    gap = own.seconds - ours.seconds
+    yield name, "seconds saved", gap, ours.least_saved_s, ours.most_saved_s
+    yield name, "seconds forecast", gap, own.least_forecast_s, own.most_forecast_s
+
+
+def train(name, options):
+    """One rank of an owner's script that has a budget and no target."""
+    from cotune.lab.workloads.catalogue import find
+    from cotune.lab.workloads.script import Script
+
+    script = Script(
+        dataclasses.replace(find(name), target_loss=None), 1, max_steps=STEPS, **options
+    )
+    for step in script.job.steps():
+        script.feed(step)
+        script.note(step.commit())
+
+
+def launch(admit, job, name, options):
+    variables = no_harm.ENVIRONMENT | admit(job) | {"OMP_NUM_THREADS": "1", "WORLD_SIZE": "2"}
+    command = [sys.executable, __file__, "--rank", json.dumps(options), name]
+    ranks = [
+        subprocess.Popen(command, env=variables | {"RANK": rank, "COTUNE_POD": rank})
+        for rank in "01"
+    ]
+    if [rank.wait() for rank in ranks] != [0, 0]:
+        raise no_harm.RunFailed(f"{name} failed with {options}")
+    folder = Path(variables["COTUNE_TICKET"]).parent
+    ask = [sys.executable, "-m", "cotune", "explain", job, "--json", "--cluster", folder]
+    return msgspec.json.decode(subprocess.check_output(ask), type=Explanation)
+
+
+def live(name):
+    from cotune.lab.workloads.catalogue import find
+
+    parameters = find(name).seeded_model(1).parameters()
+    gradient_bytes = 4 * sum(each.numel() for each in parameters if each.requires_grad)
+
+    def run(options):
+        """A cluster of its own, so that no run learns from another."""
+        with no_harm.cluster(gradient_bytes / CROSSING_S) as admit:
+            return launch(admit, "job", name, options)
+
+    tuned = run({})
+    found = list(claims(name, tuned.job.totals, run({"mode": "observe"}).job.totals))
+    for advice in tuned.advice[:1]:
+        pairs = (each.split("=") for each in advice.option.split(", "))
+        advised = run({option: json.loads(value) for option, value in pairs})
+        gain = 1 - advised.job.totals.seconds / tuned.job.totals.seconds
+        shares = (100 * each for each in (gain, advice.least_gain, advice.most_gain))
+        found.append((f"{name} {advice.option}", "percent advised", *shares))
     return found
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", type=Path)
+    parser.add_argument("cases", nargs="+", help="scenarios, or with --live workloads")
+    parser.add_argument("--live", action="store_true")
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
-    options, errors = parser.parse_args(), defaultdict(list)
-    print("seconds: tuned, untuned, with all jobs untuned; their gap: claimed, and forecast")
+    parser.add_argument("--rank", type=json.loads, help=argparse.SUPPRESS)
+    options, by_kind = parser.parse_args(), defaultdict(list)
+    if options.rank is not None:
+        return train(*options.cases, options.rank)
     with ProcessPoolExecutor(options.processes) as pool:
-        for path in options.scenarios:
-            everyone = tuple(job.name for job in load(path).jobs)
-            names = everyone[:: -(-len(everyone) // options.jobs)]
-            cases = list(dict.fromkeys([(), everyone, *((name,) for name in names)]))
-            runs = dict(zip(cases, pool.map(totals, [path] * len(cases), cases), strict=True))
-            for name in names:
-                ours, own, all_own = (runs[case][name] for case in ((), (name,), everyone))
-                gap = own.seconds - ours.seconds
-                predictions = {"the claim": ours.saved_s, "the forecast": own.forecast_s}
-                for label, seconds in predictions.items():
-                    errors[label].append(seconds / gap - 1)
-                errors["bytes"].append(ours.saved_bytes / (own.sent_bytes - ours.sent_bytes) - 1)
-                times = "".join(f"{each.seconds:7.0f}" for each in (ours, own, all_own))
-                guesses = "".join(f"{seconds:7.0f}" for seconds in predictions.values())
-                print(f"{path.stem:<12} {name:<10}{times}  saved {gap:5.0f}:{guesses}", flush=True)
-    for label, each in errors.items():
-        spread = f"from {min(each):+.0%} to {max(each):+.0%}"
-        print(f"Error of {label}: median {median(each):+.0%}, {spread}")
+        simulations = (simulated(pool, Path(path), options.jobs) for path in options.cases)
+        for rows in pool.map(live, options.cases) if options.live else simulations:
+            for name, kind, truth, least, most in rows:
+                by_kind[kind].append((truth, least, most))
+                print(
+                    f"{name:<40}{kind:<18}{least:7.0f} to {most:<7.0f}was {truth:.0f}", flush=True
+                )
+    for kind, rows in by_kind.items():
+        below = sum(truth < least for truth, least, _ in rows)
+        above = sum(truth > most for truth, _, most in rows)
+        width = median((most - least) / abs(truth) for truth, least, most in rows)
+        print(
+            f"{kind}: {len(rows) - below - above} of {len(rows)} in range, {below} below it and "
+            f"{above} above. The median range is {width:.2f} times the truth wide."
+        )
 
 
 if __name__ == "__main__":

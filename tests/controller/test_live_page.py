@@ -1,12 +1,15 @@
 """The live report in a real browser, as leaders come and go."""
 
+import asyncio
 import re
+from datetime import UTC, datetime
 
 import pytest
 from playwright.async_api import expect
 
 from cotune.controller import web
-from cotune.controller.core.work import Cancel, Freeze
+from cotune.controller.core.work import Cancel, Freeze, Pin
+from tests.controller.core.world import FAST
 from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
 from tests.controller.test_replica import get
 from tests.history.browser import PHONE, needs_browser, shown_jobs, tab
@@ -34,8 +37,9 @@ async def test_a_tab_says_its_age_follows_the_leader_and_keeps_its_place():
             await rig.start(name)
         await page.goto(web.origin(rig.web[0]))
         age, figures = page.locator("#age"), page.locator(".figures")
+        await page.add_style_tag(content=".scroll { max-height: 40px }")
         await page.locator("#filter").press_sequentially("lm")
-        await page.evaluate("scrollTo(0, 300); document.querySelector('.scroll').scrollTo(50, 0)")
+        await page.evaluate("scrollTo(0, 300); document.querySelector('.scroll').scrollTo(0, 20)")
 
         await rig.operator.command(Freeze(True))
         await expect(figures).to_contain_text("Frozen")
@@ -51,8 +55,8 @@ async def test_a_tab_says_its_age_follows_the_leader_and_keeps_its_place():
 
         assert await shown_jobs(page) == {"lm-1", "lm-2"}
         await expect(page.locator("#filter")).to_be_focused()
-        place = "[scrollY, document.querySelector('.scroll').scrollLeft]"
-        assert await page.evaluate(place) == [300, 50]
+        place = "[scrollY, document.querySelector('.scroll').scrollTop]"
+        assert await page.evaluate(place) == [300, 20]
         await page.go_back()
         await expect(page.locator("#timeline [data-job=other]")).to_be_visible()
 
@@ -66,6 +70,61 @@ async def test_a_replica_that_stands_by_shows_the_leaders_page():
         assert (await page.goto(web.origin(rig.web[1]))).status == 503
         await expect(page.locator("#timeline .outcome")).to_have_text("failed")
         await expect(page.locator("#losses")).to_contain_text("its lead exited")
+
+
+@needs_browser
+@synchronous
+async def test_a_failover_keeps_the_decisions_and_their_times_and_a_silent_monitor_is_named():
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        job = await rig.start()
+        await rig.operator.command(Pin(job.name, FAST))
+        await job.reaches(FAST)
+        await until(lambda: job.step > job.configuration.effective_step + 20)
+        await page.goto(web.origin(rig.web[0]))
+        await expect(page.locator(".link").first).to_contain_text("its monitor is stale")
+        await expect(page.locator(".link").last).to_contain_text("has no monitor")
+        rows = page.locator("#decisions tbody tr")
+        before = await rows.all_inner_texts()
+
+        rig.tasks[0].cancel()
+        rig.ledger.elect(1)
+        await rig.operator.command(Freeze(True))
+        await expect(page.locator(".figures")).to_contain_text("Frozen")
+        after = await rows.all_inner_texts()
+        assert len(before) == 2 and [row[8:] for row in after] == [row[8:] for row in before]
+        # Times are of the day, so have no zero to move.
+        ago = datetime.now(UTC) - datetime.strptime(f"{after[-1][:8]} +0000", "%H:%M:%S %z")
+        assert (ago.seconds + 1) % 86400 < 4 * PATIENCE_S
+
+
+@needs_browser
+@synchronous
+async def test_all_jobs_come_back_at_once(monkeypatch):
+    monkeypatch.setattr(web, "REFRESH_S", 3600)
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        for name in ("lm", "other"):
+            await rig.start(name)
+        await page.goto(f"{web.origin(rig.web[0])}/?jobs=lm")
+        assert await shown_jobs(page) == {"lm"}
+        await page.click("#all-jobs")
+        assert await shown_jobs(page) == {"lm", "other"}
+
+
+@needs_browser
+@synchronous
+async def test_an_old_pass_is_renewed_at_home_or_else_the_page_asks_to_sign_in(monkeypatch):
+    async with Rig() as rig, viewer_of(rig, 1) as page:
+        await page.goto(web.origin(rig.web[1]))
+        await expect(page.locator(".figures")).to_contain_text("On")
+        monkeypatch.setattr(web, "_passes", lambda _: ["later"])
+        await rig.operator.command(Freeze(True))
+        await expect(page.locator(".figures")).to_contain_text("Frozen")
+
+        rig.tasks[1].cancel()
+        await asyncio.wait([rig.tasks[1]])
+        monkeypatch.setattr(web, "_passes", lambda _: ["later still"])
+        await expect(page.locator("#age")).to_contain_text("pass has expired")
+        await expect(page.locator("#age a")).to_have_attribute("href", f"{web.origin(rig.web[0])}/")
 
 
 @synchronous

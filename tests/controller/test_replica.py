@@ -219,7 +219,8 @@ async def test_the_web_port_sheds_idle_connections_and_logs_no_garbage(caplog):
 
 
 @synchronous
-async def test_the_live_report_shows_names_as_text_and_each_decision():
+async def test_the_live_report_shows_names_as_text_and_each_decision(monkeypatch):
+    monkeypatch.setattr("cotune.controller.live.JOBS_SHOWN", 1)
     async with Rig() as rig:
         assert (await get(rig, "/"))[0] == 200
         job = await rig.start("<img src=x>")

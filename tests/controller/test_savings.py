@@ -40,7 +40,9 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
     tuned, observed = (run.totals for run in runs)
     saved = observed.seconds - tuned.seconds
     assert saved > tuned.seconds and tuned.seconds == pytest.approx(runs[0].now, rel=0.02)
-    assert 0 < tuned.saved_s <= saved
+    assert 0.5 * saved < tuned.saved_s <= saved
+    assert 0 < tuned.least_saved_s < saved < tuned.most_saved_s
+    assert 0 < observed.least_forecast_s < saved < observed.most_forecast_s
     assert 0.75 * saved < observed.forecast_s < 1.02 * saved
     assert tuned.saved_bytes == pytest.approx(observed.sent_bytes - tuned.sent_bytes, rel=0.25)
     assert observed.saved_s == tuned.forecast_s == 0
@@ -57,6 +59,9 @@ def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(
     (row,) = [line for line in lines if "in force, own" in line]
     assert row.startswith("32 bits x1") and duration(own.round_s) in row and "rounds here" in row
     assert any(line.startswith("Forecast against its own 32 bits x1") for line in lines)
+    (advice,), tuned = observed.explanation.advice, runs[0].totals
+    assert advice.least_gain < 1 - tuned.seconds / observed.totals.seconds < advice.most_gain
+    assert any(line.startswith('  mode="full": ') for line in lines)
 
 
 def test_the_metrics_and_the_report_give_the_same_account(runs):

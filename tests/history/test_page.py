@@ -1,6 +1,7 @@
 import json
 import re
 from html.parser import HTMLParser
+from statistics import fmean
 from urllib.parse import urlencode
 
 import pytest
@@ -8,18 +9,22 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from cotune.cli.main import app
+from cotune.core.accounts import Hold
 from cotune.core.configuration import Setting
 from cotune.history import events as ev
 from cotune.history.files import read_history
 from cotune.history.report import page as pages
-from cotune.history.report.content import Content
+from cotune.history.report.charts import Charts
+from cotune.history.report.content import Content, LinkContent, LinkPoint
 from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
+from cotune.history.results import results
+from cotune.history.results.holds import note_hold
 from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
 from tests.controller.rig import synchronous
 from tests.history.browser import PHONE, needs_browser, shown_jobs, tab
-from tests.lab.scenario.samples import JOB, background, fault, sample
+from tests.lab.scenario.samples import JOB, background, fault, sample, write
 
 MARKUP = "<img src=x onerror=\"document.title='ran'\"></script>&amp;{{7*7}}"
 
@@ -55,7 +60,12 @@ def report(tmp_path_factory):
 def test_the_page_shows_links_jobs_faults_and_reasons(report):
     page = Page(report.read_text())
     text = " ".join(page.texts)
-    for shown in ("Pods 0, 1", "kill controller:leader", "fixed at 4 bits x1", "1 job unfinished"):
+    for shown in (
+        "Pods 0, 1",
+        "kill controller:leader",
+        "fixed at 4 bits x1",
+        "1 job unfinished: a",
+    ):
         assert shown in text
     paths = [each for tag, each in page.elements if tag == "path"]
     assert {"tenants", "fleet", "loss", "target"} <= {each["class"] for each in paths}
@@ -71,30 +81,101 @@ def test_the_page_loads_nothing_and_names_stay_text(report):
 
 
 def test_an_empty_cluster_has_a_page_too():
-    assert "There are no jobs." in render(Content(title="idle", subtitle="", duration=0))
+    assert "There are no jobs." in render(Content(title="idle", subtitle=""))
 
 
 def test_jobs_end_as_the_ledger_says_and_the_spine_has_a_mean(report):
     content = content_of(read_history(report.parent))
     assert {job.name: job.state for job in content.jobs} == {"a": "failed", MARKUP: "reached"}
-    assert content.links[0].mean.tenants == pytest.approx(0.7, abs=0.01) and not content.gaps
+    loads = content.links[0].loads
+    assert loads["load"] - loads["fleet_load"] == pytest.approx(0.7, abs=0.01) and not content.gaps
     assert "% full on average" in report.read_text()
 
 
 def test_a_fault_names_the_job_that_it_held_up(tmp_path):
     faults = fault(20, "pause", "worker:a:1", 15) + fault(25, "kill", "controller:leader", 5)
     faults += fault(50, "kill", "worker:b:0", 10)
-    content = content_of(simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned"))
-    held = {each.text: each.held for each in content.faults}
+    events = simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned")
+    held = {each.text: each.held for each in content_of(events).faults}
     # A job waits 10 s for a silent worker and none for a dead one, and then goes on without it.
-    assert held["pause worker:a:1"] == {"a": pytest.approx(10, abs=0.5)}
-    assert held["kill worker:b:0"] == {"b": pytest.approx(1.5, abs=0.5)}
+    # It also loses the step under way, and stands still while the worker comes back.
+    for name, text, wait_s in (("a", "pause worker:a:1", 10), ("b", "kill worker:b:0", 1.5)):
+        lost, back = (each.held_up_s for each in results(events).regroups if each.job == name)
+        assert held[text] == {name: pytest.approx(lost + back)}
+        at = next(e.at for e in events if isinstance(e, ev.Fault) and text.endswith(e.target))
+        began = next(each.at for each in results(events).regroups if each.job == name)
+        assert began + lost - at == pytest.approx(wait_s, abs=0.5)
     assert held["kill controller:leader"] == {}
+
+
+def test_a_restart_that_waits_for_the_controllers_is_blamed_on_them(tmp_path):
+    faults = fault(17, "kill", "controller:all", 60) + fault(20, "kill", "worker:a:1", 2)
+    events = simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned")
+    held = {each.text: each.held for each in content_of(events).faults}
+    assert held.keys() == {"kill controller:all", "kill worker:a:1"}
+    assert held["kill controller:all"] == {"a": pytest.approx(58, abs=2)}
+    stood_s = results(events).jobs[0].totals.faults_s
+    assert sum(each.get("a", 0) for each in held.values()) == pytest.approx(stood_s, abs=0.2)
+
+
+def test_a_replica_that_stands_by_or_one_store_holds_up_nobody(tmp_path):
+    faults = fault(0, "kill", "store:1", 40) + fault(15, "kill", "controller:2", 30)
+    faults += fault(20, "pause", "worker:a:1", 15)
+    content = content_of(simulate(sample(tmp_path, rest=faults), "untuned"))
+    assert [each.text for each in content.faults if each.held] == ["pause worker:a:1"]
+
+
+def test_a_workers_return_is_no_fault_of_its_own():
+    found = []
+    note_hold(found, "a", Hold(10, 12, "lost-worker"))
+    note_hold(found, "a", Hold(30, 33, "rejoined"))
+    assert [(each.text, each.held) for each in found] == [("a lost a worker", {"a": 5})]
+
+
+def test_json_has_the_saving_the_load_and_who_finished(tmp_path):
+    path = write(tmp_path, rest=JOB.format(name="b") + 'start = "300 s"\n' + background((0, 0.75)))
+    told = [
+        json.loads(CliRunner().invoke(app, [*words, "--json"]).stdout)
+        for words in (["simulate", str(path), "--out", str(tmp_path)], ["report", str(tmp_path)])
+    ]
+    assert (told[0]["last_job"], told[0]["unfinished"]) == ("b", [])
+    for each in told:
+        link, jobs = each["links"][0], [job["totals"] for job in each["jobs"]]
+        assert link["load"] - link["fleet_load"] == pytest.approx(0.75, abs=0.01)
+        assert all(0 < job["least_saved_s"] < job["saved_s"] < job["most_saved_s"] for job in jobs)
+        assert each["totals"]["saved_s"] == pytest.approx(2 * sum(job["saved_s"] for job in jobs))
+
+
+def test_time_with_no_sample_is_not_drawn_as_measured():
+    points = [LinkPoint(at, 1, 0.5 * (at < 50), 0) for at in (*range(11, 21), *range(61, 91))]
+    content = Content(title="", subtitle="", ended=100, links=[LinkContent("Pod 0", points)])
+    areas = Charts(content).link_areas(points)
+    assert areas.measured == "M100.0,0H200.0V100H100.0ZM600.0,0H900.0V100H600.0Z"
+    assert areas.tenants.count("M") == 2 and content.links[0].loads["load"] == 0.125
+
+
+@needs_browser
+@synchronous
+async def test_on_a_phone_a_picked_job_has_its_own_faults_its_loss_and_every_reason(tmp_path):
+    faults = fault(20, "pause", "worker:a:1", 15) + fault(50, "kill", "worker:b:0", 10)
+    rest = JOB.format(name="b") + JOB.format(name="c") + faults
+    content = content_of(simulate(sample(tmp_path, rest=rest), "untuned"))
+    (path := tmp_path / "report.html").write_text(render(content))
+    async with tab(viewport=PHONE) as page:
+        await page.goto(f"{path.as_uri()}#job=b")
+        (row,) = await page.locator("#faults tbody tr:visible").all_inner_texts()
+        assert "kill worker:b:0" in row and await page.locator("rect.fault:visible").count() == 1
+        last = fmean(step.loss for step in content.jobs[1].steps[-10:])
+        assert await page.locator(".last:visible b").inner_text() == f"{last:.3g}"
+        beyond = "all => all.filter(each => each.getBoundingClientRect().right > innerWidth).length"
+        assert await page.locator("td:visible").evaluate_all(beyond) == 0
+        await page.fill("#filter", "c")
+        assert await page.locator("#no-faults").is_visible()
 
 
 def test_a_restart_that_no_harness_caused_is_listed_with_its_cost(report):
     faults = [each for each in content_of(read_history(report.parent)).faults if each.again]
-    assert faults and all(each.text.startswith("diverged") for each in faults)
+    assert faults and all(each.text.startswith("a diverged") for each in faults)
     assert all(each.again == {"a": 55} for each in faults)
     assert "and 55 steps done again" in report.read_text()
 
@@ -128,9 +209,9 @@ def test_every_job_keeps_some_decisions_and_local_steps_are_shown(report, monkey
     steps = [step._replace(setting=local.setting) for step in content.jobs[0].steps]
     jobs = [replace(content.jobs[0], steps=steps)]
     page = Page(render(replace(content, decisions=decisions, jobs=jobs, totals=None)))
-    rows = [each["data-job"] for tag, each in page.elements if tag == "tr" and each]
+    rows = [each["data-job"] for tag, each in page.elements if tag == "tr" and "data-job" in each]
     assert rows == [first.configuration.job, *["late"] * 10]
-    assert page.texts.count("77") == 11
+    assert page.texts.count("77") == 1 and page.texts.count(str(local.setting)) == 10
 
 
 @needs_browser

@@ -42,7 +42,7 @@ def explain(
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
-    """Show what a job spent and saved, its steps, what was chosen and why, and the alternatives."""
+    """Show what holds a job back, what would help, what it saved, and what was chosen and why."""
     import asyncio
 
     from cotune.cli import operate_views
@@ -52,7 +52,7 @@ def explain(
 
     request = Explain(job, *parse_steps(steps))
     explanation = asyncio.run(jobs.operator(find_cluster(folder)).ask(request, Explanation))
-    print_json(explanation) if json else operate_views.show_explanation(explanation)
+    print_json(explanation) if json else operate_views.show_explanation(explanation, steps != ":")
 
 
 @app.command()

@@ -5,20 +5,22 @@ from collections.abc import Iterable, Sequence
 from rich.table import Table
 from rich.text import Text
 
+from cotune.cli import diagnosis
 from cotune.cli.output import console
 from cotune.cluster.jobs import Overview
 from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
 from cotune.history.report import savings
-from cotune.history.report.formats import duration, rate
-from cotune.tuning.policy import Assessment
+from cotune.history.report.formats import count, duration, rate
 
-_SHOWN_STEPS = 40
+_SHOWN_STEPS, _SHOWN_NEWEST_STEPS = 40, 10
 _SHOWN_ENTRIES = 15
-_SHOWN_RIVALS = 6
+_SHOWN_RIVALS = 4
 _SHOWN_ENDED = 10
 # A file or a pipe has no width to fit.
 _UNBOUNDED_WIDTH = 400
 
+_DEFERRED = "the change above reached the job after its step had begun, so it starts here instead"
+_KINDS = {"generation": "start", "deferral": "put off"}
 _ADVICE = {
     "out-of-reach": "its lead or another rank is away; if it died, launch it again or cancel it",
     "waiting-for-copy": "it starts once an earlier launch has stopped, or has long been silent",
@@ -62,48 +64,56 @@ def show_overview(overview: Overview) -> None:
             _say(f"{state}: {advice}.")
 
 
-def show_explanation(explanation: Explanation) -> None:
+def show_explanation(explanation: Explanation, is_range: bool = False) -> None:
     job, steps, entries = explanation.job, explanation.steps, explanation.entries
     target = "" if job.target_loss is None else f", target loss {job.target_loss:g}"
-    _say(f"{job.name}: {job.state} at step {job.step}, generation {job.generation}{target}")
+    restarts = f", after {count(job.generation - 1, 'restart')}" * (job.generation > 1)
+    _say(f"{job.name}: {job.state} at step {job.step}{restarts}{target}")
     if notes := _notes(job):
         _say(notes)
     _say(f"Kept checkpoints: {', '.join(map(str, job.checkpoints)) or 'none'}")
+    if lines := list(diagnosis.lines(explanation)):
+        _say("\n".join(["", *lines]))
     if lines := list(savings.job_lines(job.totals, job.own, job.advised)):
         claims = savings.saved(job.totals) or savings.forecast(job.totals)
         _say("\n".join(["", *lines, *([savings.ASSUMPTIONS] if claims else [])]))
     if steps:
-        columns = ("steps", "gen", "loss", "setting", "learn. rate", "codec error", "skips", "step")
-        _table(columns, map(_steps_row, steps[-_SHOWN_STEPS:]))
+        columns = ("steps", "gen", "loss", "setting", "learn. rate", "codec error", "skips")
+        shown = _SHOWN_STEPS if is_range else _SHOWN_NEWEST_STEPS
+        _table((*columns, "an update"), map(_steps_row, steps[-shown:]))
+        if len(steps) > shown:
+            _say(f"Steps from {steps[0].first} on are known; choose with --steps A:B, or --json.")
     else:
         _say("\nNo steps are known in this range.")
-    if len(steps) > _SHOWN_STEPS:
-        _say(f"Steps from {steps[0].first} on are known; choose with --steps A:B, or use --json.")
     if entries:
         headings = ("entry", "kind", "step", "setting", "ceiling", "why")
         _table(headings, map(_entry_row, entries[-_SHOWN_ENTRIES:]))
-    _show_assessments(explanation.assessments, job)
+    _show_assessments(explanation)
 
 
-def _show_assessments(assessments: Sequence[Assessment], job: JobStatus) -> None:
-    open_ones = [each for each in assessments if not each.ruled_out]
+def _show_assessments(explanation: Explanation) -> None:
+    job, assessments = explanation.job, explanation.assessments
+    open_ones, why_not = [e for e in assessments if not e.ruled_out], dict(explanation.passed_over)
     now = job.current and job.current.setting
     preferred = "preferred" if job.mode == "full" else "would be chosen"
     roles = {preferred: open_ones and open_ones[0].setting, "in force": now, "own": job.own}
+    named = (now, job.own, *(each.setting for each in explanation.advice))
     rows = [
         (
             str(each.setting),
             ", ".join(role for role, setting in roles.items() if setting == each.setting),
             "-" if each.round_s is None else duration(each.round_s),
-            "-" if each.left_s is None else duration(each.left_s),
+            "-" if each.left_s is None else duration(each.left_s, 2),
             "-" if each.batches is None else "{:.2f}x, at worst {:.2f}x".format(*each.batches),
             each.evidence,
+            why_not.get(each.setting, ""),
         )
         for place, each in enumerate(open_ones)
-        if place < _SHOWN_RIVALS or each.setting in (now, job.own)
+        if place < _SHOWN_RIVALS or each.setting in named
     ]
     if rows:
-        _table(("predicted for", "", "a round", "time left", "batches needed", "evidence"), rows)
+        columns = ("forecast for", "", "a round", "time left", "batches needed", "evidence")
+        _table((*columns, "why not"), rows)
     if banned := [(str(e.setting), e.ruled_out.text) for e in assessments if e.ruled_out]:
         _table(("ruled out", "why"), banned)
 
@@ -163,11 +173,11 @@ def _entry_row(entry: Choice) -> tuple[str, ...]:
         return (str(entry.number), entry.kind, _number(entry.checkpoint_step, "{}"))
     return (
         str(entry.number),
-        entry.kind,
+        _KINDS.get(entry.kind, entry.kind),
         str(configuration.effective_step),
         str(configuration.setting) + (" (trial)" if configuration.risky else ""),
         rate(configuration.grant.ceiling),
-        "it came too late for its step" if entry.kind == "deferral" else configuration.reason.text,
+        _DEFERRED if entry.kind == "deferral" else configuration.reason.text,
     )
 
 

@@ -24,13 +24,15 @@ def report(
     from cotune.history.report.page import render
     from cotune.history.report.runs import content_of
 
-    page = render(content_of(read_history(folder)))
+    page = render(content := content_of(read_history(folder)))
     path = out or folder / "report.html"
     try:
         path.write_text(page, encoding="utf-8")
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from None
     if as_json:
-        print_json({"report": str(path)})
+        jobs = [{"name": j.name, "state": j.state, "totals": j.totals} for j in content.jobs]
+        links = [{"name": each.name, **each.loads} for each in content.links if each.points]
+        print_json({"report": str(path), "totals": content.totals, "jobs": jobs, "links": links})
     else:
         console.print(str(path), soft_wrap=True)

@@ -13,16 +13,23 @@ if TYPE_CHECKING:
 
 
 def print_results(results: "Results") -> None:
+    from cotune.history.report import savings
+    from cotune.history.report.formats import worker_time
+
     table = _table("job", "workers", "time to loss", "steps", "changes", "restarts")
     for job in results.jobs:
-        counts = map(str, (job.steps, job.changes, job.restarts))
+        counts = map(str, (job.own_steps, job.changes, job.restarts))
         table.add_row(job.name, str(job.workers), _seconds(job.time_to_loss_s), *counts)
     console.print(f"{results.scenario}, {results.kind}, under {results.policy}", style="bold")
     console.print(table)
-    herding = results.herding
+    herding, load = results.herding, max((link.load for link in results.links), default=None)
     lines = {
         "time to loss, geometric mean": _seconds(results.geomean_s),
+        "last to finish": results.last_job or "none",
+        "unfinished": ", ".join(results.unfinished) or "none",
         "worker-hours": f"{results.worker_hours:,.1f}",
+        "saved, by estimate": savings.saved(results.totals, worker_time) or "nothing",
+        "the fullest link": "not measured" if load is None else f"{load:.0%} full on average",
         "other tenants kept": f"{results.tenants_kept:.1%}, "
         f"and {results.tenants_kept_worst_10s:.1%} in the worst 10 s",
         "herding": f"largest move {herding.largest_move:.2f}, "

@@ -97,8 +97,8 @@ class Leader:
         if await asyncio.shield(saved) is not Outcome.SAVED or self._over:
             raise TermOver
 
-    def content(self, matching: str) -> Content:
-        return self._recent.content(self.controller, now(), matching)
+    def content(self, first: str) -> Content:
+        return self._recent.content(self.controller, now(), first, self.log)
 
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, and `TermOver`."""
@@ -185,9 +185,8 @@ class Leader:
     def _note(self, entry: Entry) -> None:
         self._metrics.entries.labels(entry.kind).inc()
         configuration = entry.configuration
-        if entry.kind in ("generation", "change"):
-            self._recent.decided(now(), configuration)
-        elif entry.kind != "deferral" and (job := self.controller.jobs.get(configuration.job)):
+        job = self.controller.jobs.get(configuration.job)
+        if job and entry.kind in ("checkpoint", "finish"):
             self._record(JobAccounted(time.time(), job.name, job.books.account))
         _log.info(
             "entry_saved",

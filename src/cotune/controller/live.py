@@ -1,126 +1,140 @@
 """The live report's content: the last half hour, as the leading replica knows it."""
 
+from bisect import bisect_left
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.status import ENDED, job_status
-from cotune.core.configuration import Configuration
+from cotune.controller.core.trace import Span
+from cotune.core.entries import Entry
 from cotune.core.measurements import LinkSample
+from cotune.core.odometer import in_own_steps
 from cotune.history.report.content import (
     Content,
     DecisionContent,
-    FaultContent,
     Figure,
     JobContent,
     LinkContent,
     LinkPoint,
     StepPoint,
 )
-from cotune.history.report.formats import duration
+from cotune.history.report.formats import count, duration
+from cotune.history.results.holds import Outage, note_hold
 
 WINDOW_S = 1800.0
 # Drawing a job takes about 10 ms of the leader's time.
 JOBS_SHOWN = 50
 _KEPT_SAMPLES = 1800
-_KEPT_DECISIONS = 2000
 
 
 class Recent:
-    """What this term has seen. Steps are not here, as jobs' traces outlast a term."""
+    """The links as this term has seen them. All else is from the ledger, and outlasts a term."""
 
     def __init__(self, now: float) -> None:
         self._since = now
         self._links: dict[int, deque[LinkPoint]] = defaultdict(lambda: deque(maxlen=_KEPT_SAMPLES))
-        self._decisions: deque[DecisionContent] = deque(maxlen=_KEPT_DECISIONS)
 
     def sampled(self, now: float, sample: LinkSample, capacity: float) -> None:
         room, fleet = sample.seconds * capacity, sample.fleet_bytes or 0.0
-        point = LinkPoint(now, (sample.total_bytes - fleet) / room, fleet / room)
+        point = LinkPoint(now, sample.seconds, (sample.total_bytes - fleet) / room, fleet / room)
         self._links[sample.pod].append(point)
 
-    def decided(self, now: float, configuration: Configuration) -> None:
-        self._decisions.append(DecisionContent(now, configuration))
-
-    def content(self, controller: Controller, now: float, matching: str) -> Content:
-        """Of the jobs whose names contain `matching`: live ones first."""
+    def content(
+        self, controller: Controller, now: float, first: str, log: Callable[[str], Iterable[Entry]]
+    ) -> Content:
+        """Where not all jobs fit, those whose names contain `first` come first, then live ones."""
         jobs = [job for job in controller.jobs.values() if job.saved.spec]
-        jobs = [job for job in jobs if matching.lower() in job.name.lower()]
-        jobs.sort(key=lambda job: (job.name != matching, not job.live, job.name))
-        steps = {job: list(_steps(job, now - WINDOW_S)) for job in jobs[:JOBS_SHOWN]}
-        starts = (points[-1].at - points[-1].seconds for points in steps.values() if points)
-        origin = max(now - WINDOW_S, min([self._since, *starts]))
-        shown = {job.name for job in steps}
+        jobs.sort(key=lambda j: (j.name != first, first.lower() not in j.name.lower(), not j.live))
+        shown = sorted(jobs[:JOBS_SHOWN], key=lambda job: (not job.live, job.name))
+        spans, since = {job: job.trace.spans() for job in shown}, now - WINDOW_S
+        steps = {job: _steps(spans[job], since) for job in shown}
+        starts = (points[0].at - points[0].seconds for points in steps.values() if points)
+        origin = max(since, min([self._since, *starts]))
+        decisions = (each for job in shown for each in _decisions(job, spans[job], log, now))
+        faults: list[Outage] = []
+        for job in shown:
+            for hold in job.books.account.holds:
+                note_hold(faults, job.name, hold)
+        links = [self._link(controller, pod, now, origin) for pod in controller.links.specs]
         return Content(
             title="cotune",
-            subtitle=f"Policy {controller.fleet.policy} · the last {duration(now - origin)}",
-            duration=now - origin,
-            figures=_figures(controller, now),
-            links=[
-                LinkContent(
-                    f"Pod {pod}", [p._replace(at=p.at - origin) for p in points if p.at > origin]
-                )
-                for pod, points in sorted(self._links.items())
-            ],
+            subtitle=f"Policy {controller.fleet.policy} · the last {duration(now - origin, 2)}"
+            " · times are UTC",
+            began=origin,
+            ended=now,
+            figures=list(_figures(controller, now, links)),
+            links=links,
             jobs=[_job(job, points, origin, now) for job, points in steps.items()],
-            decisions=[
-                DecisionContent(at - origin, configuration)
-                for at, configuration in self._decisions
-                if at > origin and configuration.job in shown
-            ],
-            faults=sorted(
-                (
-                    FaultContent(began - origin, ended - origin, "a restart or a retry", held)
-                    for job in steps
-                    for began, ended, _ in job.books.account.holds
-                    if ended > origin and (held := {job.name: ended - began})
-                ),
-                key=attrgetter("at"),
-            ),
+            decisions=sorted((each for each in decisions if each.at > since), key=attrgetter("at")),
+            faults=sorted((each for each in faults if each.end > origin), key=attrgetter("at")),
             notes=list(self._notes(controller, len(jobs), origin)),
             totals=controller.totals(),
         )
 
-    def _notes(self, controller: Controller, matches: int, origin: float) -> Iterator[str]:
-        if matches > JOBS_SHOWN:
-            yield f"{JOBS_SHOWN} of {matches} jobs are shown. Filter by name to see others."
-        if self._since > origin:
-            yield "Links and decisions are shown from when this replica took the lead."
+    def _link(self, controller: Controller, pod: int, now: float, origin: float) -> LinkContent:
+        links, warning = controller.links, ""
+        silent_s = now - max(links.sampled_at.get(pod, now), self._since)
+        if silent_s > links.stale_after_s:
+            warning = f"its monitor is stale: silent for {duration(silent_s, 2)}"
+        points = [each for each in self._links[pod] if each.at > origin]
+        return LinkContent(f"Pod {pod}", points, links.specs[pod].monitored, warning)
+
+    def _notes(self, controller: Controller, jobs: int, origin: float) -> Iterator[str]:
+        if jobs > JOBS_SHOWN:
+            yield f"{JOBS_SHOWN} of {jobs} jobs are shown. Filter by name to see others."
+        if self._since > origin and controller.links.sampled_at:
+            yield "Links are measured from when this replica took the lead."
         if any(sample.fleet_bytes is None for sample in controller.links.samples.values()):
             yield "Where a monitor cannot tell the fleet's bytes apart, they count as tenants'."
 
 
-def _figures(controller: Controller, now: float) -> list[Figure]:
+def _figures(controller: Controller, now: float, links: list[LinkContent]) -> Iterator[Figure]:
     live = [job_status(job, now) for job in controller.jobs.values() if job.live]
     live = [job for job in live if job.state not in ENDED]
     held_up = sum(job.state != "running" for job in live)
     frozen = controller.tuner.frozen
-    return [
-        Figure("Jobs", f"{len(live):,}", f"{sum(job.workers for job in live):,} workers"),
-        Figure("Not running", f"{held_up:,}", bad=held_up > 0),
-        Figure("Tuning", "Frozen" if frozen else "On", bad=frozen),
-    ]
+    yield Figure("Jobs", f"{len(live):,}", count(sum(job.workers for job in live), "worker"))
+    yield Figure("Not running", f"{held_up:,}", bad=held_up > 0)
+    yield Figure("Tuning", "Frozen" if frozen else "On", bad=frozen)
+    if stale := [link.name for link in links if link.warning]:
+        yield Figure("Stale monitors", str(len(stale)), ", ".join(stale), bad=True)
 
 
-def _steps(job: Job, since: float) -> Iterator[StepPoint]:
-    """Newest first."""
-    for span in reversed(job.trace.spans()):
-        if span.ended_at <= since:
-            return
-        yield StepPoint(span.ended_at, span.seconds, span.setting, span.loss)
+def _steps(spans: list[Span], since: float) -> list[StepPoint]:
+    recent = (span for span in spans if span.ended_at > since)
+    return [StepPoint(span.ended_at, span.seconds, span.setting, span.loss) for span in recent]
 
 
-def _job(job: Job, newest_first: list[StepPoint], origin: float, now: float) -> JobContent:
+def _decisions(
+    job: Job, spans: list[Span], log: Callable[[str], Iterable[Entry]], now: float
+) -> Iterator[DecisionContent]:
+    """The ledger keeps no times, so each is dated by the step at which it took effect."""
+    versions = {
+        (entry.configuration.generation, entry.configuration.version): entry.configuration
+        for entry in log(job.name)
+    }
+    for each in versions.values():
+        position = (each.generation, each.effective_step)
+        index = bisect_left(spans, position, key=attrgetter("generation", "last"))
+        at = now if job.live else job.books.account.ended_at
+        if index < len(spans):
+            span = spans[index]
+            ahead = min((span.last + 1 - each.effective_step) / span.steps, 1.0)
+            at = span.ended_at - span.seconds * ahead
+        yield DecisionContent(at, in_own_steps(each, job.books.account.odometer))
+
+
+def _job(job: Job, steps: list[StepPoint], origin: float, now: float) -> JobContent:
     status = job_status(job, now)
-    steps = [point._replace(at=point.at - origin) for point in reversed(newest_first)]
     ended = job.books.account.ended_at if status.state in ENDED else now
     return JobContent(
         name=job.name,
         workers=status.workers,
-        began=max(0.0, steps[0].at - steps[0].seconds) if steps else 0.0,
-        ended=max(0.0, ended - origin),
+        began=max(origin, steps[0].at - steps[0].seconds) if steps else ended,
+        ended=ended,
         state=status.state,
         failure=status.failure,
         totals=status.totals,
@@ -128,5 +142,6 @@ def _job(job: Job, newest_first: list[StepPoint], origin: float, now: float) -> 
         advised=status.advised,
         target_loss=status.target_loss,
         restarts=job.generation - 1,
+        step=status.step,
         steps=steps,
     )

@@ -35,6 +35,8 @@ _TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
     "sent_bytes": ("Sent over the spine", lambda totals: totals.sent_bytes),
     "saved_bytes": ("Against the owner's setting", lambda totals: totals.saved_bytes),
     "saved_seconds": ("Against it; a prediction", lambda totals: totals.saved_s),
+    "least_saved_seconds": ("The low end of its range", lambda totals: totals.least_saved_s),
+    "most_saved_seconds": ("The high end", lambda totals: totals.most_saved_s),
     "forecast_bytes": ("What tuning would have saved", lambda totals: totals.forecast_bytes),
     "forecast_seconds": ("The same, in time", lambda totals: totals.forecast_s),
     "harm_ratio": ("Extra batches, as workers measured them", lambda totals: totals.harm),

@@ -82,7 +82,9 @@ async def serve_web(
             hmac.compare_digest(shown, each.encode()) for each in passes
         ):
             return await handler(request)
-        refusal = web.Response(status=401, headers={"WWW-Authenticate": 'Basic realm="cotune"'})
+        # A page must be able to read this, to tell an old pass from a replica that is away.
+        challenge = {"WWW-Authenticate": 'Basic realm="cotune"', **_ANY_ORIGIN}
+        refusal = web.Response(status=401, headers=challenge)
         refusal.force_close()
         return refusal
 
@@ -109,7 +111,7 @@ async def serve_web(
         live = Live(bool(found), list(map(origin, replicas)), _passes(password)[0], REFRESH_S)
         # One at a time and off the event loop, so that viewers cannot hold up the control of jobs.
         async with drawing:
-            content = Content(title="cotune", subtitle="", duration=0)
+            content = Content(title="cotune", subtitle="")
             if found:
                 content = found.content(request.query.get("jobs", ""))
             page = await asyncio.to_thread(render, replace(content, live=live))

@@ -17,9 +17,12 @@ from cotune.core.measurements import Measurement
 from cotune.core.odometer import Odometer
 
 _KEPT_HOLDS = 8
+# The factors by which a predicted time may be off: for a round, and further for another batch,
+# whose worth no worker's test can see. journal/savings.md holds the ranges against paired runs.
+_ROUND_ERROR, _BATCH_ERROR = 1.15, 1.25
 
 
-class Totals(Struct, omit_defaults=True):
+class Totals(Struct):
     """Every field is a sum over the steps that were kept, so that jobs add up to a fleet."""
 
     # As in `Parts`.
@@ -35,13 +38,17 @@ class Totals(Struct, omit_defaults=True):
     sent_bytes: float = 0.0
     # The time for which the policy had a prediction. The rest is taken to have saved nothing.
     priced_s: float = 0.0
-    # Against the owner's setting. The time is the worse of two cases: the most harm that the
-    # evidence allows, and a twin that shares its links with none of the fleet's other jobs.
+    # Against the owner's setting. For the time, the twin shares its links with no other job.
     saved_s: float = 0.0
     saved_bytes: float = 0.0
+    # What people are told: the time with every doubt against it, and with every doubt for it.
+    least_saved_s: float = 0.0
+    most_saved_s: float = 0.0
     # The same for a job whose setting is not tuned: what the preferred one would have saved.
     forecast_s: float = 0.0
     forecast_bytes: float = 0.0
+    least_forecast_s: float = 0.0
+    most_forecast_s: float = 0.0
     # A worker's micro-batches, and how many of them the owner's setting would not have needed.
     batches: float = 0.0
     extra_batches: float = 0.0
@@ -84,9 +91,13 @@ class Race(Struct, array_like=True):
     seconds: float = 0.0
     own: float = 0.0
     tuned: float = 0.0
-    # In the two cases of `Totals.saved_s`.
+    # With the links to itself; and with the most harm that the evidence allows.
     most_own: float = 0.0
     least_tuned: float = 0.0
+    # With every doubt one way: for the job, and for its twin. 0 in an account of release 0.2.0.
+    most_tuned: float = 0.0
+    least_twin: float = 0.0
+    most_twin: float = 0.0
 
     def add(self, *amounts: float) -> None:
         for name, amount in zip(self.__struct_fields__, amounts, strict=True):
@@ -104,6 +115,24 @@ class Price(NamedTuple):
     # The batches that it needs, over those of the owner's setting: expected, and at worst.
     batches: float
     worst_batches: float
+    fewest_batches: float = 1.0
+
+    @property
+    def batch_s(self) -> float:
+        return self.round_s / self.setting.batches
+
+    def error_against(self, other: "Price") -> float:
+        return _ROUND_ERROR * (_BATCH_ERROR if self.setting.batches != other.setting.batches else 1)
+
+
+class Advice(NamedTuple):
+    """An option, the setting that it would lead to, and the share of the time that that saves."""
+
+    option: str
+    setting: Setting
+    least_gain: float
+    most_gain: float
+    can_hurt: bool
 
 
 class Quote(NamedTuple):
@@ -143,6 +172,15 @@ class Account(Struct, omit_defaults=True):
     # Why it began, unless that is not known.
     cause: str = ""
     odometer: Odometer = field(default_factory=Odometer)
+    # As of the latter part of its run, for when it has ended.
+    advice: tuple[Advice, ...] = ()
+
+    def __post_init__(self) -> None:
+        race, forecast = self.race, self.forecast
+        if not race.most_twin:
+            race.most_tuned, race.least_twin, race.most_twin = race.tuned, race.own, race.most_own
+        if not forecast.most_twin:
+            forecast.least_twin, forecast.most_twin = forecast.least_tuned, forecast.tuned
 
     @property
     def advised(self) -> Setting | None:
@@ -182,9 +220,10 @@ class Account(Struct, omit_defaults=True):
         self._settle()
 
     def stalled(self) -> None:
-        """At worst, the last setting made no progress in all its stay."""
-        if self.stay:
-            self.race.least_tuned = min(self.race.least_tuned, self.stay[1])
+        """Its last setting made no progress for part of its stay: say half, and at worst all."""
+        if self.stay and self.stay[1] < (race := self.race).least_tuned:
+            race.tuned *= (1 + self.stay[1] / race.least_tuned) / 2
+            race.least_tuned = self.stay[1]
 
     def _add_parts(self, step: Measurement, seconds: float) -> None:
         totals = self.totals
@@ -212,26 +251,36 @@ class Account(Struct, omit_defaults=True):
         if step.setting != (own if is_forecast else tuned).setting:
             return
         race = self.forecast if is_forecast else self.race
+        error = tuned.error_against(own)
         if tuned.setting == own.setting:
-            race.add(seconds, batches, batches, batches, batches)
+            race.add(seconds, *[batches] * 7)
         elif is_forecast:
             twin = tuned.setting.batches * seconds / tuned.round_s
-            race.add(seconds, batches, twin / tuned.batches, batches, twin / tuned.worst_batches)
+            least, most = twin / tuned.worst_batches, twin / tuned.fewest_batches
+            bounds = most, least / error, most * error
+            race.add(seconds, batches, twin / tuned.batches, batches, least, *bounds)
             rounds = batches * tuned.batches / tuned.setting.batches
             totals.forecast_bytes += sent - rounds * tuned.sent_bytes * links
         else:
             twin, useful = own.setting.batches * seconds, batches * (not step.skipped)
             made, least = useful / tuned.batches, useful / tuned.worst_batches
-            race.add(seconds, twin / own.round_s, made, twin / own.alone_s, least)
+            crowded, alone = twin / own.round_s, twin / own.alone_s
+            bounds = useful / tuned.fewest_batches, crowded / error, alone * error
+            race.add(seconds, crowded, made, alone, least, *bounds)
             totals.saved_bytes += made / own.setting.batches * own.sent_bytes * links - sent
             totals.extra_batches += batches - made
 
     def _settle(self) -> None:
         totals, race, forecast = self.totals, self.race, self.forecast
         totals.priced_s = race.seconds + forecast.seconds
-        least = min(_gain(race.least_tuned, race.own), _gain(race.tuned, race.most_own))
-        totals.saved_s = race.seconds * least - totals.setbacks_s
+        totals.saved_s = race.seconds * _gain(race.tuned, race.most_own) - totals.setbacks_s
+        totals.least_saved_s = race.seconds * _gain(race.least_tuned, race.most_twin)
+        totals.most_saved_s = race.seconds * _gain(race.most_tuned, race.least_twin)
+        totals.least_saved_s -= totals.setbacks_s
+        totals.most_saved_s -= totals.setbacks_s
         totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
+        totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_twin)
+        totals.most_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.most_twin)
 
     def _restart(self, first_step: int, began_at: float) -> None:
         """Steps that are done again lose their place in every total, and so their savings."""

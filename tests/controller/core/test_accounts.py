@@ -9,6 +9,7 @@ from cotune.controller.live import Recent
 from cotune.core.accounts import Account, Price, Quote
 from cotune.core.configuration import Reason
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.history.report import savings
 from cotune.tuning.policy import Assessment, Decision
 from tests.controller.core.world import FAST, OPEN, SAFE, Wishful, World
 
@@ -36,19 +37,18 @@ def tuned():
 def test_a_saving_counts_the_extra_batches():
     totals = run(tuned(), range(1, 101))
     assert list(totals.parts.values()) == pytest.approx([40, 10, 10, 10, 20, 10, 0, 0])
-    assert totals.saved_s == pytest.approx(min(50 * 4, 80 * 3) - 100)
+    assert totals.saved_s == pytest.approx(80 * 3 - 100)
+    assert totals.least_saved_s == pytest.approx(50 * 3 / 1.15 - 100)
+    assert totals.most_saved_s == pytest.approx(100 * 4 * 1.15 - 100)
     assert (totals.saved_bytes, totals.extra_batches) == pytest.approx((80 * 400 - 10_000, 20))
     assert totals.harm is None and totals.forecast_s == 0
-
-
-def test_where_harm_is_known_the_owners_setting_gets_the_links_to_itself():
-    account = Account(quote=Quote(OWN, TUNED._replace(worst_batches=1.25), is_forecast=False))
-    assert run(account, range(1, 101)).saved_s == pytest.approx(80 * 3 - 100)
 
 
 def test_a_forecast_mirrors_it_and_claims_no_saving():
     totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(1, 81), OWN)
     assert totals.forecast_s == pytest.approx(320 - 160)
+    assert totals.least_forecast_s == pytest.approx(320 - 160 * 1.15)
+    assert totals.most_forecast_s == pytest.approx(320 - 80 / 1.15)
     assert (totals.forecast_bytes, totals.saved_s) == pytest.approx((22_000, 0))
 
 
@@ -56,7 +56,7 @@ def test_a_busy_spell_is_not_taken_to_last_for_as_long_as_the_slower_twin_would(
     account = tuned()
     run(account, range(1, 51))
     account.quote = Quote(OWN._replace(round_s=1e9, alone_s=1e9), TUNED, is_forecast=False)
-    assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 50 * 4 - 100)
+    assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 80 * 3 - 100)
 
 
 def test_harm_is_what_workers_measured():
@@ -75,7 +75,7 @@ def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
     totals = run(account, range(41, 101), generation=2, gap=7)
     assert totals.seconds == pytest.approx(127) and account.holds == ((60, 67, ""),)
     assert totals.parts["setbacks" if is_setback else "faults"] == pytest.approx(27)
-    assert totals.saved_s == pytest.approx(100 - 27 * is_setback)
+    assert totals.saved_s == pytest.approx(140 - 27 * is_setback)
 
 
 def test_a_retried_round_is_a_fault():
@@ -114,7 +114,7 @@ def status_of(world, name="job"):
 
 def test_a_forecast_outlasts_failovers_the_job_and_its_archiving(world, monkeypatch):
     monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 1)
-    job = world.submit(mode="observe")
+    job = world.submit(mode="observe", target_loss=1.0)
     for _ in range(8):
         world.settle()
         job.step(10, seconds=4.0)
@@ -133,6 +133,24 @@ def test_a_forecast_outlasts_failovers_the_job_and_its_archiving(world, monkeypa
     status = status_of(world)
     assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 160))
     assert (status.own, status.advised) == (SAFE, FAST)
+
+
+def test_a_job_with_no_target_saves_all_of_the_time_that_its_steps_were_shorter(world):
+    job = world.start()
+    world.change(job, FAST)
+    job.step(50)
+    world.settle()
+    totals = status_of(world).totals
+    # 51 of its 53 steps were fast. Its twin's take 4 s, or 3 s alone, give or take 15%.
+    twin_s = [53 * 53 / (2 + 51 / each) for each in (3 / 1.15, 3, 4 * 1.15)]
+    saved = (totals.least_saved_s, totals.saved_s, totals.most_saved_s)
+    assert saved == pytest.approx([each - 53 for each in twin_s])
+    assert savings.saved(totals) == "77 s to 2.7 min"
+
+
+def test_harm_within_the_tests_noise_is_not_given_as_a_figure():
+    totals = run(tuned(), range(1, 11), signals=Signals(1.0, slowdown=-0.036))
+    assert savings.harm(totals) == "under 6% more batches"
 
 
 def test_a_rest_after_a_jobs_end_is_no_fault(world):
@@ -163,15 +181,17 @@ def test_after_a_failover_the_page_keeps_a_jobs_times_and_its_outage(world):
     for _ in range(2):
         world.elect()
         world.settle()
-    content = Recent(world.now).content(world.controller, world.now, "")
+    content = Recent(world.now).content(world.controller, world.now, "", world.log)
     (drawn,), (fault,) = content.jobs, content.faults
     assert [step.at for step in drawn.steps] == [*range(1, 11), *range(61, 71)]
-    assert (drawn.state, drawn.ended, content.duration) == ("finished", 70, 570)
+    assert (drawn.state, drawn.ended, content.ended) == ("finished", 70, 570)
     assert (fault.at, fault.held) == (10, {"job": 50})
+    assert fault.text == "job lost a worker" and content.began == 0
+    assert [(at, each.generation) for at, each in content.decisions] == [(0, 1), (60, 2)]
 
 
 def test_at_worst_a_setting_that_stalled_made_no_progress(world):
-    job = world.start()
+    job = world.start(target_loss=1.0)
     world.change(job, FAST)
     job.step(50)
     world.settle()
@@ -181,5 +201,6 @@ def test_at_worst_a_setting_that_stalled_made_no_progress(world):
     world.settle()
     job.step(3)
     world.settle()
-    # Of its 56 steps, only the 4 at its own setting count. Its twin made 52 / 4 more.
-    assert status_of(world).totals.saved_s == pytest.approx(56 * (4 / (4 + 13) - 1))
+    # Of its 56 steps, only the 4 at its own setting count. Its twin made up to 52 / 3 more.
+    totals = status_of(world).totals
+    assert totals.least_saved_s == pytest.approx(56 * (4 / (4 + 52 / 3 * 1.15) - 1))

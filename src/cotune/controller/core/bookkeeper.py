@@ -3,14 +3,15 @@
 from collections import deque
 from collections.abc import Sequence
 from itertools import accumulate
-from math import inf, isfinite
+from math import inf
 
-from cotune.core.accounts import Account, Price, Quote
+from cotune.controller.core.advice import advise, price_of
+from cotune.core.accounts import Account, Quote
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
-from cotune.tuning.policy import Assessment, Policy
+from cotune.tuning.policy import Policy
 
 _QUOTE_LASTS_S = 2.0
 _RECENT_STEPS = 10
@@ -21,6 +22,7 @@ class Bookkeeper:
         self.account = account
         self.recent: deque[Measurement] = deque(maxlen=_RECENT_STEPS)
         self._quoted: tuple[float, Setting | None] = (-inf, None)
+        self._advised_s = 0.0
 
     def ends(self, now: float, steps: Sequence[Measurement], is_running: bool) -> list[float]:
         """Leads report only durations, so steps are laid back from their report's arrival.
@@ -31,7 +33,9 @@ class Bookkeeper:
         new = [step for step in steps if (step.generation, step.step) > account.position]
         if not is_running:
             last = max(account.ended_at, account.opened_at)
-            now = min(now, last + sum(step.step_s for step in new)) if last else now
+            now = (
+                min(now, last + sum(step.step_s for step in new)) if last or account.cause else now
+            )
         return [now - later for later in accumulate(reversed(seconds), initial=0.0)][-2::-1]
 
     def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
@@ -41,11 +45,15 @@ class Bookkeeper:
             return
         self._quoted = (now, setting)
         assessments = policy.assess(spec.name, (spec.default, setting))
-        prices = {price.setting: price for price in map(_price, assessments) if price}
+        prices = {each.setting: price for each in assessments if (price := price_of(spec, each))}
         is_forecast = spec.mode != "full" and setting == spec.default
         tuned = assessments[0].setting if is_forecast and assessments else setting
         if spec.default in prices and tuned in prices:
             self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
+            # Weighing every setting is slow, so it is done ever more seldom.
+            if (seconds := self.account.totals.seconds) > 2 * self._advised_s:
+                self._advised_s = seconds
+                self.account.advice = advise(spec, policy.assess(spec.name), setting)
 
     def add(
         self,
@@ -68,10 +76,3 @@ class Bookkeeper:
         self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
         self.account.is_rest |= had_ended
         self.account.opened_at, self.account.cause = now, self.account.cause or cause
-
-
-def _price(each: Assessment) -> Price | None:
-    if not (each.round_s and each.alone_s and each.batches) or each.sent_bytes is None:
-        return None
-    numbers = (each.round_s, each.alone_s, each.sent_bytes, *each.batches)
-    return Price(each.setting, *numbers) if isfinite(sum(numbers)) and min(each.batches) else None

@@ -7,12 +7,13 @@ from typing import Literal, get_args
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from cotune.controller.core.advice import advise, why_not
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import is_on
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Totals
+from cotune.core.accounts import Account, Advice, Totals
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.errors import InputError
@@ -120,6 +121,14 @@ class Explanation(Struct, frozen=True, kw_only=True):
     entries: tuple[Choice, ...]
     # The policy's present view: what it prefers, what that beats, and what is ruled out.
     assessments: tuple[Assessment, ...]
+    # Why each setting that looks faster than the preferred one is not.
+    passed_over: tuple[tuple[Setting, str], ...]
+    advice: tuple[Advice, ...]
+    # Its last few steps, or all if it has ended; and the share of their time on the spine in which
+    # its ceiling set the pace, if this leader has seen any.
+    lately: Totals
+    capped: float | None
+    frozen: bool
 
 
 _LOSS_STEPS = 10
@@ -184,11 +193,27 @@ def explain(
     # The last entry before the range is the one in force as the range begins.
     earlier = [entry for entry in entries if entry.configuration.effective_step < first]
     steps = (_steps(span, odometer) for span in job.trace.spans())
+    spec, account, recent = job.admitted, job.books.account, job.books.recent
+    assessments = tuple(controller.tuner.policy.assess(name)) if spec else ()
+    advice, passed_over, lately = account.advice, [], Account()
+    if spec and assessments and job.newest:
+        advice, left_s = advise(spec, assessments, job.newest.setting), assessments[0].left_s or 0
+        faster = (each for each in assessments if (each.left_s or inf) < left_s)
+        passed_over = [(e.setting, why_not(spec, e.setting)) for e in faster if not e.ruled_out]
+    for step in recent:
+        lately.add(step, 0.0)
+    transfers = [each for step in recent for each in step.transfers]
+    busy_s = sum(each.busy_s for each in transfers)
     return Explanation(
         job=job_status(job, now),
         steps=tuple(each for each in steps if each.last >= first and each.first <= last),
         entries=tuple(entry for entry in entries if entry not in earlier[:-1]),
-        assessments=tuple(controller.tuner.policy.assess(name)) if job.admitted else (),
+        assessments=assessments,
+        passed_over=tuple(passed_over),
+        advice=advice,
+        lately=lately.totals if recent and job.live else replace(account.totals),
+        capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
+        frozen=controller.tuner.frozen,
     )
 
 

@@ -10,15 +10,18 @@ from numpy.typing import NDArray
 
 from cotune.core.configuration import Setting
 from cotune.history.report.content import Content, JobContent, LinkPoint, StepPoint
+from cotune.history.report.formats import clock, time_of_day
+from cotune.history.report.knobs import colours
 
 WIDTH, HEIGHT = 1000, 100
 LINK_POINTS, LOSS_POINTS = 500, 80
 MAX_TICKS = 10
+LAST_LOSSES = 10
 TICK_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200, 86400)
 # A loss curve's first plunge would flatten the rest, so the top of its chart cuts off this share.
 LOSSES_CUT_OFF = 0.03
-# The hue of the lightest shade and of the darkest, in degrees.
-BITS_HUES, BATCH_HUES, LOCAL_HUES = (175, 275), (100, 30), (350, 310)
+# A link is unmeasured where a sample begins later than this many samples after the last ended.
+GAP_SAMPLES = 1.5
 
 
 class Stay(NamedTuple):
@@ -29,46 +32,64 @@ class Stay(NamedTuple):
     setting: Setting
 
 
+class LinkAreas(NamedTuple):
+    """Outlines: of the time that was measured; of other tenants' share; and with the fleet's."""
+
+    measured: str
+    tenants: str
+    both: str
+
+
 class LossChart(NamedTuple):
     path: str
     target_y: float | None
     highest: float
     lowest: float
+    last: float
 
 
 class Charts:
     def __init__(self, content: Content) -> None:
-        self._duration = max(content.duration, 1.0)
-        settings = {step.setting for job in content.jobs for step in job.steps}
-        # Darker always means fewer bytes.
-        self.bits_colours = _ramp(BITS_HUES, sorted({each.bits for each in settings}, reverse=True))
-        self.batch_colours = _ramp(BATCH_HUES, sorted({each.accumulation for each in settings}))
-        local_steps = sorted({each.local_steps for each in settings})
-        self.local_colours = _ramp(LOCAL_HUES, local_steps) if max([1, *local_steps]) > 1 else {}
+        self._began, self._duration = content.began, max(content.ended - content.began, 1.0)
+        # A live page has no start, and a failover must not move its times.
+        self._zero = 0.0 if content.live else content.began
+        self._clock = time_of_day if content.live else clock
+        self.colours = colours(step.setting for job in content.jobs for step in job.steps)
+
+    def clock(self, at: float) -> str:
+        return self._clock(at - self._zero)
 
     def x(self, at: float) -> float:
-        return round(min(max(at / self._duration, 0.0), 1.0) * WIDTH, 1)
+        return round(min(max((at - self._began) / self._duration, 0.0), 1.0) * WIDTH, 1)
 
     def width(self, began: float, ended: float | None) -> float:
         return round((WIDTH if ended is None else self.x(ended)) - self.x(began), 1)
 
-    def ticks(self) -> range:
-        least = self._duration / MAX_TICKS
+    def ticks(self) -> list[float]:
+        least, began = self._duration / MAX_TICKS, self._began - self._zero
         days = TICK_STEPS[-1] * math.ceil(least / TICK_STEPS[-1])
         step = next((step for step in TICK_STEPS if step >= least), days)
-        return range(0, math.ceil(self._duration - step / 3), step)
+        first, end = math.ceil(began / step) * step, math.ceil(began + self._duration * 0.9)
+        return [self._zero + each for each in range(first, end, step)]
 
-    def link_areas(self, points: Sequence[LinkPoint]) -> tuple[str, str]:
-        """The outlines of other tenants' share, and of theirs and the fleet's together."""
+    def bands(self, setting: Setting) -> list[str]:
+        return [shades[getattr(setting, knob.field)] for knob, shades in self.colours.items()]
+
+    def link_areas(self, points: Sequence[LinkPoint]) -> LinkAreas:
         if not points:
-            return "", ""
-        times, tenants, fleet = _thinned(np.array(points), LINK_POINTS).T
-        xs = [self.x(at) for at in times]
-        lower, upper = (
-            f"M{xs[0]},{HEIGHT}L{_coordinates(xs, HEIGHT * (1 - np.minimum(shares, 1)))}V{HEIGHT}Z"
-            for shares in (tenants, tenants + fleet)
-        )
-        return lower, upper
+            return LinkAreas("", "", "")
+        rows, areas = np.array(points), ["", "", ""]
+        gaps = np.diff(rows[:, 0]) > rows[1:, 1] * (1 + GAP_SAMPLES)
+        for part in np.split(rows, np.flatnonzero(gaps) + 1):
+            most = math.ceil(LINK_POINTS * len(part) / len(rows))
+            times, _, tenants, fleet = _thinned(part, most).T
+            left, right = self.x(part[0, 0] - part[0, 1]), self.x(part[-1, 0])
+            areas[0] += f"M{left},0H{right}V{HEIGHT}H{left}Z"
+            for index, shares in enumerate((tenants, tenants + fleet), 1):
+                ys = HEIGHT * (1 - np.clip(shares, 0, 1))
+                line = _coordinates([left, *map(self.x, times), right], [ys[0], *ys, ys[-1]])
+                areas[index] += f"M{left},{HEIGHT}L{line}V{HEIGHT}Z"
+        return LinkAreas(*areas)
 
     def stays(self, steps: Iterable[StepPoint]) -> Iterator[Stay]:
         """Those wide enough to see. A wait between steps, as in a restart, leaves a gap."""
@@ -109,7 +130,8 @@ class Charts:
             for is_finite, piece in pieces
             if is_finite
         )
-        return LossChart(path, y(targets[0]) if targets else None, highest, lowest)
+        last = float(known[-LAST_LOSSES:, 1].mean())
+        return LossChart(path, y(targets[0]) if targets else None, highest, lowest, last)
 
 
 def _thinned(rows: NDArray[np.float64], most: int) -> NDArray[np.float64]:
@@ -119,13 +141,3 @@ def _thinned(rows: NDArray[np.float64], most: int) -> NDArray[np.float64]:
 
 def _coordinates(xs: Iterable[float], ys: Iterable[float]) -> str:
     return " ".join(f"{x:g},{y:.1f}" for x, y in zip(xs, ys, strict=True))
-
-
-def _ramp(hues: tuple[float, float], values: Sequence[float]) -> dict[float, str]:
-    """Shades from light to dark, evenly spaced to the eye."""
-    colours = {}
-    for index, value in enumerate(values):
-        depth = index / (len(values) - 1) if len(values) > 1 else 0.5
-        hue = hues[0] + depth * (hues[1] - hues[0])
-        colours[value] = f"oklch({0.91 - 0.52 * depth:.2f} {0.08 + 0.07 * depth:.2f} {hue:.0f})"
-    return colours

@@ -1,6 +1,6 @@
-"""What a report shows. Times are seconds from its start."""
+"""What a report shows. Times are those of its history, or of the leader's clock."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from cotune.core.accounts import Totals
 from cotune.core.configuration import Configuration, Setting
+from cotune.history.results.holds import Outage
 
 
 class Figure(NamedTuple):
@@ -20,9 +21,10 @@ class Figure(NamedTuple):
 
 
 class LinkPoint(NamedTuple):
-    """Shares of the link in the interval that ends at `at`."""
+    """Shares of the link in the `seconds` before `at`."""
 
     at: float
+    seconds: float
     tenants: float
     fleet: float
 
@@ -30,12 +32,15 @@ class LinkPoint(NamedTuple):
 class LinkContent(Struct, frozen=True):
     name: str
     points: Sequence[LinkPoint]
+    is_monitored: bool = True
+    warning: str = ""
 
     @property
-    def mean(self) -> LinkPoint:
-        seconds = np.diff([point.at for point in self.points], prepend=np.nan)
-        seconds[:1] = np.median(seconds[1:]) if len(seconds) > 1 else 1.0
-        return LinkPoint(*np.average(self.points, axis=0, weights=seconds + 1e-9).tolist())
+    def loads(self) -> dict[str, float]:
+        """Means over the time that was measured."""
+        _, seconds, tenants, fleet = np.array(self.points).T
+        shares = {"load": tenants + fleet, "fleet_load": fleet}
+        return {name: float(np.average(each, weights=seconds)) for name, each in shares.items()}
 
 
 class StepPoint(NamedTuple):
@@ -60,23 +65,14 @@ class JobContent(Struct, frozen=True, kw_only=True):
     advised: Setting | None = None
     target_loss: float | None
     restarts: int
+    # Its last, as its script counts.
+    step: int
     steps: Sequence[StepPoint]
 
 
 class DecisionContent(NamedTuple):
     at: float
     configuration: Configuration
-
-
-class FaultContent(NamedTuple):
-    at: float
-    # None if it never healed.
-    until: float | None
-    text: str
-    # The seconds for which it held up each job.
-    held: Mapping[str, float]
-    # The steps that each had to do again, where that is known.
-    again: Mapping[str, int] = {}
 
 
 class Live(Struct, frozen=True):
@@ -93,13 +89,14 @@ class Live(Struct, frozen=True):
 class Content(Struct, frozen=True, kw_only=True):
     title: str
     subtitle: str
-    duration: float
+    began: float = 0.0
+    ended: float = 0.0
     figures: Sequence[Figure] = ()
     links: Sequence[LinkContent] = ()
     jobs: Sequence[JobContent] = ()
     # In order of time.
     decisions: Sequence[DecisionContent] = ()
-    faults: Sequence[FaultContent] = ()
+    faults: Sequence[Outage] = ()
     violations: Sequence[str] = ()
     notes: Sequence[str] = ()
     # Of the whole fleet.

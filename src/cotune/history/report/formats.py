@@ -1,5 +1,7 @@
 """Numbers as the report writes them."""
 
+from datetime import UTC, datetime
+
 from cotune.core.inputs.units import BITS_PER_BYTE
 
 
@@ -7,6 +9,10 @@ def clock(seconds: float) -> str:
     minutes, second = divmod(max(round(seconds), 0), 60)
     hours, minute = divmod(minutes, 60)
     return f"{hours}:{minute:02}:{second:02}" if hours else f"{minute}:{second:02}"
+
+
+def time_of_day(unix_s: float) -> str:
+    return f"{datetime.fromtimestamp(round(unix_s), UTC):%H:%M:%S}"
 
 
 def count(number: int, noun: str) -> str:
@@ -20,16 +26,19 @@ def rate(bytes_a_second: float) -> str:
     return f"{bits / size:.3g} {unit}"
 
 
-def duration(seconds: float) -> str:
+def duration(seconds: float, digits: int = 3) -> str:
     for unit, name in ((3600, "h"), (60, "min")):
         if abs(seconds) >= 2 * unit:
-            return f"{seconds / unit:,.1f} {name}"
-    return f"{seconds:.3g} s"
+            return f"{_rounded(seconds / unit, digits)} {name}"
+    return f"{_rounded(seconds, digits)} s"
 
 
-def worker_time(seconds: float) -> str:
-    hours = seconds / 3600
-    return f"{hours:,.0f} worker-h" if abs(hours) >= 100 else f"{hours:.3g} worker-h"
+def worker_time(seconds: float, digits: int = 3) -> str:
+    return f"{_rounded(seconds / 3600, digits)} worker-h"
+
+
+def _rounded(number: float, digits: int) -> str:
+    return f"{float(f'{number:.{digits}g}'):,.10g}"
 
 
 def size(number: float) -> str:

@@ -1,4 +1,5 @@
 const PATIENCE_MS = 3000;
+const TYPING_MS = 300;
 const filter = document.getElementById("filter");
 const allJobs = document.getElementById("all-jobs");
 const main = () => document.querySelector("main");
@@ -8,24 +9,30 @@ function showMatchingJobs() {
   const ofJobs = [...document.querySelectorAll("[data-job]")];
   const exact = ofJobs.some((element) => element.dataset.job === filter.value);
   const wanted = filter.value.toLowerCase();
-  for (const element of ofJobs) {
-    const name = element.dataset.job;
-    element.hidden = exact ? name !== filter.value : !name.toLowerCase().includes(wanted);
+  const matches = (name) => (exact ? name === filter.value : name.toLowerCase().includes(wanted));
+  for (const element of ofJobs) element.hidden = !matches(element.dataset.job);
+  for (const fault of document.querySelectorAll("[data-jobs]")) {
+    fault.toggleAttribute("hidden", wanted !== "" && !JSON.parse(fault.dataset.jobs).some(matches));
   }
+  const faults = document.querySelector("#faults tr[data-jobs]:not([hidden])");
+  document.getElementById("no-faults")?.toggleAttribute("hidden", Boolean(faults));
   allJobs.hidden = !wanted;
 }
 
 // Each choice of job is a place to go Back to. Typing a filter makes only one.
 function choose(name, typed = false) {
   const url = new URL(location);
+  url.search = "";
   url.hash = new URLSearchParams(name && { job: name });
   history[typed && history.state?.typed ? "replaceState" : "pushState"]({ typed }, "", url);
   followAddress();
 }
 
 function followAddress() {
-  filter.value = new URLSearchParams(location.hash.slice(1)).get("job") ?? "";
+  const named = (text, key) => new URLSearchParams(text.slice(1)).get(key);
+  filter.value = named(location.hash, "job") ?? named(location.search, "jobs") ?? "";
   showMatchingJobs();
+  dispatchEvent(new Event("chosen"));
 }
 
 filter.addEventListener("input", () => choose(filter.value, true));
@@ -42,16 +49,20 @@ followAddress();
 const settings = () => JSON.parse(main().dataset.live);
 let drawnAt = main().dataset.live && settings().leads ? Date.now() : null;
 let source = location.origin;
+let pass, refusedAt, timer;
+let isAsking = false;
 
 async function fetchFrom(origin) {
   const url = new URL(origin === location.origin ? location.pathname : "/", origin);
-  const jobs = filter.value || new URLSearchParams(location.search).get("jobs");
-  url.search = new URLSearchParams(jobs ? { jobs } : {});
-  const headers = { "Cotune-Pass": settings().viewing_pass };
+  url.search = new URLSearchParams(filter.value ? { jobs: filter.value } : {});
+  const headers = { "Cotune-Pass": pass };
   const answer = await fetch(url, { headers, signal: AbortSignal.timeout(3 * PATIENCE_MS) });
-  if (!answer.ok) throw new Error(answer.statusText);
+  if (answer.status === 401) refusedAt = origin;
   const page = new DOMParser().parseFromString(await answer.text(), "text/html");
-  if (!page.querySelector("main[data-live]")) throw new Error("not a report");
+  const live = page.querySelector("main[data-live]");
+  // A replica that stands by renews the pass too, if the browser knows its password.
+  if (live) pass = JSON.parse(live.dataset.live).viewing_pass;
+  if (!live || !answer.ok) throw new Error(answer.statusText);
   return [origin, page];
 }
 
@@ -67,7 +78,10 @@ function redraw(page) {
 }
 
 async function refresh() {
-  const asked = Date.now();
+  if (isAsking) return;
+  clearTimeout(timer);
+  isAsking = true;
+  const [asked, wanted, shownPass] = [Date.now(), filter.value, pass];
   const last = fetchFrom(source);
   const slow = new Promise((resolve) => setTimeout(resolve, PATIENCE_MS));
   // The others are asked only once the last leader has refused, or is slow.
@@ -79,12 +93,14 @@ async function refresh() {
   try {
     const [origin, page] = await Promise.any([last, ...others]);
     redraw(page);
-    [source, drawnAt] = [origin, asked];
+    [source, drawnAt, refusedAt] = [origin, asked, null];
   } catch {
     wait = Math.min(wait, PATIENCE_MS);
+    if (refusedAt && pass !== shownPass) [wait, refusedAt] = [0, null];
   }
   showAge();
-  setTimeout(refresh, wait);
+  isAsking = false;
+  timer = setTimeout(refresh, wanted === filter.value ? wait : 0);
 }
 
 function showAge() {
@@ -92,13 +108,26 @@ function showAge() {
   const stale = drawnAt === null || age > 1.5 * settings().refresh_s + 1;
   const shown = drawnAt === null ? "" : `${age} s old`;
   document.body.classList.toggle("stale", stale);
-  document.getElementById("age").textContent = stale
+  const label = document.getElementById("age");
+  if (stale && refusedAt) {
+    if (label.querySelector("a")) return;
+    const link = Object.assign(document.createElement("a"), { textContent: "Sign in again" });
+    link.href = `${refusedAt}/${location.hash}`;
+    return label.replaceChildren("Not live: this page's pass has expired. ", link);
+  }
+  label.textContent = stale
     ? `Not live${shown && ": " + shown}. Looking for the leader.`
     : `Live, ${shown}`;
 }
 
 if (main().dataset.live) {
+  pass = settings().viewing_pass;
   showAge();
   setInterval(showAge, 1000);
-  setTimeout(refresh, drawnAt ? settings().refresh_s * 1000 : 0);
+  // A large fleet's page may lack the jobs that were chosen.
+  addEventListener("chosen", () => {
+    clearTimeout(timer);
+    timer = setTimeout(refresh, TYPING_MS);
+  });
+  timer = setTimeout(refresh, drawnAt ? settings().refresh_s * 1000 : 0);
 }

@@ -23,7 +23,7 @@ _environment = jinja2.Environment(
     trim_blocks=True,
     lstrip_blocks=True,
 )
-_environment.filters |= {"clock": formats.clock, "counted": formats.count, "rate": formats.rate}
+_environment.filters |= {"counted": formats.count, "rate": formats.rate}
 
 
 def render(content: Content) -> str:

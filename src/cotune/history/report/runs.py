@@ -1,20 +1,18 @@
 """A report's content, from a run's history."""
 
-import copy
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from math import inf
 from operator import attrgetter
 
-from cotune.core.accounts import fleet_totals
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
+from cotune.core.odometer import in_own_steps
 from cotune.history.events import FORMAT, Event, RunEnded, RunStarted, StepMeasured
 from cotune.history.report.content import (
     Content,
     DecisionContent,
-    FaultContent,
     Figure,
     JobContent,
     LinkContent,
@@ -23,7 +21,7 @@ from cotune.history.report.content import (
 )
 from cotune.history.report.formats import clock, count
 from cotune.history.results import Results, results
-from cotune.history.results.holds import measured_account, outages
+from cotune.history.results.holds import outages
 from cotune.history.results.timeline import JobTimeline, LinkTimeline, Timeline
 
 
@@ -39,26 +37,23 @@ def content_of(events: Sequence[Event]) -> Content:
     if outcome.scale != 1:
         facts.append(f"bytes and rates divided by {outcome.scale:g}")
     decisions = (
-        DecisionContent(at - origin, configuration)
+        DecisionContent(at, in_own_steps(configuration, job.account.odometer))
         for job in run.jobs.values()
         for at, configuration in job.versions
     )
-    jobs = [_job(job, origin, is_run) for job in run.jobs.values()]
     return Content(
         title=outcome.scenario,
         subtitle=" · ".join(facts),
-        duration=run.ended - origin,
-        figures=list(_figures(outcome, is_run, bool(run.links))),
+        began=origin,
+        ended=run.ended,
+        figures=list(_figures(run, outcome, is_run)),
         links=_links(run),
-        jobs=jobs,
+        jobs=[_job(job, is_run) for job in run.jobs.values()],
         decisions=sorted(decisions, key=attrgetter("at")),
-        faults=[
-            FaultContent(at - origin, until and until - origin, text, held, again)
-            for text, at, until, held, again in outages(run, outcome.regroups)
-        ],
+        faults=outages(run, outcome.regroups),
         violations=[str(violation) for violation in outcome.violations],
         notes=outcome.notes,
-        totals=fleet_totals((job.totals, job.workers) for job in jobs),
+        totals=outcome.totals,
         gaps=list(_gaps(run, events, is_run)),
     )
 
@@ -79,8 +74,11 @@ def _gaps(run: Timeline, events: Sequence[Event], is_run: bool) -> Iterator[str]
     if run.jobs and not run.entries:
         yield "It holds nothing from the ledger, so decisions and how jobs ended are not known."
     if names := [job.name for job in run.jobs.values() if _lacks_steps(job)]:
-        more = f" and {len(names) - 5} more" if len(names) > 5 else ""
-        yield f"Steps of {', '.join(names[:5])}{more} are missing, as when a worker's file is."
+        yield f"Steps of {_some(names)} are missing, as when a worker's file is."
+
+
+def _some(names: Sequence[str]) -> str:
+    return ", ".join(names[:5]) + f" and {len(names) - 5} more" * (len(names) > 5)
 
 
 def _lacks_steps(job: JobTimeline) -> bool:
@@ -89,21 +87,23 @@ def _lacks_steps(job: JobTimeline) -> bool:
         return job.reached or len(job.versions) > 1
     # A lead that is lost may not have written its last step.
     skips = (b.step - a.step > 1 + (b.generation > a.generation) for a, b in pairwise(steps))
-    counted = job.account.position if job.account else (0, 0)
+    counted = job.accounted.position if job.accounted else (0, 0)
     return any(skips) or counted > (steps[-1].generation, steps[-1].step)
 
 
-def _figures(outcome: Results, is_run: bool, has_links: bool) -> Iterator[Figure]:
+def _figures(run: Timeline, outcome: Results, is_run: bool) -> Iterator[Figure]:
     if is_run:
         if outcome.geomean_s is None:
-            short = count(sum(not job.reached for job in outcome.jobs), "job")
-            yield Figure("Time to loss", "None", f"{short} unfinished", bad=True)
+            short = f"{count(len(outcome.unfinished), 'job')} unfinished"
+            yield Figure("Time to loss", "None", f"{short}: {_some(outcome.unfinished)}", bad=True)
         else:
             yield Figure("Time to loss", f"{outcome.geomean_s:,.0f} s", "geometric mean over jobs")
         if (worst := outcome.worst_job) and worst.time_to_loss_s:
             yield Figure("Slowest job", f"{worst.time_to_loss_s:,.0f} s", worst.name)
+        if last := outcome.last_job:
+            yield Figure("Last to finish", clock(run.jobs[last].ended - run.started.at), last)
         yield Figure("Worker-hours", f"{outcome.worker_hours:,.1f}")
-    if has_links:
+    if run.links:
         worst_window = f"{outcome.tenants_kept_worst_10s:.1%} in the worst 10 s"
         yield Figure("Other tenants kept", f"{outcome.tenants_kept:.1%}", worst_window)
         reversals = f"{outcome.herding.reversals_per_job_minute:.2f} reversals a job-minute"
@@ -119,8 +119,8 @@ def _links(run: Timeline) -> list[LinkContent]:
         busier[link.spec.pod] = link
     alike: dict[tuple[LinkPoint, ...], list[str]] = defaultdict(list)
     for pod, link in sorted(busier.items()):
-        times = link.edges[1:] - run.started.at
-        columns = (times, link.delivered / link.capacity, link.fleet_bytes / link.capacity)
+        shares = link.delivered / link.capacity, link.fleet_bytes / link.capacity
+        columns = (link.edges[1:], link.seconds, *shares)
         alike[tuple(map(LinkPoint, *(column.tolist() for column in columns)))].append(str(pod))
     return [
         LinkContent(f"{'Pods' if len(pods) > 1 else 'Pod'} {', '.join(pods)}", points)
@@ -128,15 +128,8 @@ def _links(run: Timeline) -> list[LinkContent]:
     ]
 
 
-def _job(job: JobTimeline, origin: float, is_run: bool) -> JobContent:
-    steps = ((event.at - origin, event.measurement) for event in job.steps)
-    account, last = job.account, job.steps[-1].measurement if job.steps else None
-    if account is None:
-        account = measured_account(job)[0]
-    elif last and account.position < (last.generation, last.step):
-        account = copy.deepcopy(account)
-        for event in job.steps:
-            account.add(event.measurement, event.at)
+def _job(job: JobTimeline, is_run: bool) -> JobContent:
+    steps, account = ((event.at, event.measurement) for event in job.steps), job.account
     unknown = "unfinished" if is_run else "end unknown"
     state = job.ending.outcome if job.ending else "finished" if job.left_at < inf else unknown
     ended = job.steps[-1].at if job.steps and not is_run else min(job.ended, job.left_at)
@@ -144,8 +137,8 @@ def _job(job: JobTimeline, origin: float, is_run: bool) -> JobContent:
     return JobContent(
         name=job.name,
         workers=job.workers,
-        began=job.submitted - origin,
-        ended=ended - origin,
+        began=job.submitted,
+        ended=ended,
         state="reached" if job.reached and state == unknown else state,
         failure=job.ending.why if job.ending else None,
         totals=account.totals,
@@ -153,5 +146,6 @@ def _job(job: JobTimeline, origin: float, is_run: bool) -> JobContent:
         advised=account.advised,
         target_loss=job.target_loss,
         restarts=max(job.generations - 1, 0),
+        step=job.own_steps,
         steps=[StepPoint(at, step.step_s, step.setting, step.signals.loss) for at, step in steps],
     )

@@ -7,12 +7,16 @@ from cotune.core.configuration import Setting
 from cotune.history.report.formats import duration, size, worker_time
 
 ASSUMPTIONS = (
-    "Savings are predicted, and count the extra batches that a setting needs. They assume that "
-    "the other jobs stay as they were, and that the links go on as they did on average. Times are "
-    "rough: they take the most harm that the evidence allows or, if that saves less, let the "
-    "owner's setting have the fleet's part of the links to itself."
+    "Savings are estimates, as the run at the owner's setting never happened. They take the other "
+    "jobs and the links to go on as they did. A job with a target is charged the extra batches "
+    "that its settings needed; in one with none, any harm shows in the final loss instead."
 )
 _NOTHING_S = 0.05
+# Workers' test is off by about this much where there is no harm.
+_HARM_NOISE = 0.06
+
+# Writes seconds, to so many digits.
+Span = Callable[[float, int], str]
 
 
 def time_by_part(totals: Totals) -> str:
@@ -21,19 +25,31 @@ def time_by_part(totals: Totals) -> str:
     return ", ".join(f"{name} {seconds / whole:.0%}" for name, seconds in parts)
 
 
-def saved(totals: Totals, span: Callable[[float], str] = duration) -> str:
+def saved(totals: Totals, span: Span = duration) -> str:
     """Brief; empty if nothing was tuned."""
-    return span(totals.saved_s) if abs(totals.saved_s) > _NOTHING_S else ""
+    return _range(totals.saved_s, totals.least_saved_s, totals.most_saved_s, span)
 
 
-def forecast(totals: Totals, span: Callable[[float], str] = duration) -> str:
-    return span(totals.forecast_s) if abs(totals.forecast_s) > _NOTHING_S else ""
+def forecast(totals: Totals, span: Span = duration) -> str:
+    return _range(totals.forecast_s, totals.least_forecast_s, totals.most_forecast_s, span)
+
+
+def _range(guess: float, least: float, most: float, span: Span) -> str:
+    if max(abs(guess), abs(least), abs(most)) <= _NOTHING_S:
+        return ""
+    if least == most == 0:  # Release 0.2.0 kept no range.
+        return f"roughly {span(guess, 2)}"
+    if most < 0:
+        return f"a loss of {span(-most, 2)} to {span(-least, 2)}"
+    return f"{span(least, 2)} to {span(most, 2)}"
 
 
 def harm(totals: Totals) -> str:
     if totals.harm is None:
         return "not measured"
-    return f"{totals.harm:+.1%} batches, tested on {totals.measured_batches / totals.batches:.0%}"
+    if totals.harm < _HARM_NOISE:
+        return f"under {_HARM_NOISE:.0%} more batches"
+    return f"about {totals.harm:.0%} more batches"
 
 
 def job_lines(totals: Totals, own: Setting | None, advised: Setting | None) -> Iterator[str]:
@@ -44,19 +60,17 @@ def fleet_lines(totals: Totals) -> Iterator[str]:
     return _lines(totals, worker_time, "the owners' settings", "tuning")
 
 
-def _lines(totals: Totals, span: Callable[[float], str], own: str, advised: str) -> Iterator[str]:
+def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
     if not totals.seconds:
         return
-    sent = totals.sent_bytes
-    yield f"Spent {span(totals.seconds)}: {time_by_part(totals)}. Sent {size(sent)} over the spine."
+    spent, sent = span(totals.seconds, 3), size(totals.sent_bytes)
+    yield f"Spent {spent}: {time_by_part(totals)}. Sent {sent} over the spine."
     if time := saved(totals, span):
-        extra = totals.extra_batches / (totals.batches - totals.extra_batches or 1)
-        less = size(totals.saved_bytes)
-        yield f"Saved against {own}: {time}, and {less}, with {extra:+.0%} batches."
-        yield f"Harm, by the workers' own test: {harm(totals)}."
+        yield f"Saved against {own}, by estimate: {time}, and about {size(totals.saved_bytes)}."
+        yield f"Harm, by workers' test: {harm(totals)}. It cannot see a change in the final loss."
     if time := forecast(totals, span):
         less = size(totals.forecast_bytes)
-        yield f"Forecast against {own}: {advised} would have saved {time}, and {less}."
+        yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
     if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
         yield f"No prediction is known for {unpriced:.0%} of the time, so it claims no saving."
     elif not (saved(totals) or forecast(totals)):

@@ -6,10 +6,17 @@ from statistics import geometric_mean
 
 from msgspec import Struct
 
+from cotune.core.accounts import Totals, fleet_totals
 from cotune.history.check import Violation, check
 from cotune.history.events import Event
 from cotune.history.results.herding import Herding, herding
-from cotune.history.results.links import free_capacity_used, tenants_kept, tenants_kept_worst
+from cotune.history.results.links import (
+    LinkLoad,
+    free_capacity_used,
+    link_load,
+    tenants_kept,
+    tenants_kept_worst,
+)
 from cotune.history.results.recovery import Failover, Settling, failovers, settling
 from cotune.history.results.regroups import Regroup, regroups
 from cotune.history.results.timeline import JobTimeline, Timeline
@@ -26,8 +33,11 @@ class JobResult(Struct, frozen=True, kw_only=True):
     changes: int
     restarts: int
     workers: int
+    # The rounds that it ran, any done again too; and its last step, as its script counts.
     steps: int
+    own_steps: int
     repeated_bad_trials: int
+    totals: Totals
 
 
 class Results(Struct, frozen=True, kw_only=True):
@@ -41,6 +51,12 @@ class Results(Struct, frozen=True, kw_only=True):
     # The job that took longest, or an unfinished one.
     worst_job: JobResult | None
     jobs: list[JobResult]
+    # Of those that reached their targets, the last to; and those that did not.
+    last_job: str | None
+    unfinished: list[str]
+    # Times count once for each worker.
+    totals: Totals
+    links: list[LinkLoad]
     tenants_kept: float
     tenants_kept_worst_10s: float
     free_capacity_used: float | None
@@ -62,6 +78,7 @@ def results(events: Sequence[Event]) -> Results:
     times = [job.time_to_loss_s for job in jobs if job.time_to_loss_s is not None]
     finished = bool(times) and len(times) == len(jobs)
     worker_seconds = sum(job.workers * (job.ended - job.submitted) for job in run.jobs.values())
+    reached = [job for job in run.jobs.values() if job.reached]
     return Results(
         policy=run.started.fleet.policy,
         scenario=run.started.scenario,
@@ -71,6 +88,10 @@ def results(events: Sequence[Event]) -> Results:
         worker_hours=worker_seconds / SECONDS_PER_HOUR,
         worst_job=max(jobs, key=lambda job: job.time_to_loss_s or math.inf, default=None),
         jobs=jobs,
+        last_job=max(reached, key=lambda job: job.ended).name if reached else None,
+        unfinished=[job.name for job in jobs if not job.reached],
+        totals=fleet_totals((job.totals, job.workers) for job in jobs),
+        links=[link_load(link) for link in run.links],
         tenants_kept=min(map(tenants_kept, run.links), default=1.0),
         tenants_kept_worst_10s=min(map(tenants_kept_worst, run.links), default=1.0),
         free_capacity_used=free_capacity_used(run),
@@ -94,7 +115,9 @@ def _job_result(job: JobTimeline) -> JobResult:
         restarts=max(job.generations - 1, 0),
         workers=job.workers,
         steps=len(job.steps),
+        own_steps=job.own_steps,
         repeated_bad_trials=_repeated_bad_trials(job),
+        totals=job.account.totals,
     )
 
 

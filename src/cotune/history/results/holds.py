@@ -1,93 +1,169 @@
-"""When jobs made no steps, and which fault is to blame."""
+"""When jobs made no steps, and which fault is to blame. Each second is blamed on one."""
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
 from operator import attrgetter
 from typing import NamedTuple
 
 from cotune.core.accounts import Account, Hold
+from cotune.history.results.recovery import hits_leader
 from cotune.history.results.regroups import Regroup
 from cotune.history.results.timeline import JobTimeline, Timeline
 
 _LEAST_HOLD_S = 0.1
+# A job waits this long for a silent worker before it needs a controller at all.
+_SILENCE_S = 10.0
+# An entry may be noted this long after it was saved.
+_LAG_S = 1.0
+_CAUSES = {
+    "lost-worker": "lost a worker",
+    "rejoined": "waited for a worker to join",
+    "pre-empted": "was pre-empted",
+    "diverged": "diverged",
+    "undone": "undid a trial",
+    "retry": "did a step again",
+}
 
 
-class Outage(NamedTuple):
+@dataclass(eq=False)
+class Outage:
     text: str
     at: float
     # None if it never healed.
     until: float | None
-    # The seconds for which it held up each job.
-    held: dict[str, float]
-    # The steps that each had to do again.
-    again: dict[str, int]
+    # The job that it struck, if it struck one.
+    job: str | None = None
+    # The seconds for which it held up each job, and the steps that each had to do again.
+    held: dict[str, float] = field(default_factory=dict)
+    again: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def end(self) -> float:
+        return math.inf if self.until is None else self.until
+
+    def charge(self, job: str, seconds: float) -> None:
+        if seconds >= _LEAST_HOLD_S:
+            self.held[job] = self.held.get(job, 0.0) + seconds
 
 
-def measured_account(job: JobTimeline) -> tuple[Account, list[Hold]]:
-    """From its steps alone, so with no savings; and every time that it was held up."""
+class _Claim(NamedTuple):
+    """A time in which an outage would explain a hold."""
+
+    began: float
+    ended: float
+    outage: Outage
+
+
+def holds_of(job: JobTimeline) -> list[Hold]:
     account, holds = Account(), dict[Hold, None]()
     for event in job.steps:
         account.add(event.measurement, event.at)
         holds.update(dict.fromkeys(account.holds))
-    return account, list(holds)
+    return list(holds)
+
+
+def note_hold(found: list[Outage], job: str, hold: Hold, why: str = "") -> Outage:
+    """For a hold that no known fault explains. A worker's return counts toward its loss."""
+    earlier = [each for each in found if each.job == job and each.at < hold.began]
+    if hold.cause == "rejoined" and earlier:
+        healed = [each for each in earlier if each.end <= hold.ended]
+        outage = max(healed or earlier, key=attrgetter("end"))
+    else:
+        text = f"{job} {_CAUSES.get(hold.cause, 'restarted')}{why and ': '}{why}"
+        found.append(outage := Outage(text, hold.began, hold.ended, job))
+    outage.charge(job, hold.ended - hold.began)
+    return outage
 
 
 def outages(run: Timeline, regroups: Iterable[Regroup]) -> list[Outage]:
-    found: list[Outage] = []
-    unhealed: dict[str, deque[int]] = defaultdict(deque)
-    for event in run.faults:
-        text = f"{event.do} {event.target}"
-        if not event.healed:
-            unhealed[text].append(len(found))
-            found.append(Outage(text, event.at, None, {}, {}))
-        elif unhealed[text]:
-            index = unhealed[text].popleft()
-            found[index] = found[index]._replace(until=event.at)
-    for job in run.jobs.values() if found else ():
-        _blame(job, [each for each in found if _can_hold(each, job)])
-    for each in regroups:
-        ended = each.at + each.held_up_s
-        blamed = [
-            outage
-            for outage in found
-            if each.job in outage.held
-            and outage.at < ended
-            and (outage.until or math.inf) > each.at
-        ]
-        if not blamed:  # No harness caused it.
-            text = ": ".join(filter(None, (", ".join(each.causes) or "a restart", each.why)))
-            found.append(Outage(text, each.at, ended, {each.job: each.held_up_s}, {}))
-        if each.steps_done_again:
-            again = (blamed[0] if blamed else found[-1]).again
-            again[each.job] = again.get(each.job, 0) + each.steps_done_again
+    faults = _faults(run)
+    found, blocks = list(faults), [*_leaderless(run, faults), *_storeless(faults)]
+    restarts = {(each.job, each.at): each for each in regroups}
+    for job in run.jobs.values():
+        own = [each for each in faults if each.job == job.name]
+        for hold in holds_of(job):
+            regroup = restarts.get((job.name, hold.began))
+            cause = regroup.causes[0] if regroup and regroup.causes else hold.cause
+            struck = [each for each in own if each.at < hold.ended and each.end > hold.began]
+            struck = [] if cause == "rejoined" else struck
+            # A job that went on before the ledger or the store came back was not waiting for it.
+            claims = [*_silences(struck), *(each for each in blocks if each.ended <= hold.ended)]
+            claims += [_Claim(each.at, math.inf, each) for each in reversed(struck)]
+            claims += [_Claim(-math.inf, math.inf, each) for each in struck[:1]]
+            rest_s = _blame(job.name, hold, claims)
+            rest = Hold(hold.began, hold.began + rest_s, cause)
+            why = regroup.why if regroup else ""
+            outage = struck[0] if struck else note_hold(found, job.name, rest, why)
+            if regroup and regroup.steps_done_again:
+                outage.held.setdefault(job.name, 0.0)
+                outage.again[job.name] = outage.again.get(job.name, 0) + regroup.steps_done_again
+        # Before its first step and after its last, only the time inside a fault counts.
+        claims = [*blocks, *(_Claim(each.at, each.end, each) for each in own)]
+        first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
+        _blame(
+            job.name, Hold(job.submitted, first), [c for c in claims if _outlasts(first, c, job)]
+        )
+        if job.steps and not job.reached:
+            _blame(job.name, Hold(job.steps[-1].at, min(job.ended, job.left_at)), claims)
     return sorted(found, key=attrgetter("at"))
 
 
-def _can_hold(outage: Outage, job: JobTimeline) -> bool:
-    action, _, target = outage.text.partition(" ")
-    kind, _, rest = target.partition(":")
-    if kind == "worker":
-        return rest.rpartition(":")[0] == job.name
-    return kind != "monitor" and action != "skew"
+def _outlasts(first: float, claim: _Claim, job: JobTimeline) -> bool:
+    return claim.ended <= first or not job.steps or claim.outage.job is not None
 
 
-def _blame(job: JobTimeline, suspects: list[Outage]) -> None:
-    """A hold goes to the job's own workers' faults if any was in it, and else to the others."""
-    if not suspects:
-        return
-    holds = [(hold, True) for hold in measured_account(job)[1]]
-    # Before its first step and after its last, only the time inside a fault counts.
-    first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
-    holds.append((Hold(job.submitted, first), False))
-    if job.steps and not job.reached:
-        holds.append((Hold(job.steps[-1].at, min(job.ended, job.left_at)), False))
-    for (began, ended, _), is_whole in holds:
-        during = [each for each in suspects if each.at < ended and (each.until or math.inf) > began]
-        if is_whole or began > first:  # Losing a controller or a store stops no running job.
-            own = [each for each in during if " worker:" in each.text]
-            during = own or (during if is_whole else [])
-        for outage in during:
-            until = ended if is_whole else min(ended, outage.until or math.inf)
-            if (seconds := until - max(began, outage.at)) >= _LEAST_HOLD_S:
-                outage.held[job.name] = outage.held.get(job.name, 0.0) + seconds
+def _faults(run: Timeline) -> list[Outage]:
+    found: list[Outage] = []
+    unhealed: dict[str, deque[Outage]] = defaultdict(deque)
+    for event in run.faults:
+        text, (kind, _, rest) = f"{event.do} {event.target}", event.target.partition(":")
+        if not event.healed:
+            job = rest.rpartition(":")[0] if kind == "worker" and event.do != "skew" else None
+            found.append(Outage(text, event.at, None, job))
+            unhealed[text].append(found[-1])
+        elif unhealed[text]:
+            unhealed[text].popleft().until = event.at
+    return found
+
+
+def _of_kind(faults: list[Outage], kind: str) -> Iterator[tuple[Outage, list[Outage]]]:
+    """Each fault that takes away such a node, with those that were away already."""
+    alike = [f for f in faults if f.text.partition(" ")[2].startswith(f"{kind}:")]
+    alike = [each for each in alike if not each.text.startswith("skew")]
+    for index, fault in enumerate(alike):
+        yield fault, [each for each in alike[:index] if each.end > fault.at]
+
+
+def _leaderless(run: Timeline, faults: list[Outage]) -> Iterator[_Claim]:
+    for fault, away in _of_kind(faults, "controller"):
+        elected = next((each.at for each in run.elections if each.at > fault.at), math.inf)
+        saved = next((each.at for each in run.entries if each.at > fault.at + _LAG_S), math.inf)
+        if (away or hits_leader(run, fault.text.partition(" ")[2], fault.at)) and elected <= saved:
+            yield _Claim(fault.at, elected, fault)
+
+
+def _storeless(faults: list[Outage]) -> Iterator[_Claim]:
+    for fault, away in _of_kind(faults, "store"):
+        if away:
+            yield _Claim(fault.at, min(fault.end, max(each.end for each in away)), fault)
+
+
+def _silences(struck: list[Outage]) -> Iterator[_Claim]:
+    for each in struck:
+        if each.text.startswith(("pause", "isolate")):
+            yield _Claim(each.at, min(each.end, each.at + _SILENCE_S), each)
+
+
+def _blame(job: str, hold: Hold, claims: list[_Claim]) -> float:
+    """Each moment goes to the first claim on it. Returns the seconds that none had."""
+    edges = {at for claim in claims for at in claim[:2] if hold.began < at < hold.ended}
+    seconds: dict[Outage | None, float] = defaultdict(float)
+    for began, ended in pairwise([hold.began, *sorted(edges), max(hold.began, hold.ended)]):
+        outage = next((each.outage for each in claims if each.began <= began < each.ended), None)
+        seconds[outage] += ended - began
+    for outage in filter(None, seconds):
+        outage.charge(job, seconds[outage])
+    return seconds[None]

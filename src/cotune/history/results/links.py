@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec import Struct
 
 from cotune.history.results.timeline import LinkTimeline, Series, Timeline
 
@@ -11,6 +12,21 @@ WORST_WINDOW_S = 10.0
 STEADY_WITHIN = 0.02
 # With this many jobs sending on average, a link almost never lacks one that has bytes to send.
 BUSY_SENDERS = 4
+
+
+class LinkLoad(Struct, frozen=True):
+    """Mean shares of one direction of a pod's link."""
+
+    pod: int
+    direction: str
+    load: float
+    fleet_load: float
+
+
+def link_load(link: LinkTimeline) -> LinkLoad:
+    room = float(link.capacity.sum()) or np.inf
+    tenants, fleet = (float(each.sum()) / room for each in (link.delivered, link.fleet_bytes))
+    return LinkLoad(link.spec.pod, link.direction, tenants + fleet, fleet)
 
 
 def tenants_kept(link: LinkTimeline) -> float:

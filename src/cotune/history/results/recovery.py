@@ -40,13 +40,16 @@ class Settling(Struct, frozen=True):
     worst_settings_s: float | None = None
 
 
+def hits_leader(run: Timeline, target: str, at: float) -> bool:
+    led = [election for election in run.elections if election.at <= at]
+    names = ("leader", "all", led[-1].replica if led else "leader")
+    return target in [f"controller:{name}" for name in names]
+
+
 def failovers(run: Timeline) -> list[Failover]:
     found = []
     for fault in run.faults:
-        led = [election for election in run.elections if election.at <= fault.at]
-        names = ("leader", "all", led[-1].replica if led else "leader")
-        hit = fault.target in [f"controller:{name}" for name in names]
-        if hit and not fault.healed and fault.do != "skew":
+        if hits_leader(run, fault.target, fault.at) and not fault.healed and fault.do != "skew":
             elected = next((each.at for each in run.elections if each.at > fault.at), math.inf)
             saved = next((each.at for each in run.entries if each.at >= elected), math.inf)
             delays = (at - fault.at if at < math.inf else None for at in (elected, saved))

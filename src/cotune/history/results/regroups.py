@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from cotune.core.jobs import StartCause
+from cotune.core.measurements import Measurement
 from cotune.history.events import Event, Regrouped, StepMeasured
 
 
@@ -46,8 +47,16 @@ def regroups(events: Iterable[Event]) -> list[Regroup]:
                 tuple(each.cause for each in since),
                 since[0].why if since else "",
                 max(event.at - step.step_s - before.at, 0.0),
-                max(before.measurement.step + 1 - step.step, 0),
+                _done_again(before.measurement, step),
                 since[-1].absent if since else (),
             )
             found.append(regroup)
     return found
+
+
+def _done_again(last: Measurement, first: Measurement) -> int:
+    """In the script's own steps, where it tells them."""
+    rounds = max(last.step + 1 - first.step, 0)
+    if not rounds or last.signals.own_steps is None or first.signals.own_steps is None:
+        return rounds
+    return round(max(last.signals.own_steps - first.signals.own_steps, 0)) + 1

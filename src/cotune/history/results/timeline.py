@@ -1,5 +1,6 @@
 """A history sorted by job and by link, for the results and the report."""
 
+import copy
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -35,7 +36,7 @@ class JobTimeline:
     # As the ledger, and the leader's account, last had them.
     ending: Ending | None = None
     left_at: float = math.inf
-    account: Account | None = None
+    accounted: Account | None = None
     workers: int = 0
     pods: tuple[int, ...] = ()
     target_loss: float | None = None
@@ -47,6 +48,18 @@ class JobTimeline:
 
     def crosses(self, pod: int) -> bool:
         return len(self.pods) > 1 and pod in self.pods
+
+    @cached_property
+    def account(self) -> Account:
+        """The leader's, and the steps since. From steps alone it has no savings."""
+        account = copy.deepcopy(self.accounted) or Account()
+        for event in self.steps:
+            account.add(event.measurement, event.at)
+        return account
+
+    @property
+    def own_steps(self) -> int:
+        return self.account.odometer.after(self.account.position[1])
 
 
 class LinkTimeline:
@@ -157,7 +170,7 @@ class Timeline:
                 self._job(event.job).failed.setdefault(event.setting, event.at)
             case ev.JobAccounted():
                 job = self._job(event.job)
-                job.account, job.ending = event.account, job.ending or event.ending
+                job.accounted, job.ending = event.account, job.ending or event.ending
             case ev.GenerationEntered():
                 job = self._job(event.job)
                 job.workers = max(job.workers, event.rank + 1)

@@ -1,0 +1,61 @@
+"""What holds a job back and what would help, in plain words."""
+
+from collections.abc import Iterator
+
+from cotune.controller.core.status import ENDED, Explanation
+from cotune.core.accounts import Advice
+from cotune.history.report.formats import rate
+
+# Each part of an account that is not the script's own work, and what to do about it.
+_HINDRANCES = {
+    "spine": ("waiting for gradients to cross the spine", ""),
+    "stragglers": ("waiting for its slowest worker", "Look for a slow or shared machine."),
+    "pod": ("exchanging gradients inside its pods", "A larger batch for each worker would help."),
+    "coding": ("compressing gradients", "More cores or a larger batch for each worker would help."),
+    "faults": ("restarts and steps done again", "The entries below show each start."),
+    "setbacks": ("undoing settings that failed", "A higher min_bits would keep it from them."),
+}
+_WORTH_SAYING = 0.1
+
+
+def lines(explanation: Explanation) -> Iterator[str]:
+    job, lately = explanation.job, explanation.lately
+    if not lately.seconds:
+        return
+    has_ended = job.state in ENDED
+    shares = {name: seconds / lately.seconds for name, seconds in lately.parts.items()}
+    # A fault is rare, so it is weighed over the whole run.
+    for name in ("faults", "setbacks"):
+        shares[name] = job.totals.parts[name] / max(job.totals.seconds, lately.seconds)
+    heading = "What held it back" if has_ended else "What holds it back"
+    if (share := shares[worst := max(_HINDRANCES, key=shares.__getitem__)]) < _WORTH_SAYING:
+        own = shares["compute"] + shares["update"]
+        yield f"{heading}: nothing much. Its own computing takes {own:.0%} of its time."
+    else:
+        what, remedy = _HINDRANCES[worst]
+        remedy = remedy or _why_the_spine_is_slow(explanation)
+        yield f"{heading}: {what}, for {share:.0%} of its time. {remedy}".strip()
+    if job.pinned and not has_ended:
+        yield f"It is pinned at {job.pinned}; `cotune unpin` lets the tuner choose."
+    elif explanation.frozen and not has_ended:
+        yield "Tuning is frozen; `cotune unfreeze` lets the tuner choose."
+    if explanation.advice:
+        yield f"What would help{' next time' * has_ended}, by forecast:"
+        yield from map(_advice_line, explanation.advice)
+
+
+def _why_the_spine_is_slow(explanation: Explanation) -> str:
+    if not (current := explanation.job.current) or explanation.capped is None:
+        return ""
+    if explanation.capped > 0.5:
+        return f"Its ceiling of {rate(current.grant.ceiling)}, from the operator, sets the pace."
+    return "The link is too slow, or too full of other traffic."
+
+
+def _advice_line(advice: Advice) -> str:
+    least = f"{advice.least_gain:.0%} to" if advice.least_gain >= 0.005 else "up to"
+    risk = " It could raise the final loss." * advice.can_hurt
+    risk += " It might take longer." * (advice.least_gain < 0)
+    return (
+        f"  {advice.option}: {least} {advice.most_gain:.0%} less time, at {advice.setting}.{risk}"
+    )

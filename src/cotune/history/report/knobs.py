@@ -1,0 +1,41 @@
+"""How the report draws a setting: a band for each of its fields. `str(setting)` is its text."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from cotune.core.configuration import Setting
+
+
+class Knob(NamedTuple):
+    field: str
+    label: str
+    # The hue of the lightest shade and of the darkest, in degrees. Darker means fewer bytes.
+    hues: tuple[float, float]
+    darker_is_lower: bool = False
+    # It gets no band while no job has another value.
+    unused: float | None = None
+
+
+KNOBS = (
+    Knob("bits", "bits", (175, 275), darker_is_lower=True),
+    Knob("accumulation", "accumulation", (100, 30)),
+    Knob("local_steps", "local steps", (350, 310), unused=1),
+)
+
+
+def colours(settings: Iterable[Setting]) -> dict[Knob, dict[float, str]]:
+    """For each knob in use, shades from light to dark, evenly spaced to the eye."""
+    settings, found = set(settings), {}
+    for knob in KNOBS:
+        values = {getattr(each, knob.field) for each in settings}
+        if values - {knob.unused}:
+            found[knob] = {
+                value: _shade(knob, index / (len(values) - 1) if len(values) > 1 else 0.5)
+                for index, value in enumerate(sorted(values, reverse=knob.darker_is_lower))
+            }
+    return found
+
+
+def _shade(knob: Knob, depth: float) -> str:
+    hue = knob.hues[0] + depth * (knob.hues[1] - knob.hues[0])
+    return f"oklch({0.91 - 0.52 * depth:.2f} {0.08 + 0.07 * depth:.2f} {hue:.0f})"

@@ -1,0 +1,73 @@
+"""What `explain` says holds a job back, and which option would help."""
+
+import pytest
+
+from cotune.cli.operate_views import show_explanation
+from cotune.controller.core.status import explain
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.tuning.policy import Assessment
+from tests.controller.core.world import SAFE, Wishful, World
+
+CHOSEN, COARSE, LARGE = Setting(4, 1), Setting(0.5, 1), Setting(4, 8)
+ROUND_S = {CHOSEN: 6.0, COARSE: 1.0, LARGE: 12.0, SAFE: 40.0}
+
+
+class Cautious(Wishful):
+    def assess(self, job, only=()):
+        return [
+            Assessment(each, None, None, seconds, 100 * seconds / each.batches, (1, 1), "", 1, 1)
+            for each, seconds in ROUND_S.items()
+        ]
+
+
+def explained(capsys, parts=(0.5, 0, 0, 0, 5.4, 0.1), capped_s=0.0, ends=False, **spec):
+    world = World(make_policy=lambda: Cautious({}))
+    job = world.submit(offered=tuple(ROUND_S), harmless=(CHOSEN, SAFE), **spec)
+    world.settle()
+    for step in range(1, 6):
+        sent = (Transfer(0, 100, 5.4, capped_s),)
+        stamp = ("job", 1, step, 1, SAFE)
+        world.now += 6
+        job.commit(Measurement(*stamp, 6, 0.5, 0, sent, Signals(2.0), parts=Parts(*parts)))
+        world.settle()
+    if ends:
+        job.finish()
+        world.settle()
+        world.elect()
+    show_explanation(told := explain(world.controller, world.now, "job", 0, 10**9, []))
+    return told, capsys.readouterr().out
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(capsys, ends):
+    told, text = explained(capsys, ends=ends, finite=True)
+    assert [(each.option, each.setting) for each in told.advice] == [
+        ("min_bits=0.5", COARSE),
+        ("max_accumulation=8", LARGE),
+    ]
+    assert "min_bits=0.5: 81% to 86% less time, at 0.5 bits x1. It could raise the final" in text
+    assert "waiting for gradients to cross the spine, for 90% of its time" in text
+
+
+@pytest.mark.parametrize(
+    ("finite", "why"), [(True, "allow it with min_bits=0.5"), (False, "not yet shown to be")]
+)
+def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys, finite, why):
+    told, text = explained(capsys, finite=finite)
+    (row,) = [line for line in text.splitlines() if line.startswith(str(COARSE))]
+    assert why in row and bool(told.advice) == finite
+    assert dict(told.passed_over).keys() == {COARSE, LARGE}
+
+
+@pytest.mark.parametrize(
+    ("changes", "said"),
+    [
+        ({"capped_s": 5.0}, "Its ceiling of 8 kb/s"),
+        ({"capped_s": 1.0}, "too full of other traffic"),
+        ({"parts": (2, 3, 0, 0, 1, 0)}, "its slowest worker, for 50%"),
+        ({"parts": (5.4, 0.1, 0.1, 0, 0.1, 0.3)}, "nothing much. Its own computing takes 95%"),
+    ],
+)
+def test_the_largest_wait_is_named(capsys, changes, said):
+    assert said in explained(capsys, **changes)[1]
