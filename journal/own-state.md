@@ -12,7 +12,8 @@ counters came back as another rank's.
 
 The limit of 1 MiB is then for each rank, and a bundle can leave ranks out. The cost is that parts reach the lead
 outside any grant. Most of `state`, such as an average of the weights, is large and the same everywhere, so past
-256 KiB a rank sends only a hash, and a resume refuses if the shared copy has another.
+256 KiB a rank sends only a hash, and a resume refuses if the shared copy has another. That was too late, so ranks also
+compare those hashes after steps 1 and 16, and the lead does before each save. An export has no such limit, and holds all.
 
 A wrong guess: that all ranks would split the tensors into shards alike. They do not once one holds a tensor more,
 so only the model and the optimizer are spread.

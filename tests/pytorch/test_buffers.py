@@ -7,6 +7,7 @@ import torch
 import torch.distributed as dist
 
 from cotune.torch import Job
+from tests.pytorch import toys
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line
 
@@ -93,3 +94,28 @@ def test_a_buffer_too_large_to_share_is_refused_before_any_update(differs, tmp_p
     refused = Launcher(tmp_path, "cotune").run(huge_buffer, differs)
     assert list(map(repr, refused)) == ["0.0", "0.0"]
     assert Launcher(tmp_path, "ddp").run(huge_buffer, differs) == [1, 1]
+
+
+class Growing(torch.nn.Linear):
+    """Like the observers of quantisation, it resizes a buffer in place."""
+
+    def __init__(self):
+        super().__init__(8, 3)
+        self.register_buffer("peaks", torch.zeros(0))
+
+    def forward(self, inputs):
+        self.peaks.resize_(2 * len(self.peaks) + 1).fill_(inputs.max())
+        return super().forward(inputs)
+
+
+def grow(folder):
+    model = Growing()
+    job = Job(model, torch.optim.SGD(model.parameters()), toys.points(32), epochs=1)
+    toys.train(job, model, lambda _: job.export(folder))
+    return model.peaks.tolist()
+
+
+@pytest.mark.parametrize("engine", ["cotune", "ddp"])
+def test_a_buffer_that_the_job_has_read_or_saved_can_still_be_resized(tmp_path, engine):
+    first, second = Launcher(tmp_path, engine).run(grow, tmp_path / "export")
+    assert first == second and len(first) == 15

@@ -8,7 +8,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
-from cotune.core.tickets import Address, Ticket
+from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
@@ -30,7 +30,7 @@ def place(tmp_path):
         (path := tmp_path / job).write_bytes(
             msgspec.json.encode(Ticket(job=job, key=b"key", ports=ports))
         )
-        torchrun = {"RANK": "0", "WORLD_SIZE": "2", "COTUNE_TICKET": str(path)}
+        torchrun = {"RANK": "0", "WORLD_SIZE": "2", "COTUNE_POD": "0", "COTUNE_TICKET": str(path)}
         return Launch.read(torchrun | variables).placement(600)
 
     return place
@@ -79,6 +79,46 @@ def test_names_that_share_a_port_have_spare_ones_within_the_clusters_range(place
     assert first[0] == second[0] and len(set(first)) == 8
     assert sorted(each.port for each in place(ports=(7, 9)).lead_addresses) == [7, 8, 9]
     assert len(place(COTUNE_PORT="7").lead_addresses) == 1
+
+
+TWO_NODES = {"RANK": "1", "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "1"}
+ONE_NODE = TWO_NODES | {"LOCAL_WORLD_SIZE": "2"}
+BY_HAND = {"RANK": "1", "WORLD_SIZE": "2"}
+FAR_STORE = StoreAccess(endpoints=(), bucket="", region="", pod=1)
+
+
+@pytest.mark.parametrize(
+    ("variables", "cluster", "pod"),
+    [
+        (TWO_NODES, {"pods": 2}, None),
+        (TWO_NODES, {}, None),
+        (TWO_NODES, {"pods": 2, "host_pods": {"another": 1}}, None),
+        (SRUN | {"SLURM_STEP_NUM_NODES": "2"}, {"pods": 2}, None),
+        (BY_HAND | {"MASTER_ADDR": "head"}, {"pods": 2}, None),
+        (ONE_NODE, {"pods": 2, "store": FAR_STORE}, None),
+        (TWO_NODES | {"COTUNE_POD": "1"}, {"pods": 2}, 1),
+        (TWO_NODES, {"pods": 1}, 0),
+        (ONE_NODE, {"pods": 2}, 0),
+        (BY_HAND, {"pods": 2}, 0),
+    ],
+)
+def test_no_pod_is_assumed_where_traffic_might_cross_the_spine(tmp_path, variables, cluster, pod):
+    (path := tmp_path / "ticket").write_bytes(
+        msgspec.json.encode(Ticket(job="job", key=b"key", **cluster))
+    )
+    launch = Launch.read(variables | {"COTUNE_TICKET": str(path), "COTUNE_HOST": "127.0.0.1"})
+    if pod is None:
+        with pytest.raises(InputError, match="set COTUNE_POD"):
+            launch.placement(600)
+    else:
+        assert launch.placement(600).pod == pod
+
+
+def test_a_job_with_pods_and_no_ticket_is_refused_unless_it_is_switched_off():
+    variables = TWO_NODES | {"COTUNE_POD": "1"}
+    with pytest.raises(InputError, match="COTUNE_TICKET is not"):
+        Launch.read(variables).placement(600)
+    assert Launch.read(variables | {"COTUNE_DISABLE": "1"}).placement(600) is None
 
 
 def sum_in_the_loop(own_group):

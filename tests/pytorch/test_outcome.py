@@ -15,12 +15,29 @@ def outcome(claimant, options):
     return job.outcome
 
 
+def claim_after_the_last_step():
+    model = classifier()
+    options = {"target_loss": 0.01, "stop_at_target": False, "max_steps": 3}
+    job = Job(model, torch.optim.SGD(model.parameters()), points(), **options)
+    steps = train(job, model, lambda it: job.rank * it.step == 3 and job.stop(reached_target=True))
+    return len(steps), job.outcome
+
+
+@pytest.mark.parametrize("engine", ["ddp", "cotune"])
+def test_a_target_may_be_claimed_after_the_last_step_and_stays_so(issue_ticket, tmp_path, engine):
+    pair = Launcher(tmp_path, engine)
+    issue_ticket(f"last-word-{engine}", pair.environment["COTUNE_TICKET"])
+    assert pair.run(claim_after_the_last_step) == [(3, "reached")] * 2
+    if engine == "cotune":
+        assert pair.run(claim_after_the_last_step) == [(0, "reached")] * 2
+
+
 @pytest.mark.parametrize(
     ("claimant", "options", "expected"),
     [
         (None, {}, "finished"),
         (None, {"target_loss": 0.01}, "missed"),
-        (None, {"target_loss": 9, "stop_at_target": False}, "reached"),
+        (None, {"target_loss": 9, "stop_at_target": False}, "missed"),
         (1, {"target_loss": 0.01, "stop_at_target": False}, "reached"),
     ],
 )

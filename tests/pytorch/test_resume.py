@@ -12,7 +12,7 @@ from torch import nn, optim
 from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, OneCycleLR
 from torch.utils.data import DataLoader, Subset, TensorDataset
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Job, snapshots
 from cotune.torch.state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
@@ -123,10 +123,11 @@ class Holder:
         self.values = state["values"]
 
 
-def hold(size, by_rank, epochs, export=None, exporters=(), resume=None):
+def hold(size, by_rank, epochs, export=None, exporters=(), resume=None, steps=None):
     model, held = classifier(), Holder(size)
     optimizer = optim.SGD(model.parameters())
-    job = Job(model, optimizer, points(8), epochs=epochs, state={"held": held}, resume=resume)
+    options = {"epochs": epochs, "max_steps": steps, "state": {"held": held}, "resume": resume}
+    job = Job(model, optimizer, points(100 if steps else 8), **options)
     train(job, model, lambda _: held.values.add_(1 + by_rank * job.rank))
     if job.rank in exporters:
         job.export(export)
@@ -145,15 +146,31 @@ def test_an_export_by_rank_0_alone_resumes_on_every_rank(tmp_path):
     assert launcher.run(hold, 3, False, 2, None, (), folder) == [2, 2]
 
 
-def test_large_state_is_saved_once_and_refused_if_it_differs_by_rank(issue_ticket, tmp_path):
-    def resumed(by_rank):
-        pair = Launcher(tmp_path, "cotune")
-        issue_ticket(f"large-{by_rank}", pair.environment["COTUNE_TICKET"])
-        return [pair.run(hold, OWN_EXTRA_BYTES, by_rank, epochs) for epochs in (1, 2)][-1]
+def test_large_state_is_saved_once(issue_ticket, tmp_path):
+    pair = Launcher(tmp_path, "cotune")
+    issue_ticket("large", pair.environment["COTUNE_TICKET"])
+    assert [pair.run(hold, OWN_EXTRA_BYTES, False, epochs) for epochs in (1, 2)][-1] == [2, 2]
 
-    assert resumed(False) == [2, 2]
-    with pytest.raises(RuntimeError, match="'held' differs by rank"):
-        resumed(True)
+
+def part_after(step, folder):
+    model, held = classifier(), Holder(OWN_EXTRA_BYTES)
+    job = Job(model, optim.SGD(model.parameters()), points(), max_steps=8, state={"held": held})
+    with pytest.raises(CotuneError, match="'held' differs by rank"):
+        train(job, model, lambda result: held.values.add_(job.rank * (result.step == step)))
+    job.export(folder)
+    return job.progress.step
+
+
+@pytest.mark.parametrize(("parts_after", "refused_after"), [(1, 1), (5, 8)])
+def test_large_state_that_differs_by_rank_is_refused_by_the_first_save_but_can_be_exported(
+    issue_ticket, tmp_path, parts_after, refused_after
+):
+    pair, folder = Launcher(tmp_path, "cotune"), tmp_path / "export"
+    issue_ticket(f"large-{parts_after}", pair.environment["COTUNE_TICKET"])
+    assert pair.run(part_after, parts_after, folder) == [refused_after] * 2
+    if refused_after == 8:
+        resumed = Launcher(tmp_path, "ddp").run(hold, OWN_EXTRA_BYTES, True, 1, None, (), folder, 8)
+        assert resumed == [0, 1]
 
 
 def recipe(kind=optim.AdamW, lr=0.01, decay=0.1, period=9, floor=0, samples=40, shift=0, **options):

@@ -203,6 +203,7 @@ class Cluster:
             controllers=self.controllers,
             store=self.store_access(job, s3_key, JOB),
             host_pods={host: number for number, pod in pods for host in pod.hosts},
+            pods=len(self.file.pods),
             control_interval=self.file.fleet.control_interval,
             spine_buffer=self.file.fleet.buffer,
             tenants_protected=self.file.fleet.protect_tenants,

@@ -64,6 +64,8 @@ class Ticket(Struct, frozen=True, kw_only=True):
     store: StoreAccess | None = None
     # Each host name's pod, from the cluster file.
     host_pods: dict[str, int] = {}
+    # How many the cluster has; 0 in a ticket from 0.2.0.
+    pods: int = 0
     control_interval: float = 1.0
     # Seconds of queue in front of a spine link.
     spine_buffer: float = 0.010

@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import raw
+from cotune.torch.trees import as_tensor
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024
@@ -39,7 +40,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
         assert self.data is not None
         tensor = torch.empty(self.shape, dtype=getattr(torch, self.dtype))
         if self.data:
-            raw(tensor)[:] = self.data
+            tensor.view(-1).view(torch.uint8).copy_(as_tensor(self.data))
         return tensor
 
 

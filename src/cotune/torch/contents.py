@@ -6,14 +6,16 @@ from collections.abc import Mapping
 from dataclasses import fields, is_dataclass
 from types import FunctionType
 
+import numpy as np
 import torch
 import xxhash
 from torch import Tensor
 
 
 def raw(tensor: Tensor) -> memoryview:
-    flat = tensor.detach().resolve_conj().contiguous().reshape(-1)
-    return flat.as_strided((flat.numel(),), (1,)).view(torch.uint8).numpy().data
+    """To be read at once. `numpy()` would forbid for good that the tensor is resized."""
+    flat = tensor.detach().resolve_conj().resolve_neg().contiguous().reshape(-1)
+    return np.from_dlpack(flat.as_strided((flat.numel(),), (1,)).view(torch.uint8)).data
 
 
 def digest(value: object) -> int | None:

@@ -76,6 +76,11 @@ class Launch:
         """None if the job has no ticket, or is switched off."""
         path = ticket_path(self.environment)
         if path is None:
+            if "COTUNE_POD" in self.environment and not (self.disabled or self._is_surely_local):
+                raise InputError(
+                    "COTUNE_POD is set, but COTUNE_TICKET is not: set it, or set COTUNE_DISABLE=1 "
+                    "to cross the spine on plain DDP, unpaced and unencrypted"
+                )
             return None
         ticket = read_ticket(path)
         port, *spare_ports = self._lead_ports(ticket)
@@ -99,11 +104,12 @@ class Launch:
         for name in (host, host.partition(".")[0]):
             if name in ticket.host_pods:
                 return ticket.host_pods[name]
-        if len(set(ticket.host_pods.values())) > 1:
-            raise InputError(
-                f"the cluster file gives host {host} no pod: add it, or set COTUNE_POD"
-            )
-        return next(iter(ticket.host_pods.values()), 0)
+        # Inside a pod nothing is paced or encrypted, so none is assumed where a spine may be near.
+        stays_here = self._is_surely_local and not (ticket.store and ticket.store.pod is not None)
+        listed = set(ticket.host_pods.values())
+        if ticket.pods == 1 or (stays_here and len(listed) < 2):
+            return min(listed, default=0)
+        raise InputError(f"the cluster file gives host {host} no pod: add it, or set COTUNE_POD")
 
     def _lead_ports(self, ticket: Ticket) -> list[int]:
         """MASTER_PORT belongs to torchrun, and the next one up is often another job's."""
@@ -122,6 +128,13 @@ class Launch:
         if "RANK" in self.environment:
             return self.environment.get("LOCAL_WORLD_SIZE", "1") == str(self.workers)
         return self.environment.get("SLURM_STEP_NUM_NODES") == "1" or self.workers == 1
+
+    @property
+    def _is_surely_local(self) -> bool:
+        """By the launcher's word; or where it gives none, as no other machine can reach rank 0."""
+        is_told = not {"LOCAL_WORLD_SIZE", "SLURM_STEP_NUM_NODES"}.isdisjoint(self.environment)
+        is_loopback = self.master.host in ("127.0.0.1", "::1", "localhost")
+        return self._on_one_machine or (is_loopback and not is_told)
 
     def _own_address(self) -> str:
         try:

@@ -22,7 +22,7 @@ from cotune.torch.gradients import Gradients
 from cotune.torch.loss_scale import LossScale
 from cotune.torch.sameness import SAY_IF_SHARDED
 from cotune.torch.slowdown import SlowdownMeter
-from cotune.torch.state import TrainingState
+from cotune.torch.state import TrainingState, refuse_differing_state
 from cotune.torch.statistics import Statistics
 from cotune.torch.tally import Tally, digits_agree, spread
 from cotune.torch.updates import Goal, StepResult, Updater, smooth_loss
@@ -31,6 +31,8 @@ from cotune.worker.trainer import Commit, Contribution, Shift
 
 NO_BATCH = "the loader gave no batch"
 OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
+# After these steps, ranks compare the `state` that is too large to differ.
+_STATE_CHECKS = (1, 16)
 
 _log = logging.getLogger(__name__)
 
@@ -65,6 +67,8 @@ class Learner(Generic[Batch]):
     # This rank's script says that the target is reached; and, as of the last step, any rank's.
     claims_target: bool = False
     target_claimed: bool = False
+    # The budget is spent, and an empty round is to carry the script's word on the last step.
+    _awaits_word: bool = False
     # Under local steps: this pod has stopped, and takes no more data.
     resting: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
@@ -72,6 +76,7 @@ class Learner(Generic[Batch]):
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     _step_is_open: bool = False
+    _large_state: dict[str, int] = field(default_factory=dict)
     meter: SlowdownMeter = field(init=False)
 
     def __post_init__(self) -> None:
@@ -84,6 +89,10 @@ class Learner(Generic[Batch]):
         return self.target_claimed or self.goal.reached_target(self.state.progress)
 
     @property
+    def has_ended(self) -> bool:
+        return self.state.progress.finished and not self._awaits_word
+
+    @property
     def leads(self) -> bool:
         return self.rank == self.shift.crew[0]
 
@@ -94,7 +103,8 @@ class Learner(Generic[Batch]):
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
-        self.stop_requested, self.target_claimed = bool(progress.stopping), False
+        self.stop_requested, self._awaits_word = bool(progress.stopping), False
+        self.target_claimed = progress.target_claimed and progress.finished
         self.claims_target, progress.stopping = progress.stopping == "reached", ""
         self._step_is_open = False
         self.forget()
@@ -122,6 +132,9 @@ class Learner(Generic[Batch]):
         self.seek(shift)
         self.gradients.begin()
         self.buffers.begin()
+        # Every save checks this too, but the first may be minutes away.
+        is_due = self.workers > 1 and self.state.progress.step in _STATE_CHECKS
+        self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
         return shift.quota(self.rank, accumulation)
 
@@ -145,6 +158,7 @@ class Learner(Generic[Batch]):
         step = self.state.progress.step + 1
         norm, norm_sketch = survey(self.gradients.local, bits, step, cores.each)
         finite = math.isfinite(loss) and math.isfinite(norm)
+        alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
         tally = Tally(
             count=count,
             loss=loss,
@@ -153,7 +167,7 @@ class Learner(Generic[Batch]):
             more=more,
             stop=self.stop_requested,
             reached=self.claims_target,
-            fingerprint=spread(mix(self.batches.fingerprint, self.buffers.too_large())),
+            fingerprint=spread(mix(*alike)),
             sketch=self._statistics.sketch(count * finite, step),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),
@@ -178,8 +192,11 @@ class Learner(Generic[Batch]):
         if not progress.finished:
             self.batches.adopt(Offer.unpack(commit.offer).next_opening)
             progress.pass_data(self.batches.span(accumulation), epoch_ends=not tally.more)
-        self.target_claimed = bool(tally.reached)
+        was_finished = progress.finished
+        self.target_claimed = bool(tally.reached) or (was_finished and self.target_claimed)
+        progress.target_claimed = self.target_claimed
         progress.finished = bool(tally.stop) or self.goal.met(progress)
+        self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         return result, self.signals(result, tally)
 
     def update(self, commit: Commit, tally: Tally, setting: Setting, workers: int) -> StepResult:
@@ -188,6 +205,8 @@ class Learner(Generic[Batch]):
         if not digits_agree(tally.fingerprint, workers):
             unsent = [name for name, value in offer.buffers.items() if value.data is None]
             names = unsent or self.buffers.too_large()
+            if self._large_state and not names:
+                raise refuse_differing_state(self._large_state)
             raise refuse_differing(names) if names else InputError(OTHER_DATA)
         self._step_is_open = False
         self.batches.step_done()

@@ -37,7 +37,7 @@ class Alone:
         self._learner, self._setting = learner, setting
 
     def next_step(self) -> Setting | None:
-        return None if self._learner.state.progress.finished else self._setting
+        return None if self._learner.has_ended else self._setting
 
     def backward(self, loss: Tensor, last: bool) -> None:
         self._learner.gradients.backward(loss, ready=None)

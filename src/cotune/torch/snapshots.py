@@ -22,6 +22,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, as_safetensors, model_file
+from cotune.torch.contents import raw
 from cotune.torch.trees import as_tensor, flatten, rebuild
 
 FORMAT = 2
@@ -50,9 +51,7 @@ def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
 
 
 def _described(tensor: Tensor) -> dict[str, Any]:
-    flat = tensor.resolve_conj().resolve_neg().contiguous().as_strided([tensor.numel()], [1])
-    data = flat.view(torch.uint8).numpy().data
-    return {"dtype": _type_name(tensor.dtype), "shape": tensor.shape, "data": data}
+    return {"dtype": _type_name(tensor.dtype), "shape": tensor.shape, "data": raw(tensor)}
 
 
 @cache

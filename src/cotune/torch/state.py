@@ -1,7 +1,8 @@
 """All that a checkpoint holds."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from copy import copy, deepcopy
 from pathlib import Path
@@ -51,6 +52,8 @@ class Progress(msgspec.Struct):
     # In units of the global batch at accumulation 1.
     noise_scale: float | None = None
     finished: bool = False
+    # A script has said that the target is reached.
+    target_claimed: bool = False
     # The job has taken local steps, so what its script keeps of the weights may differ by pod.
     parted: bool = False
     # Under local steps: the script has called `stop`, in steps that a restart would not repeat.
@@ -156,22 +159,36 @@ class TrainingState:
     def own_part(self) -> bytes:
         return self.agreed.own_part if self.agreed else self._own_part()
 
-    def _own_part(self) -> bytes:
+    def too_large(self) -> dict[str, int]:
+        """The hashes of the parts of `extra` that are saved only once, and so must not differ."""
+        return {} if self.progress.parted else _left_out(self._own_extra(OWN_EXTRA_BYTES))
+
+    def _own_extra(self, room: float) -> dict[str, Any]:
         """All of `extra` by its hash, and as much as fits in full: most is the same everywhere."""
-        digests, copies, room = {}, {}, OWN_EXTRA_BYTES
+        digests, copies = {}, {}
         for name, part in self._extra.items():
             packed = snapshots.pack({"copy": part.state_dict()})
             digests[name] = xxh3_64_intdigest(packed)
             if len(packed) <= room:
                 copies[name], room = packed, room - len(packed)
+        return {"digests": digests, "copies": copies}
+
+    def _own_part(self, room: float = OWN_EXTRA_BYTES) -> bytes:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
-        return snapshots.pack({"own": own, "digests": digests, "copies": copies})
+        return snapshots.pack({"own": own, **self._own_extra(room)})
 
     def pack(self) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
-        own = snapshots.bundle(self.saved_step, {self._rank: self.own_part()})
-        return self.shared_shard(), own
+        own = self.own_part() if self.agreed else self._own_part(room=math.inf)
+        return self.shared_shard(), snapshots.bundle(self.saved_step, {self._rank: own})
+
+    def check_resumable(self, own_parts: Iterable[bytes]) -> None:
+        if self._extra and not self.progress.parted:
+            trees = (snapshots.unpack([part])[0] for part in own_parts)
+            first, *rest = (_left_out(tree).items() for tree in trees if "digests" in tree)
+            if names := {name for each in rest for name, _ in each ^ first}:
+                raise refuse_differing_state(names)
 
     def export(self, folder: Path) -> None:
         snapshots.write_folder(folder, *self.pack(), self.saved_step, self._rank)
@@ -251,11 +268,20 @@ class TrainingState:
             elif parted:
                 continue
             elif mine["digests"][name] != xxh3_64_intdigest(snapshots.pack({"copy": saved[name]})):
-                raise InputError(
-                    f"state {name!r} differs by rank, and a rank's own part holds at most "
-                    f"{OWN_EXTRA_BYTES:,} bytes; leave it out of state to resume without it"
-                )
+                raise refuse_differing_state([name])
         return mine["own"] | first["own"]
+
+
+def refuse_differing_state(names: Iterable[str]) -> InputError:
+    return InputError(
+        f"state {' or '.join(map(repr, sorted(names)))} differs by rank, but a checkpoint holds at "
+        f"most {OWN_EXTRA_BYTES:,} bytes for each; pass it in `shared` if one rank's copy will do, "
+        "or save it yourself"
+    )
+
+
+def _left_out(own: Mapping[str, Any]) -> dict[str, int]:
+    return {name: its for name, its in sorted(own["digests"].items()) if name not in own["copies"]}
 
 
 def _load(name: str, part: Stateful, saved: Mapping[str, Any]) -> None:

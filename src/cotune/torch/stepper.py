@@ -225,8 +225,8 @@ class Stepper(Generic[Batch]):
         self.outcome = outcome_of(target, self._learner.reached_target)
         if self.outcome == "missed" and self.rank == 0:
             loss = progress.loss_sum / (progress.loss_weight or math.nan)
-            words = "the job missed its target of %g: its loss is %.4g after %d steps"
-            _log.warning(words, target, loss, progress.step)
+            words = "the job missed its target of %g: its training loss is %.4g after %d steps"
+            _log.warning(words, target, loss, progress.own_steps)
 
     def next_step(self, ends: Callable[[], bool] = bool) -> Step[Batch] | None:
         """None once the job has ended. Checkpoints are saved and restored during this call.
@@ -277,8 +277,7 @@ class Stepper(Generic[Batch]):
             self._note_if_at_target()
 
     def _note_if_at_target(self) -> None:
-        goal = self._learner.goal
-        if self._learner.leads and goal.stops_at_target and goal.reached_target(self.progress):
+        if self._learner.leads and self._learner.goal.reached_target(self.progress):
             self._note_target_reached()
 
     def _note_target_reached(self) -> None:

@@ -147,6 +147,7 @@ class _Trainer:
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
+        self._learner.state.check_resumable(parts.values())
         return snapshots.bundle(step if step == ANY_STEP else self._own_step, parts)
 
     async def resume(self) -> int:
@@ -280,7 +281,7 @@ class Tuned:
         result, signals = self._learner.apply(commit, setting)
         self._digest = state.digest()
         share = self._learner.updater.clipping.take_residual_share()
-        finished, reached = state.progress.finished, self._learner.reached_target
+        finished, reached = self._learner.has_ended, self._learner.reached_target
         applied = Applied(signals, self._digest, finished, reached=reached, residual_share=share)
         return result, applied
 

@@ -157,14 +157,21 @@ class Goal:
     # In the owner's own batches.
     max_steps: int | None = None
 
+    @property
+    def script_judges(self) -> bool:
+        return self.target_loss is not None and not self.stops_at_target
+
     def reached_target(self, progress: Progress) -> bool:
-        if self.target_loss is None or progress.loss_weight < SETTLED_LOSS_WEIGHT:
+        """By the training loss, which says nothing of a target that the script judges."""
+        if self.target_loss is None or self.script_judges:
+            return False
+        if progress.loss_weight < SETTLED_LOSS_WEIGHT:
             return False
         return progress.loss_sum / progress.loss_weight <= self.target_loss
 
     def met(self, progress: Progress) -> bool:
         return (
-            (self.stops_at_target and self.reached_target(progress))
+            self.reached_target(progress)
             or progress.samples >= (self.max_samples or math.inf)
             or progress.own_steps >= (self.max_steps or math.inf)
             or progress.epoch >= (self.epochs or math.inf)
