@@ -28,7 +28,8 @@ class Limits:
     def default(self) -> Setting:
         pin: Any = self.pin or (FULL_BITS, self.accumulation)
         try:
-            return Setting(float(pin[0]), *pin[1:])
+            bits, accumulation, local_steps = (*pin, 1) if len(pin) == 2 else pin
+            return Setting(float(bits), accumulation, local_steps)
         except (TypeError, ValueError):
             words = "pin must be (bits, accumulation) or (bits, accumulation, local_steps)"
             raise InputError(f"{words}, not {pin!r}") from None
