@@ -42,7 +42,7 @@ def test_a_ticket_acts_on_its_own_job_alone(rig):
         assert await issue_ticket(rig.cluster, "mine") == mine
         shard = await Store(theirs.store).put(1, 1, b"weights")
         thief = Store(msgspec.structs.replace(mine.store, bucket=theirs.store.bucket), patience=0)
-        for attempt in (thief.get(shard), thief.put(1, 2, b"x"), thief.collect([])):
+        for attempt in (thief.get(shard), thief.put(1, 2, b"x"), thief.empty()):
             with pytest.raises(StoreError):
                 await attempt
         url = f"{theirs.store.endpoints[0]}/{theirs.store.bucket}/{shard.key}"
@@ -130,7 +130,7 @@ def test_a_wrong_clock_stops_nothing(rig, monkeypatch):
         monkeypatch.setattr(bucket, "time", SimpleNamespace(time=lambda: time.time() - 3 * 86400))
         shard = await Store(access, patience=0).put(1, 1, data)
         assert await Store(access, patience=0).get(shard) == data
-        await Store(access, patience=0).collect([])
+        await Store(access, patience=0).empty()
         with pytest.raises(StoreError, match="404"):
             await Store(access, patience=0).get(shard)
 
@@ -171,7 +171,7 @@ def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, mon
             assert registry.get_sample_value(f"cotune_{name}", {"node": "store:0"}) == value
         assert registry.get_sample_value("cotune_node_serving", {"node": "controller:0"}) == 0
 
-        await Store(access).collect([])
+        await Store(access).empty()
         await eventually(lambda: lacks(0))
 
     monkeypatch.setattr(store_module, "GRACE_S", 0.2)

@@ -1,21 +1,24 @@
 """All that the first release wrote still opens. `make.py` made the pack, with that release."""
 
 import json
-import re
 import shutil
-import subprocess
-import sys
-import tarfile
-from pathlib import Path
 
 import pytest
 from torch.utils.data import DataLoader
 
-from cotune.cluster import create_cluster
-from cotune.core.tickets import read_ticket
 from cotune.lab.scenario.recording_csv import read_recording
 from tests.pytorch.launching import Launcher
-from tests.released.train import BATCH, EPOCHS, STEPS_AN_EPOCH, WORKERS, recipe, train, weights
+from tests.released.commands import Commands, cotune, unpack
+from tests.released.train import (
+    BATCH,
+    EPOCHS,
+    STEPS_AN_EPOCH,
+    WORKERS,
+    recipe,
+    train,
+    weights,
+    weights_in,
+)
 
 STOPPED_AFTER, LAST_STEP = 16, EPOCHS * STEPS_AN_EPOCH
 AS_STOPPED = {"epochs": EPOCHS, "pin": (32, 1)}
@@ -23,42 +26,18 @@ AS_STOPPED = {"epochs": EPOCHS, "pin": (32, 1)}
 
 @pytest.fixture(scope="module")
 def old(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("released")
-    with tarfile.open(Path(__file__).with_name("format-1.tar.xz")) as pack:
-        pack.extractall(folder, filter="data")
+    unpack("format-1.tar.xz", folder := tmp_path_factory.mktemp("released"))
     yield folder
     shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="module")
 def cluster(old):
-    """The old folder, on ports that are free now."""
-    new = create_cluster(old / "for-its-ports").file
-    ports = (table.port for table in (*new.controllers, *new.stores))
-    file = old / "cluster" / "cluster.toml"
-    file.write_text(re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", file.read_text()))
-
-    def run(*arguments):
-        return cotune(*arguments, "--cluster", old / "cluster")
-
-    try:
-        run("up", "--detach")
-        yield run
-    finally:
-        run("down")
+    with Commands(old / "cluster") as cluster:
+        yield cluster
 
 
-def cotune(*arguments):
-    command = [sys.executable, "-m", "cotune", *map(str, arguments)]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
-def launcher(cluster, folder, job):
-    cluster("ticket", job, "--out", folder / "issued")
-    return Launcher(folder, "cotune", ticket=read_ticket(folder / "issued"))
-
-
-def assert_ends_as_an_unbroken_run(ranks):
+def assert_ends_as_an_unbroken_run(ranks, after=STOPPED_AFTER):
     model, optimizer, scheduler, data = recipe()
     for _ in range(EPOCHS):
         for inputs, goals in DataLoader(data, WORKERS * BATCH):
@@ -67,14 +46,14 @@ def assert_ends_as_an_unbroken_run(ranks):
             optimizer.step()
             scheduler.step()
     for rank in ranks:
-        assert rank["steps"] == list(range(STOPPED_AFTER + 1, LAST_STEP + 1))
+        assert rank["steps"] == list(range(after + 1, LAST_STEP + 1))
         assert rank["weights"] == pytest.approx(weights(model), abs=1e-5)
 
 
 def test_a_stopped_job_resumes_from_its_checkpoint(cluster, tmp_path):
     told = json.loads(cluster("explain", "stopped", "--json"))
     assert told["job"]["checkpoints"] == [8, 12, STOPPED_AFTER]
-    assert_ends_as_an_unbroken_run(launcher(cluster, tmp_path, "stopped").run(train, AS_STOPPED))
+    assert_ends_as_an_unbroken_run(cluster.launcher(tmp_path, "stopped").run(train, AS_STOPPED))
 
 
 def test_a_finished_job_keeps_its_weights_and_its_story_and_can_go_on(old, cluster, tmp_path):
@@ -87,10 +66,11 @@ def test_a_finished_job_keeps_its_weights_and_its_story_and_can_go_on(old, clust
     exported, _ = Launcher(tmp_path, "ddp").run(train, options)
     assert exported["steps"] == []
     assert exported["weights"] == json.loads((old / "finished.json").read_text())["weights"]
+    assert weights_in(tmp_path / "export") == exported["weights"]
 
     # The tuner takes up what it had learned about this job and its family.
     longer = {"epochs": EPOCHS + 1, "family": "toys"}
-    lead, _ = launcher(cluster, tmp_path, "finished").run(train, longer)
+    lead, _ = cluster.launcher(tmp_path, "finished").run(train, longer)
     assert lead["steps"] == list(range(LAST_STEP + 1, LAST_STEP + STEPS_AN_EPOCH + 1))
 
 

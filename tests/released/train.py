@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 
+import safetensors.torch
 import torch
 from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
@@ -28,8 +29,17 @@ def weights(model):
     return nn.utils.parameters_to_vector(model.parameters()).tolist()
 
 
-def train(options, dies_after=None):
-    """With `dies_after`, the worker dies once that step is in an acknowledged checkpoint."""
+def weights_in(export):
+    model, *_ = recipe()
+    model.load_state_dict(safetensors.torch.load_file(export / "model.safetensors"))
+    return weights(model)
+
+
+def train(options, dies_after=None, commands=()):
+    """With `dies_after`, the worker dies once that step is in an acknowledged checkpoint.
+
+    Each of `commands` is a count of steps, and the words that rank 0 then gives to `cotune`.
+    """
     model, optimizer, scheduler, data = recipe()
     job = Job(model, optimizer, DataLoader(data, BATCH), scheduler=scheduler, **options)
     results = []
@@ -37,7 +47,10 @@ def train(options, dies_after=None):
         for inputs, goals in step:
             step.backward((model(inputs) - goals).square().sum(), count=len(goals))
         results.append(step.commit())
-        if dies_after and results[-1].step > dies_after and _is_saved("stopped", dies_after):
+        for count, *words in commands:
+            if count == len(results) and os.environ["RANK"] == "0":
+                subprocess.run([sys.executable, "-m", "cotune", *words], check=True, stdout=2)
+        if dies_after and len(results) > dies_after and _is_saved(dies_after):
             os._exit(0)
         if "checkpoint_every" in options:
             time.sleep(0.2)
@@ -48,7 +61,8 @@ def train(options, dies_after=None):
     }
 
 
-def _is_saved(name, step):
+def _is_saved(step):
+    name = os.path.basename(os.environ["COTUNE_TICKET"])
     status = subprocess.check_output([sys.executable, "-m", "cotune", "status", "--json"])
     jobs = json.loads(status)["fleet"]["jobs"]
     return any(max(job["checkpoints"], default=0) >= step for job in jobs if job["name"] == name)

@@ -16,13 +16,16 @@ from cotune.cluster import create_cluster, issue_ticket
 from cotune.cluster.model import S3Key
 from cotune.cluster.schema import CheckpointsTable, S3Table
 from cotune.controller import collector
+from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.entries import Manifest
+from cotune.core.configuration import Configuration
+from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
 from cotune.lab.rigs.cluster import eventually
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
+from tests.controller.core.world import OPEN, SAFE, WHY
 
 DATA = bytes(range(256)) * 400
 
@@ -179,7 +182,7 @@ def test_a_wrong_clock_stops_nothing(ahead_s):
             endpoint.ahead_s = ahead_s
         shard = await store(patience=0).put(1, 10, DATA)
         assert await store(patience=0).get(shard) == DATA
-        await store(patience=0).collect([])
+        await store(patience=0).empty()
         assert not endpoints[0].objects
 
     run(test)
@@ -196,7 +199,7 @@ def test_the_environment_has_no_say(monkeypatch):
             for name in ("no_proxy", "NO_PROXY"):
                 monkeypatch.delenv(name, raising=False)
             assert await store().get(await store().put(1, 10, DATA)) == DATA
-            await store().collect([])
+            await store().empty()
         assert not stranger.requests
         assert not any("the-users-own" in endpoint.heard for endpoint in endpoints)
 
@@ -218,18 +221,39 @@ def test_a_ticket_is_issued_only_for_a_key_that_works(tmp_path):
     run(test)
 
 
+def record_of(*kept, generation=None, number=9):
+    generation = generation or kept[-1].generation
+    configuration = Configuration("job", generation, 1, 1, SAFE, OPEN, WHY)
+    return JobRecord(entry=Entry(number, "checkpoint", configuration, kept[-1]), checkpoints=kept)
+
+
+def shards_in(endpoint):
+    return {key for key in endpoint.objects if "/records/" not in key}
+
+
+def collector_of(store, **listeners):
+    quiet = dict.fromkeys(collector.Listeners._fields, lambda *_: None)
+    access = store()._buckets[0]._access
+    return collector.Collector(lambda _: access, collector.Listeners(**quiet | listeners))
+
+
+async def collect(store, record):
+    """Returns what was found."""
+    found = []
+    await collector_of(store, surveyed=lambda _, it: found.append(it))._collect(
+        Collect("job", record)
+    )
+    return found[0] if found else None
+
+
 def test_a_collection_that_failed_is_tried_again(monkeypatch):
     async def test(store, endpoints):
         _, kept = [await store().put(1, step, DATA) for step in (1, 2)]
         set_moods(endpoints, "forbidding", "forbidding", "forbidding")
-        working = collector.Collector(
-            lambda _: store()._buckets[0]._access,
-            on_emptied=None,
-            on_error=lambda: set_moods(endpoints, "well", "well", "well"),
-        )
-        working.add(Collect("job", (Manifest(1, 2, (kept,)),)))
+        working = collector_of(store, failed=lambda _: set_moods(endpoints, "well", "well", "well"))
+        working.add(Collect("job", record_of(Manifest(1, 2, (kept,)))))
         running = asyncio.create_task(working.run())
-        await eventually(lambda: asyncio.sleep(0, set(endpoints[0].objects) == names(kept)), 60)
+        await eventually(lambda: asyncio.sleep(0, shards_in(endpoints[0]) == names(kept)), 60)
         running.cancel()
 
     monkeypatch.setattr(collector, "_RETRY_S", 0.1)
@@ -281,14 +305,43 @@ def test_collection_spares_what_is_kept_and_what_may_yet_be_acknowledged():
     async def test(store, endpoints):
         mine, objects = store(), endpoints[0].objects
         theirs = await store("theirs/").put(1, 1, DATA)
-        old, kept, abandoned, newest, uploading = [
+        first = Manifest(1, 9, (await mine.put(1, 9, DATA),))
+        await collect(store, record_of(first, number=2))
+        kept, abandoned, newest, uploading = [
             await mine.put(generation, step, DATA)
-            for generation, step in [(1, 9), (1, 10), (1, 30), (2, 20), (2, 100)]
+            for generation, step in [(1, 10), (1, 30), (2, 20), (2, 100)]
         ]
-        await mine.collect([Manifest(2, 20, (newest,)), Manifest(1, 10, (kept,))])
-        assert set(objects).isdisjoint(names(old, abandoned))
-        assert set(objects) == names(theirs, kept, newest, uploading)
-        await mine.collect([])
+        manifests = Manifest(1, 10, (kept,)), Manifest(2, 20, (newest,))
+        await collect(store, record_of(*manifests))
+        assert set(objects).isdisjoint(names(*first.shards, abandoned))
+        assert shards_in(endpoints[0]) == names(theirs, kept, newest, uploading)
+        await collect(store, record_of(*manifests, generation=3, number=10))
+        assert shards_in(endpoints[0]) == names(theirs, kept, newest)
+        assert list((await mine.contents()).records) == [(20, 10)]
+        await collect(store, None)
         assert set(objects) == names(theirs)
+
+    run(test)
+
+
+def test_a_ledger_that_is_behind_the_store_is_told_and_deletes_nothing():
+    async def test(store, endpoints):
+        early, last = [Manifest(1, step, (await store().put(1, step, DATA),)) for step in (5, 90)]
+        await collect(store, filed := record_of(early, last))
+        before = dict(endpoints[0].objects)
+        for stale in (JobRecord(), record_of(early, generation=7, number=50)):
+            assert (await collect(store, stale)).record == filed
+        assert endpoints[0].objects == before
+
+    run(test)
+
+
+def test_snapshots_that_no_record_names_are_never_collected():
+    async def test(store, endpoints):
+        early, unknown = [await store().put(1, step, DATA) for step in (5, 90)]
+        await collect(store, record_of(Manifest(1, 5, (early,))))
+        await collect(store, record_of(Manifest(2, 200, (await store().put(2, 200, DATA),))))
+        assert names(unknown) <= shards_in(endpoints[0])
+        assert not names(early) & shards_in(endpoints[0])
 
     run(test)

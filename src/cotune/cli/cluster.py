@@ -207,8 +207,8 @@ def restore(
     cluster = find_cluster(folder)
     asyncio.run(backup.restore(cluster, local_nodes(cluster), file, discard_current))
     _say(
-        "Restored. `cotune up` starts the ledger from this backup. A job that has run since the"
-        " backup then keeps its settings until `cotune adopt JOB`."
+        "Restored. `cotune up` starts the ledger from this backup, and takes later checkpoints"
+        " from the store. A job that still runs may keep its settings until `cotune adopt JOB`."
     )
 
 

@@ -17,6 +17,7 @@ app = typer.Typer(rich_help_panel="Inspect and steer jobs")
 
 JobName = Annotated[str, typer.Argument(metavar="JOB")]
 _MAX_STEP = 10**15
+_UNACKNOWLEDGED = "\nIt is whole, but no record says that it was acknowledged, so check its loss."
 
 
 @app.command()
@@ -154,7 +155,7 @@ def fork(
         f"{made.job} begins after step {made.from_step} of {job}."
         f" Launch it with COTUNE_TICKET={made.ticket}"
     )
-    _tell(made, text, json)
+    _tell(made, text + _UNACKNOWLEDGED * (not made.acknowledged), json)
 
 
 @app.command()
@@ -176,16 +177,35 @@ def export(
     manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination))
     result = {"job": job, "step": manifest.own_step, "round": manifest.step}
     result["folder"] = str(destination)
-    _tell(result, f"Wrote step {manifest.own_step} of {job} to {destination}", json)
+    text = f"Wrote step {manifest.own_step} of {job} to {destination}"
+    sure = manifest.acknowledged
+    _tell(result | {"acknowledged": sure}, text + _UNACKNOWLEDGED * (not sure), json)
 
 
 @app.command()
-def adopt(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
-    """After restoring the ledger from a backup: accept the later entry that a job's lead holds."""
-    from cotune.controller.core.work import Adopt
+def adopt(
+    job: JobName,
+    step: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=_MAX_STEP,
+            help="Of a checkpoint that no record names.",
+            show_default="the newest",
+        ),
+    ] = None,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """After restoring the ledger from a backup: accept what the job's lead or the store holds."""
+    import asyncio
 
-    _save(folder, Adopt(job))
-    _tell({"job": job, "adopted": True}, f"The ledger has caught up with {job}.", json)
+    from cotune.cluster import find_cluster, jobs
+
+    saved = asyncio.run(jobs.adopt(find_cluster(folder), job, step))
+    newest = f" Its newest checkpoint is of step {saved}." if saved else ""
+    result = {"job": job, "adopted": True, "checkpoint": saved}
+    _tell(result, f"The ledger has caught up with {job}.{newest}", json)
 
 
 @app.command()

@@ -15,8 +15,9 @@ from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
 from cotune.controller.client import NoLeader, Operator
-from cotune.controller.core.status import Explanation, FleetStatus, KeptCheckpoint
-from cotune.controller.core.work import Cancel, Pin, Seed
+from cotune.controller.core.findings import Located
+from cotune.controller.core.status import Explanation, FleetStatus
+from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
@@ -42,6 +43,7 @@ class Fork(Struct, frozen=True):
     source: str
     from_step: int
     ticket: str
+    acknowledged: bool
 
 
 def operator(cluster: Cluster) -> Operator:
@@ -90,6 +92,18 @@ async def revoke(cluster: Cluster, job: str) -> bool:
     return False
 
 
+async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
+    """Returns the step of the checkpoint that the job would now restart from."""
+    asker = operator(cluster)
+    with contextlib.suppress(InputError):
+        found = await asker.ask(FindCheckpoint(job, step), Located)
+        # A job never goes back past a checkpoint, so it must not get one that cannot be read.
+        for shard in () if found.acknowledged else found.shards:
+            await Store(cluster.store_access(job)).get(shard)
+    await asker.command(Adopt(job, step))
+    return max((await asker.ask(Explain(job, 0, 0), Explanation)).job.checkpoints, default=None)
+
+
 async def fork(
     cluster: Cluster,
     source: str,
@@ -100,7 +114,7 @@ async def fork(
 ) -> Fork:
     """The new job gets its own copy, so it depends neither on the source's key nor on its life."""
     asker = operator(cluster)
-    manifest = await asker.ask(FindCheckpoint(source, step), KeptCheckpoint)
+    manifest = await asker.ask(FindCheckpoint(source, step), Located)
     name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
     if name in fleet.archived or any(job.name == name for job in fleet.jobs):
@@ -116,15 +130,15 @@ async def fork(
     origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
     copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
     await asker.command(Seed(name, copy, manifest.own_step))
-    return Fork(name, source, manifest.own_step, str(ticket_path))
+    return Fork(name, source, manifest.own_step, str(ticket_path), manifest.acknowledged)
 
 
-async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> KeptCheckpoint:
+async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> Located:
     """The folder appears whole, or not at all."""
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
-        manifest = await operator(cluster).ask(FindCheckpoint(job, step), KeptCheckpoint)
+        manifest = await operator(cluster).ask(FindCheckpoint(job, step), Located)
         store = Store(cluster.store_access(job))
         destination = destination.resolve()
         destination.parent.mkdir(parents=True, exist_ok=True)

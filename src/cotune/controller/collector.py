@@ -1,36 +1,53 @@
-"""Deletes checkpoints that are no longer kept, in the background."""
+"""Keeps the store in step with the ledger: a copy of each job's record, and no unkept checkpoint.
+
+It looks before it writes or deletes, since a restored ledger may be the one that is behind.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import Callable
-from typing import TypeAlias
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, TypeAlias
 
 import structlog
+from msgspec.structs import replace
 
+from cotune.controller.core import records
+from cotune.controller.core.findings import Findings
+from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints.contents import Contents
 from cotune.storage.checkpoints.store import Store
 
-StoreFinder: TypeAlias = Callable[[str], StoreAccess | None]
+StoreFinder: TypeAlias = Callable[[str], StoreAccess]
 
 _RETRY_S = 30.0
+_JOBS_AT_ONCE = 8
+# A new leader looks at one job at a time, with this pause; or the longer while the store is away.
+_REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
 
 _log = structlog.get_logger()
 
 
-class Collector:
-    """One job at a time. The controller asks again to empty a job, but may never to trim one."""
+class Listeners(NamedTuple):
+    """Each is told of a job."""
 
-    def __init__(
-        self,
-        store_for: StoreFinder,
-        on_emptied: Callable[[str], None],
-        on_error: Callable[[], None],
-    ) -> None:
-        self._store_for, self._on_emptied, self._on_error = store_for, on_emptied, on_error
+    surveyed: Callable[[str, Findings], None]
+    # The store has its newest record, or has failed to take it.
+    filed: Callable[[str], None]
+    emptied: Callable[[str], None]
+    failed: Callable[[str], None]
+
+
+class Collector:
+    """The controller asks again to empty a job, but may never to trim one."""
+
+    def __init__(self, store_for: StoreFinder, listeners: Listeners) -> None:
+        self._store_for, self._tell = store_for, listeners
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
+        self._busy: set[str] = set()
         self._work = asyncio.Event()
 
     def add(self, collect: Collect) -> None:
@@ -38,30 +55,109 @@ class Collector:
         self._work.set()
 
     async def run(self) -> None:
-        clock = asyncio.get_running_loop().time
-        retry_at = clock() + _RETRY_S
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(_JOBS_AT_ONCE):
+                tasks.create_task(self._serve())
+            while True:
+                await asyncio.sleep(_RETRY_S)
+                self._due, self._failed = self._failed | self._due, {}
+                self._work.set()
+
+    async def review(self, jobs: Iterable[tuple[str, JobRecord]]) -> None:
+        """Find what the ledger has lost, and file what an earlier leader or release did not."""
+        for job, record in jobs:
+            while True:
+                await asyncio.sleep(_REVIEW_PAUSE_S)
+                with contextlib.suppress(CotuneError):
+                    contents, findings = await _survey(self._store(job), record)
+                    break
+                await asyncio.sleep(_REVIEW_RETRY_S)
+            self._tell.surveyed(job, findings)
+            is_filed = findings.record or record.edition in contents.records
+            if record.checkpoints and not is_filed and job not in self._due | self._failed:
+                self.add(Collect(job, record))
+
+    async def survey(self, job: str, record: JobRecord) -> Findings:
+        """With every whole snapshot, for an operator to choose from."""
+        return (await _survey(self._store(job), record, thorough=True))[1]
+
+    def _store(self, job: str) -> Store:
+        return Store(self._store_for(job), patience=0)
+
+    async def _serve(self) -> None:
         while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(retry_at):
-                    await self._work.wait()
-            if clock() >= retry_at:
-                self._due, self._failed, retry_at = self._failed | self._due, {}, clock() + _RETRY_S
-            self._work.clear()
-            while self._due:
-                await self._collect(self._due.pop(next(iter(self._due))))
+            if (job := next((job for job in self._due if job not in self._busy), None)) is None:
+                self._work.clear()
+                await self._work.wait()
+                continue
+            self._busy.add(job)
+            self._failed.pop(job, None)
+            await self._collect(self._due.pop(job))
+            self._busy.remove(job)
 
     async def _collect(self, collect: Collect) -> None:
-        self._failed.pop(collect.job, None)
+        job, record = collect.job, collect.record
         try:
-            if access := self._store_for(collect.job):
-                await Store(access, patience=0).collect(collect.keep)
+            if record is not None:
+                return await self._trim(job, record)
+            await self._store(job).empty()
+            # A retry that was queued meanwhile must not outlive the hold on the name.
+            self._due.pop(job, None)
+            self._tell.emptied(job)
         except CotuneError as error:
-            if collect.keep:
-                self._failed[collect.job] = collect
-            self._on_error()
-            _log.warning("collection_failed", job=collect.job, why=str(error))
-        else:
-            if not collect.keep:
-                # A retry that was queued meanwhile must not outlive the hold on the name.
-                self._due.pop(collect.job, None)
-                self._on_emptied(collect.job)
+            if record is not None and any(record.edition):
+                self._failed[job] = collect
+            self._filed(job)
+            self._tell.failed(job)
+            _log.warning("collection_failed", job=job, why=str(error))
+
+    async def _trim(self, job: str, record: JobRecord) -> None:
+        store = self._store(job)
+        contents, findings = await _survey(store, record)
+        self._tell.surveyed(job, findings)
+        if findings.record or not any(record.edition):
+            return self._filed(job)
+        kept = {each.position for each in record.checkpoints}
+        doomed = [key for position, key in contents.spared.items() if position in kept]
+        for position, keys in contents.snapshots.items():
+            if record.has_left(position) and position not in contents.spared:
+                doomed += keys
+        try:
+            if record.edition not in contents.records:
+                await store.put_record(record.edition, records.deflate(records.encode(record)))
+            self._filed(job)
+            for edition, keys in contents.records.items():
+                doomed += keys if edition < record.edition else ()
+        finally:  # A full store needs this most.
+            await store.delete(doomed)
+
+    def _filed(self, job: str) -> None:
+        if job not in self._due:
+            self._tell.filed(job)
+
+
+async def _survey(
+    store: Store, ours: JobRecord, thorough: bool = False
+) -> tuple[Contents, Findings]:
+    contents, theirs = await store.contents(), None
+    edition = max(contents.records, default=None)
+    if edition and edition > ours.edition:
+        theirs = records.decode("in the store", await store.get_record(contents), JobRecord)
+        # Archiving keeps only the last, and files no new edition.
+        gone = sum(each.position not in contents.snapshots for each in theirs.checkpoints[:-1])
+        theirs = replace(theirs, checkpoints=theirs.checkpoints[gone:])
+    record = theirs or ours
+    kept = {each.position for each in record.checkpoints}
+    newest = max(kept, default=(0, 0))
+    spared = set(contents.spared)
+    if theirs or not edition:
+        # No record is sure to be the last one, so any later snapshot may have been acknowledged.
+        for position in contents.snapshots.keys() - spared:
+            if position > newest:
+                await store.spare(position)
+                spared.add(position)
+    wanted = (
+        contents.snapshots.keys() - kept if thorough else filter(record.may_acknowledge, spared)
+    )
+    strays = [await store.describe(each, contents.snapshots[each]) for each in sorted(wanted)]
+    return contents, Findings(theirs, tuple(filter(None, strays)), frozenset(contents.snapshots))

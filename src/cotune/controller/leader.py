@@ -9,10 +9,11 @@ from functools import partial
 import structlog
 from msgspec.structs import replace
 
-from cotune.controller.collector import Collector, StoreFinder
+from cotune.controller.collector import Collector, Listeners, StoreFinder
 from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
-from cotune.controller.core.work import Collect, Done, Send, StepDown, Work
+from cotune.controller.core.findings import Findings
+from cotune.controller.core.work import Adopt, Collect, Done, Seed, Send, StepDown, Work
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
@@ -25,11 +26,14 @@ from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import Event, JobAccounted
 from cotune.history.report.content import Content
+from cotune.storage.checkpoints import StoreError
 from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
 
 # Time for leads to report to a new leader, before its first plan.
 _GATHERING_S = 0.1
+# A lead hears of a checkpoint once the store has its record too, or after this long.
+_FILING_S = 2.0
 _UNIX_AT_ZERO = time.time() - time.monotonic()
 
 _log = structlog.get_logger()
@@ -51,16 +55,21 @@ class Leader:
         fleet: FleetSpec,
         metrics: Metrics,
         send: Callable[[Send], None],
-        store_for: StoreFinder,
+        store_for: StoreFinder | None,
         record: Callable[[Event], None],
     ) -> None:
         self.term = term
         self._metrics, self._send, self._record = metrics, send, record
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
-        self.controller = Controller(fleet, policy, term.values, now())
-        on_error = metrics.errors.labels("collection").inc
-        self._collector = Collector(store_for, self.controller.emptied, on_error)
+        self.controller = Controller(fleet, policy, term.values, now(), bool(store_for))
+        errors = metrics.errors.labels("collection")
+        listeners = Listeners(
+            self._surveyed, self._release, self.controller.emptied, lambda _: errors.inc()
+        )
+        self._collector = Collector(store_for, listeners) if store_for else None
+        # By job: what waits for its record to be filed, and the timer that ends the wait.
+        self._held: dict[str, tuple[list[Send], asyncio.TimerHandle]] = {}
         self._recent = Recent(now())
         self._command_ids = itertools.count()
         self._commands: dict[int, asyncio.Future[bool]] = {}
@@ -68,7 +77,10 @@ class Leader:
 
     async def run(self) -> str:
         """Lead until the term ends, and say why it did."""
-        tasks = [asyncio.create_task(self._tick()), asyncio.create_task(self._collector.run())]
+        tasks = [asyncio.create_task(self._tick())]
+        if collector := self._collector:
+            upkeep = collector.run(), collector.review(self.controller.to_review())
+            tasks += map(asyncio.create_task, upkeep)
         try:
             return await self.term.ended()
         finally:
@@ -102,6 +114,9 @@ class Leader:
 
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, and `TermOver`."""
+        findings = None
+        if isinstance(request, FindCheckpoint | Adopt | Seed):
+            findings = await self._survey(request.job)
         await self.confirm()
         match request:
             case Status():
@@ -109,9 +124,9 @@ class Leader:
             case Explain(job, first, last):
                 return status.explain(self.controller, now(), job, first, last, self.log(job))
             case FindCheckpoint(job, step):
-                return status.kept_checkpoint(self.controller, now(), job, step)
+                return self.controller.checkpoint(now(), job, step, findings or Findings())
         command_id = next(self._command_ids)
-        self._step(partial(self.controller.command, now(), command_id, request))
+        self._step(partial(self.controller.command, now(), command_id, request, findings))
         if self._over:
             raise TermOver
         saved = self._commands[command_id] = asyncio.get_running_loop().create_future()
@@ -129,6 +144,38 @@ class Leader:
         keys = [records.entry_key(job, number) for number in numbers]
         values = self.term.values
         return [records.decode(key, values[key], Entry) for key in keys if key in values]
+
+    async def _survey(self, job: str) -> Findings | None:
+        if self._collector is None:
+            return None
+        try:
+            findings = await self._collector.survey(job, self.controller.record(now(), job))
+        except StoreError as error:
+            raise InputError(f"the store must be asked first, and it {error}") from None
+        if findings.record:
+            self._surveyed(job, findings)
+        return findings
+
+    def _surveyed(self, job: str, findings: Findings) -> None:
+        self._step(partial(self.controller.surveyed, now(), job, findings))
+
+    def _collect(self, collect: Collect) -> None:
+        job, entry = collect.job, collect.record and collect.record.entry
+        if self._collector is None:
+            return None if collect.record else self.controller.emptied(job)
+        self._collector.add(collect)
+        if entry and entry.kind in ("checkpoint", "finish") and job not in self._held:
+            self._held[job] = (
+                [],
+                asyncio.get_running_loop().call_later(_FILING_S, self._release, job),
+            )
+
+    def _release(self, job: str) -> None:
+        if job in self._held:
+            sends, timer = self._held.pop(job)
+            timer.cancel()
+            for send in () if self._over else sends:
+                self._send(send)
 
     async def _tick(self) -> None:
         interval = self.controller.fleet.control_interval
@@ -156,6 +203,8 @@ class Leader:
 
     def _perform(self, work: Work) -> None:
         match work:
+            case Send(job) if job in self._held:
+                self._held[job][0].append(work)
             case Send():
                 self._send(work)
             case Transaction():
@@ -164,7 +213,7 @@ class Leader:
                 outcome = self.term.commit(replace(work, put=put))
                 outcome.add_done_callback(partial(self._written, work, now()))
             case Collect():
-                self._collector.add(work)
+                self._collect(work)
             case Done(command_id):
                 self._commands.pop(command_id).set_result(True)
             case StepDown(why):

@@ -48,7 +48,7 @@ class ReplicaPlan:
     # For HTTPS.
     http_credentials: Credentials | None = None
     revocations: Revocations = field(default_factory=Revocations)
-    store_for: StoreFinder = lambda _: None
+    store_for: StoreFinder | None = None
     history: Path | None = None
     more_metrics: Collector | None = None
 

@@ -22,7 +22,7 @@ class Explain(Struct, frozen=True, tag=True):
 
 
 class FindCheckpoint(Struct, frozen=True, tag=True):
-    """Answered with a kept `Manifest`: of `step`, or else the newest."""
+    """Answered with a `Located`: of `step`, or else the newest."""
 
     job: str
     step: int | None = None

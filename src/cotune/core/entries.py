@@ -22,6 +22,10 @@ class Manifest(Struct, frozen=True):
     step: int
     shards: tuple[Shard, ...]
 
+    @property
+    def position(self) -> Position:
+        return self.generation, self.step
+
 
 EntryKind = Literal["generation", "change", "deferral", "checkpoint", "finish"]
 

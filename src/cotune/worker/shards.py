@@ -44,7 +44,7 @@ class Shards:
         pacer: Pacer | None,
         report: Callable[[Uploaded], None],
     ) -> None:
-        self._crew, restored = plan.ranks, start.checkpoint
+        self._crew = plan.ranks
         self._absent = {r: part for r, part in start.keepsakes.items() if r not in plan.ranks}
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self._report = context.tasks, pacer, report
@@ -54,8 +54,6 @@ class Shards:
         access, rank = self._placement.ticket.store, self._placement.rank
         self._plan, self._store_pod = plan, access.pod if access else None
         self._weight = download_weight(plan, rank, self._store_pod)
-        self._restored = (restored.generation, restored.step) if restored else (0, 0)
-        self._has_tidied = False
         self._failed: tuple[int, int] | None = None
 
     @cached_property
@@ -107,7 +105,9 @@ class Shards:
             self._uploading.pop().cancel()
 
     async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
-        await self._discard_abandoned(generation, is_first=0 in shards)
+        if failed := self._failed:  # Other ranks may have added to it since it failed.
+            self._failed = None
+            await self._store.discard(failed)
         for index in list(shards):
             try:
                 shard = await self._store.put(generation, step, shards.pop(index))
@@ -115,17 +115,7 @@ class Shards:
                 raise StoreRefused(f"step {step} is not saved, nor can any be: {error}") from None
             except StoreError as error:
                 self._failed = failed = (generation, step)
-                await self._store.discard(failed.__eq__)
+                await self._store.discard(failed)
                 self._report(Uploaded(generation, step, index, None, str(error)))
                 return
             self._report(Uploaded(generation, step, index, shard))
-
-    async def _discard_abandoned(self, generation: int, is_first: bool) -> None:
-        """So that a job which never gets a checkpoint acknowledged cannot fill the store."""
-        if is_first and not self._has_tidied and generation > 1:
-            self._has_tidied = True
-            await self._store.discard(lambda position: self._restored < position < (generation, 0))
-        # Other ranks may have added to it since it failed.
-        if failed := self._failed:
-            self._failed = None
-            await self._store.discard(failed.__eq__)

@@ -83,7 +83,8 @@ def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):
 def test_only_the_last_few_checkpoints_are_kept(world):
     job = world.start()
     saved = [job.checkpoint() for _ in range(5)]
-    assert world.collected[-1] == Collect("job", tuple(saved[-records.KEPT_CHECKPOINTS :]))
+    left = world.collected[-1].record.has_left
+    assert [each for each in saved if not left(each.position)] == saved[-records.KEPT_CHECKPOINTS :]
 
 
 def test_a_forked_job_begins_from_its_seed(world):
@@ -117,7 +118,7 @@ def test_ledger_and_memory_stay_bounded_as_jobs_come_and_go(monkeypatch):
     assert set(world.controller.jobs) == {"stayer", "job/117", "job/118", "job/119"}
     assert list(world.controller.archived) == ["job/115", "job/116"]
     assert set(world.policy.seen) == {"stayer"}
-    assert len({collect.job for collect in world.collected if not collect.keep}) == 115
+    assert len({collect.job for collect in world.collected if not collect.record}) == 115
 
 
 def test_by_default_an_old_job_shrinks_but_keeps_its_last_checkpoint(world, monkeypatch):
@@ -131,8 +132,10 @@ def test_by_default_an_old_job_shrinks_but_keeps_its_last_checkpoint(world, monk
         world.settle()
         world.kill(job)
     assert [key for key in world.ledger if "/a/" in key] == ["state/archive/a/"]
-    assert Collect("a", (last["a"],)) in world.collected
-    assert all(collect.keep for collect in world.collected)
+    assert [each.record for each in world.collected if each.job == "a"][-1].checkpoints == (
+        last["a"],
+    )
+    assert all(collect.record for collect in world.collected)
     world.elect()
     with pytest.raises(InputError, match="already a job"):
         world.command(Seed("c", Manifest(0, 1, ())))
@@ -163,7 +166,7 @@ def test_a_forgotten_jobs_objects_are_deleted_and_its_name_never_starts_afresh()
         return world.collected
 
     again = world.submit("old")
-    assert collections_by_a_new_leader() == [Collect("old", ())]
+    assert collections_by_a_new_leader() == [Collect("old", None)]
     assert again.configuration is None
     world.controller.emptied("old")
     again.do(again.lead.tick(world.now + 1))
@@ -195,7 +198,7 @@ def test_a_deleted_job_leaves_the_ledger_before_its_objects_go_and_its_name_is_r
     assert keys_of(world, "job") and not world.collected
     world.settle()
     assert not keys_of(world, "job") and keys_of(world, "other")
-    assert Collect("job", ()) in world.collected
+    assert Collect("job", None) in world.collected
 
     world.elect()
     world.command(Delete("job"))
@@ -218,3 +221,25 @@ def test_a_lead_that_slept_through_the_deletion_cannot_bring_its_checkpoint_back
     [send] = world.controller.report(world.now, "job", job.last_report)
     assert "deleted" in send.update.refusal.text
     assert not world.controller.jobs["job"].behind
+
+
+@pytest.mark.parametrize(("steps", "outcome"), [(0, "reached"), (1, "failed")])
+@pytest.mark.parametrize("exits", [False, True])
+def test_a_relaunch_that_fails_changes_the_outcome_only_if_it_trained(world, steps, outcome, exits):
+    job = world.start()
+    job.checkpoint()
+    job.finish("reached")
+    world.settle()
+    world.kill(job)
+    again = world.submit()
+    world.settle()
+    world.elect()
+    again.step(steps)
+    world.settle()
+    world.kill(again) if exits else again.finish("failed", "another seed")
+    for seconds in (5, 1000):
+        world.now += seconds
+        world.tick()
+        world.settle()
+        assert world.controller.jobs["job"].outcome == outcome
+    assert world.log()[-1].ending.outcome == outcome

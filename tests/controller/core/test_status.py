@@ -4,8 +4,9 @@ import random
 
 import pytest
 
+from cotune.controller.core.findings import Findings
 from cotune.controller.core.lease import EXIT_GRACE_S
-from cotune.controller.core.status import explain, fleet_status, job_status, kept_checkpoint
+from cotune.controller.core.status import explain, fleet_status, job_status
 from cotune.controller.core.work import Seed
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
@@ -51,10 +52,10 @@ def test_a_job_with_a_larger_batch_shows_its_scripts_steps_everywhere():
     (shown,) = explain(world.controller, world.now, "job", 597, 598, []).steps
     assert (shown.first, shown.last) == (597, 598)
 
-    kept = kept_checkpoint(world.controller, world.now, "job", 218)
+    kept = world.controller.checkpoint(world.now, "job", 218, Findings())
     assert (kept.step, kept.own_step) == (118, 218)
     with pytest.raises(InputError, match="it keeps steps 218"):
-        kept_checkpoint(world.controller, world.now, "job", 118)
+        world.controller.checkpoint(world.now, "job", 118, Findings())
     world.command(Seed("fork", world.log()[-1].checkpoint, kept.own_step))
     world.settle()
     world.elect()

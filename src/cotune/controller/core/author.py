@@ -18,14 +18,18 @@ _GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again")
 
 
 class Author:
-    """`open_generation` gives the policy's choice for a job's next generation."""
+    """`open_generation` gives the policy's choice for a job's next generation.
+
+    With `has_store`, none begins from the ledger's checkpoint until the store has been surveyed.
+    """
 
     def __init__(
         self,
         links: Links,
         open_generation: Callable[[float, Job, GenerationRequest], Decision],
+        has_store: bool,
     ) -> None:
-        self._links = links
+        self._links, self._has_store = links, has_store
         self._open_generation = open_generation
 
     def next_record(self, now: float, job: Job, write_s: float, frozen: bool) -> JobRecord | None:
@@ -33,8 +37,8 @@ class Author:
 
         A checkpoint goes first: once a generation or the job has ended, it could not be recorded.
         """
-        if job.testimony.accepted:
-            return job.take_testimony()
+        if job.is_catching_up:
+            return job.catch_up(now)
         if job.behind:
             return None
         newest = job.newest
@@ -75,11 +79,13 @@ class Author:
         self, now: float, job: Job, request: GenerationRequest, frozen: bool
     ) -> JobRecord | None:
         spec, newest = request.spec, job.newest
-        if self._links.may_be_using_grant(job):
+        origin = origin_of(job, request)
+        goes_on = origin.carried and origin.carried == request.live
+        is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
+        if (is_unsure and not goes_on) or self._links.may_be_using_grant(job):
             return None
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
-        origin = origin_of(job, request)
         step = origin.step + 1
         decision = within_limits(now, opening, job, spec, frozen)
         if spec.mode == "observe":

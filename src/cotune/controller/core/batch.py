@@ -52,14 +52,14 @@ class Batch:
         self.delete += (records.job_prefix(job), records.entry_prefix(job))
         self._put(records.archive_key(job), record)
         if record.checkpoints:
-            self.collections[job] = Collect(job, record.checkpoints)
+            self.collections[job] = Collect(job, record)
         return self.put[records.archive_key(job)]
 
     def forget(self, job: str) -> None:
         self.put.pop(records.archive_key(job), None)
         keys = records.archive_key(job), records.job_prefix(job), records.entry_prefix(job)
         self.delete += (key for key in keys if key not in self.delete)
-        self.collections[job] = Collect(job, ())
+        self.collections[job] = Collect(job, None)
 
     def _put(self, key: str, value: object) -> None:
         encoded = self.put[key] = records.encode(value)

@@ -18,9 +18,12 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
                 return
             _require_unused(job)
             job.seeded(checkpoint, command.own_step)
-        case Adopt():
-            if not job.behind:
-                raise InputError(f"the ledger has lost no entry of job {job.name!r}")
+        case Adopt(step=step):
+            record = job.findings.merged(job.with_account(job.latest))
+            if job.testimony.number <= record.number:
+                # Strays of a job that runs are uploads under way.
+                job.adopt(None if job.running else job.findings.adopting(job.name, record, step))
+                return
             if job.testimony.evidence is None:
                 number = job.testimony.number
                 raise InputError(f"no lead of job {job.name!r} has sent entry {number} yet")
@@ -54,7 +57,9 @@ def unknown_job(name: str, known: Iterable[str]) -> InputError:
 
 
 def _require_unused(job: Job) -> None:
-    if job.latest.entry or job.latest.checkpoints or job.seed or job.request or job.behind:
+    # The seed itself is in the store by now, in generation 0.
+    is_stored = job.findings.record or any(each.generation for each in job.findings.strays)
+    if any(job.latest.edition) or job.seed or job.request or job.behind or is_stored:
         raise InputError(f"there is already a job named {job.name!r}")
     if job.cancelled:
         raise InputError(f"the name {job.name!r} belongs to a cancelled job")

@@ -4,7 +4,7 @@ One `Controller` is made from the ledger at each election, and is discarded with
 All that is owed goes out in one transaction at a time, and no lead hears of it until it is saved.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from math import inf
 
 from cotune.controller.core import records
@@ -12,6 +12,7 @@ from cotune.controller.core.admission import MAX_LIVE_JOBS, spec_fault
 from cotune.controller.core.author import Author, switches
 from cotune.controller.core.batch import Batch
 from cotune.controller.core.commands import apply_command, require_at_rest, unknown_job
+from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.records import FleetRecord, JobRecord
@@ -44,12 +45,20 @@ SAVE_EVERY_S = 30.0
 
 
 class Controller:
-    """`stored` is all that the ledger holds under `records.STATE`."""
+    """`stored` is all that the ledger holds under `records.STATE`.
+
+    With `has_store`, a `Collect` must be answered with `surveyed`, or no job can be launched.
+    """
 
     def __init__(
-        self, fleet: FleetSpec, policy: Policy, stored: Mapping[str, bytes], now: float
+        self,
+        fleet: FleetSpec,
+        policy: Policy,
+        stored: Mapping[str, bytes],
+        now: float,
+        has_store: bool = False,
     ) -> None:
-        self.fleet = fleet
+        self.fleet, self._has_store = fleet, has_store
         self.links = Links(fleet)
         self.jobs = load_jobs(stored, now, fleet.control_interval, fleet.policy)
         self.links.recount(self.jobs.values())
@@ -57,7 +66,7 @@ class Controller:
         if records.FLEET in stored:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
-        self._author = Author(self.links, self.tuner.open_generation)
+        self._author = Author(self.links, self.tuner.open_generation, has_store)
         self._retention = Retention(stored, shared, fleet.ended_jobs_kept)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
@@ -88,6 +97,14 @@ class Controller:
     def report(self, now: float, name: str, report: Report) -> list[Work]:
         """A report from a lead that has proved to be of job `name`."""
         job = self.find(now, name) or self._add(now, name)
+        work = self._hear(now, job, report)
+        is_in_doubt = self._has_store and not job.surveyed and (report.request or job.behind)
+        if is_in_doubt and not self._is_forgotten(job):
+            work.append(Collect(name, job.with_account(job.saved)))
+        return work
+
+    def _hear(self, now: float, job: Job, report: Report) -> list[Work]:
+        name = job.name
         if report.witnessed > job.number or job.behind:
             return self._hear_witness(job, report)
         if report.entry:  # A late copy: that entry has been adopted since.
@@ -149,15 +166,47 @@ class Controller:
         retries = [] if self._writer.busy else self._retention.retries(now)
         return [*retries, *self._write(now)]
 
+    def record(self, now: float, name: str) -> JobRecord:
+        """As saved. Blank for a job that the ledger does not hold."""
+        return (self.find(now, name) or self._blank(now, name)).saved
+
+    def to_review(self) -> Iterator[tuple[str, JobRecord]]:
+        """The jobs that a new leader compares with the store, each as it is when its turn comes."""
+        yield from self._retention.at_risk()
+        yield from ((name, self.jobs[name].saved) for name in list(self.jobs) if name in self.jobs)
+
+    def surveyed(self, now: float, name: str, findings: Findings) -> list[Work]:
+        """What the store holds of a job, which the ledger may never have heard of."""
+        job = self.find(now, name) if findings.record else self.jobs.get(name)
+        if job is None and findings.record is None:
+            return []
+        job = job or self._blank(now, name)
+        if self._is_forgotten(job):
+            return []
+        self.jobs[name] = job
+        job.survey(findings)
+        if job.request or job.is_catching_up:
+            self._owing[job] = None
+        return self._write(now)
+
+    def checkpoint(self, now: float, name: str, step: int | None, findings: Findings) -> Located:
+        job = self._named(now, name, findings)
+        return findings.locate(name, findings.merged(job.with_account(job.saved)), step)
+
     def emptied(self, name: str) -> None:
-        """A `Collect` that keeps nothing has been done."""
+        """A `Collect` with no record has been done."""
         if name in self._retention.uncollected:
             self._retention.uncollected.remove(name)
             # Saved no later than the first entry of any new job of this name.
             self._fleet_due_at = -inf
 
-    def command(self, now: float, command_id: int, command: Command) -> list[Work]:
-        """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed."""
+    def command(
+        self, now: float, command_id: int, command: Command, findings: Findings | None = None
+    ) -> list[Work]:
+        """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed.
+
+        `Seed` and `Adopt` go by `findings`, if there is a store.
+        """
         if isinstance(command, Freeze):
             self.tuner.frozen = command.frozen
             self._fleet_commands.append(command_id)
@@ -166,11 +215,14 @@ class Controller:
             self._delete(now, command.job)
             self._fleet_commands.append(command_id)
             return self._write(now)
-        if not self.find(now, command.job) and not isinstance(command, Seed):
-            raise unknown_job(command.job, self.jobs)
+        if isinstance(command, Seed):
+            job = self.find(now, command.job) or self._blank(now, command.job)
+        else:
+            job = self._named(now, command.job, findings or Findings())
         if command.job in self._retention.uncollected:
             raise InputError(f"an old job named {command.job!r} is still being deleted")
-        job = self.jobs.get(command.job) or self._blank(now, command.job)
+        if findings:
+            job.survey(findings)
         apply_command(job, command)
         self.jobs[job.name] = job
         job.commanded(command_id)
@@ -197,6 +249,18 @@ class Controller:
         del self.jobs[name]
         self._retention.forget(name)
 
+    def _named(self, now: float, name: str, findings: Findings) -> Job:
+        """Blank if only the store knows it."""
+        if job := self.find(now, name):
+            return job
+        job = self._blank(now, name)
+        if self._is_forgotten(job) or not (findings.record or findings.strays):
+            raise unknown_job(name, self.jobs)
+        return job
+
+    def _is_forgotten(self, job: Job) -> bool:
+        return job.name in self._retention.uncollected or bool(self._retention.refusal(job))
+
     def _blank(self, now: float, name: str) -> Job:
         return Job(name, JobRecord(), now, self.fleet.control_interval)
 
@@ -221,6 +285,9 @@ class Controller:
             return Reason(LEDGER_BEHIND, lost)
         if job.cancelled or request.after < job.generation or request.token == job.latest.token:
             return None
+        is_fresh = not (request.live or job.is_catching_up)
+        if is_fresh and (why := job.findings.refusal(job.latest)):
+            return Reason("refused", why)
         repeated = job.request and job.request.token == request.token
         if repeated or job.name in self._retention.uncollected:
             return None
@@ -276,9 +343,10 @@ class Controller:
         work: list[Work] = []
         for job, position in batch.jobs.items():
             if job.written(position):
-                work.append(Collect(job.name, job.saved.checkpoints))
+                work.append(Collect(job.name, job.with_account(job.saved)))
             work.append(Send(job.name, job.update()))
-            if job.request or job.finishing or job.decision or (job.cancelled and job.live):
+            is_ending = job.finishing or (job.cancelled and job.live)
+            if job.request or job.decision or is_ending or job.is_catching_up:
                 self._owing[job] = None
         work += batch.collections.values()
         return work + [Done(command_id) for command_id in batch.commands]

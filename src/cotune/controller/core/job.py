@@ -8,6 +8,7 @@ from math import isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.bookkeeper import Bookkeeper
+from cotune.controller.core.findings import Findings
 from cotune.controller.core.lease import SILENCE_SAVED_EVERY_S, Lease
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
@@ -60,7 +61,15 @@ class Job:
         self.cancelled = record.cancelled
         self.lapsed = record.lapsed
         self._silent_s = record.silent_s
+        self.concluded = record.concluded
         self.seed: Manifest | None = None
+
+        # From the store.
+        self.findings = Findings()
+        # The store, or the lead of its newest generation, has shown what the ledger lacks.
+        self.surveyed = False
+        # The record that an operator has made of a stray snapshot.
+        self.adopted: JobRecord | None = None
 
         # From the lead.
         self.progress = StepEstimate(now, control_interval)
@@ -99,13 +108,11 @@ class Job:
 
     @property
     def generation(self) -> int:
-        entry = self.latest.entry
-        return entry.configuration.generation if entry else 0
+        return self.latest.generation
 
     @property
     def number(self) -> int:
-        entry = self.latest.entry
-        return entry.number if entry else 0
+        return self.latest.number
 
     @property
     def live(self) -> bool:
@@ -115,7 +122,7 @@ class Job:
     @property
     def ending(self) -> Ending | None:
         if self.live:
-            return EXITED if self.lapsed == "exited" else None
+            return (self.concluded or EXITED) if self.lapsed == "exited" else None
         return self.latest.entry.ending if self.latest.entry else None
 
     @property
@@ -134,6 +141,12 @@ class Job:
     def behind(self) -> bool:
         """A lead has seen entries that this ledger lacks, so writing one would fork the log."""
         return self.testimony.number > self.number
+
+    @property
+    def is_catching_up(self) -> bool:
+        """It has a later record to take up."""
+        found = self.findings.merged(self.latest) is not self.latest
+        return found or self.testimony.accepted or self.adopted is not None
 
     @property
     def pending(self) -> Configuration | None:
@@ -177,6 +190,9 @@ class Job:
         kept = self.saved.checkpoints
         return kept[-1].step if kept else 0
 
+    def with_account(self, record: JobRecord) -> JobRecord:
+        return replace(record, account=self.books.account)
+
     def on_trial_s(self, now: float) -> float:
         """How long risky settings have been in force. Steps tell of the time before a failover."""
         if not (self.confirmed and self.confirmed.risky):
@@ -216,6 +232,8 @@ class Job:
         """Note a measurement; return whether it is new to the policy."""
         position = (measurement.generation, measurement.step)
         self.progress.step_s = measurement.step_s
+        if measurement.generation == self.generation:
+            self.concluded = None
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)
             self.books.add(measurement, ended_at, self.newest, self.latest.checkpoints)
@@ -244,7 +262,7 @@ class Job:
             self.ended_generation = newest.generation
         if report.generation != newest.generation or not self.live:
             return self.must_save
-        self.in_touch = True
+        self.in_touch = self.surveyed = True
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)
         if report.phase == "running":
@@ -301,6 +319,9 @@ class Job:
         elif is_awaited and not self.lapsed and silence >= self._silent_s + SILENCE_SAVED_EVERY_S:
             self._silent_s, self.must_save = silence, True
 
+    def survey(self, findings: Findings) -> None:
+        self.findings, self.surveyed = findings, True
+
     # What an operator does.
 
     def commanded(self, command_id: int) -> None:
@@ -310,6 +331,9 @@ class Job:
     def seeded(self, checkpoint: Manifest, own_step: int | None) -> None:
         self.seed = checkpoint
         self.books.account.odometer.add(checkpoint.step, own_step or checkpoint.step)
+
+    def adopt(self, record: JobRecord | None) -> None:
+        self.adopted = record
 
     def pin(self, setting: Setting | None) -> None:
         self.pinned = setting
@@ -342,6 +366,8 @@ class Job:
 
     def take_ending(self) -> Ending | None:
         ending = Ending("cancelled") if self.cancelled else self.finishing
+        if ending and ending.outcome == "failed":
+            ending = self.concluded or ending
         if ending:
             self.finishing, self._missed_entry, self.decision = None, 0, None
         return ending
@@ -352,11 +378,28 @@ class Job:
         decision, self.decision = self.decision, None
         return missed == self.number, decision
 
-    def take_testimony(self) -> JobRecord:
+    def catch_up(self, now: float) -> JobRecord:
+        record = self.adopted or self.findings.merged(self.latest)
+        if record is not self.latest:
+            self.confirmed, self.proven, self.pinned = (
+                record.confirmed,
+                record.proven,
+                record.pinned,
+            )
+            self.lapsed, self.concluded = record.lapsed, record.concluded
+            self.cancelled |= record.cancelled
+            if (theirs := self.findings.record) and theirs.account:
+                self.books.account = theirs.account
+            self.adopted = self.finishing = self.manifest = None
+            self.lease.renew(now)
+            self._ask(None)  # Its lead asks again, once it has seen this entry.
         self.progress.announced = 0
-        return self.testimony.adopt(self.latest)
+        return self.testimony.adopt(record) if self.testimony.accepted else record
 
     def generation_opened(self, now: float, step: int) -> None:
+        if not self.live and self.number:
+            ending = self.ending or Ending("finished")
+            self.concluded = None if ending.outcome == "failed" else ending
         self._ask(None)
         self.decision = self.lapsed = None
         self._diverged = self.unhealthy = self.in_touch = False
@@ -374,6 +417,7 @@ class Job:
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             silent_s=self._silent_s,
+            concluded=self.concluded,
             serial=serial,
         )
         self.seed, self.must_save = None, False
@@ -384,10 +428,12 @@ class Job:
         return commands
 
     def written(self, position: Position) -> bool:
-        """Return whether its kept checkpoints have changed."""
+        """Return whether the store should hear of it."""
         before, self.saved = self.saved, self.latest
         self.saved_trace.written(position)
-        return self.saved.checkpoints != before.checkpoints and self.saved.entry is not None
+        entry = self.saved.entry
+        is_news = entry and entry is not before.entry and entry.kind not in ("change", "deferral")
+        return bool(is_news) or self.saved.checkpoints != before.checkpoints
 
     def _ask(self, request: GenerationRequest | None) -> None:
         self.request, self.opening = request, None

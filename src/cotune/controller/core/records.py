@@ -26,7 +26,7 @@ from msgspec import Struct
 from cotune.controller.core.lease import Lapse
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Setting
-from cotune.core.entries import Entry, Manifest
+from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
 
@@ -89,6 +89,31 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     serial: int = 0
     # As it was loaded or archived; `Job.books` goes on from there.
     account: Account | None = None
+    # How it ended before it was launched again, until it has trained another step.
+    concluded: Ending | None = None
+
+    @property
+    def number(self) -> int:
+        return self.entry.number if self.entry else 0
+
+    @property
+    def generation(self) -> int:
+        return self.entry.configuration.generation if self.entry else 0
+
+    @property
+    def edition(self) -> tuple[int, int]:
+        """Orders a job's records, even where a restored ledger has used a number again."""
+        return self.checkpoints[-1].step if self.checkpoints else 0, self.number
+
+    def may_acknowledge(self, snapshot: Position) -> bool:
+        """Whether this record or a later one might yet add it to the checkpoints."""
+        newest = self.checkpoints[-1].position if self.checkpoints else (0, 0)
+        return snapshot > newest and snapshot[0] >= self.generation
+
+    def has_left(self, snapshot: Position) -> bool:
+        """Whether it is known to be of no more use."""
+        is_kept = any(each.position == snapshot for each in self.checkpoints)
+        return not (is_kept or self.may_acknowledge(snapshot))
 
 
 def encode(value: object) -> bytes:

@@ -74,6 +74,11 @@ class Retention:
         del self.archive[name]
         return job
 
+    def at_risk(self) -> Iterable[tuple[str, JobRecord]]:
+        """The archived jobs that may be forgotten unasked."""
+        names = list(self.archive) if self._most_kept is not None else []
+        return ((name, self._record(name)) for name in names if name in self.archive)
+
     def accounts(self) -> Iterable[tuple[Totals, int]]:
         """The totals and workers of each archived job."""
         known = self._accounts
@@ -106,7 +111,7 @@ class Retention:
         if now < self._retry_at:
             return []
         self._retry_at = now + _RETRY_S
-        return [Collect(name, ()) for name in self.uncollected]
+        return [Collect(name, None) for name in self.uncollected]
 
     def _record(self, name: str) -> JobRecord:
         return records.decode(records.archive_key(name), self.archive[name], JobRecord)

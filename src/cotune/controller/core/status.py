@@ -5,7 +5,7 @@ from math import inf, isfinite
 from typing import Literal, get_args
 
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from cotune.controller.core.advice import advise, why_not
 from cotune.controller.core.commands import unknown_job
@@ -15,8 +15,7 @@ from cotune.controller.core.links import is_on
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Advice, Totals
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.entries import Entry, EntryKind, JobOutcome, Manifest
-from cotune.core.errors import InputError
+from cotune.core.entries import Entry, EntryKind, JobOutcome
 from cotune.core.jobs import Mode
 from cotune.core.odometer import Odometer, in_own_steps
 from cotune.tuning.policy import Assessment
@@ -94,10 +93,6 @@ class Choice(Struct, frozen=True):
     kind: EntryKind
     configuration: Configuration
     checkpoint_step: int | None
-
-
-class KeptCheckpoint(Manifest, frozen=True):
-    own_step: int = 0
 
 
 class Steps(Struct, frozen=True, kw_only=True):
@@ -215,21 +210,6 @@ def explain(
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,
     )
-
-
-def kept_checkpoint(
-    controller: Controller, now: float, name: str, step: int | None
-) -> KeptCheckpoint:
-    """The job's kept checkpoint of a step, or its newest."""
-    job = find_job(controller, now, name)
-    kept = {job.books.account.odometer.after(each.step): each for each in job.saved.checkpoints}
-    if not kept:
-        raise InputError(f"job {name!r} has no acknowledged checkpoint")
-    for own_step, manifest in reversed(kept.items()):
-        if step in (None, own_step):
-            return KeptCheckpoint(**asdict(manifest), own_step=own_step)
-    steps = ", ".join(map(str, kept))
-    raise InputError(f"job {name!r} has no checkpoint of step {step}; it keeps steps {steps}")
 
 
 def find_job(controller: Controller, now: float, name: str) -> Job:

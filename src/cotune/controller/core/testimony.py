@@ -26,6 +26,9 @@ class Testimony:
     def adopt(self, record: JobRecord) -> JobRecord:
         assert self.evidence
         (entry, spec), self.evidence, self.accepted = self.evidence, None, False
-        # Earlier checkpoints may have been collected since the ledger's state was current.
-        kept = (entry.checkpoint,) if entry.checkpoint else ()
+        if entry.number <= record.number:
+            return record
+        kept = record.checkpoints
+        if entry.checkpoint and entry.checkpoint not in kept:
+            kept = (entry.checkpoint,)  # Earlier ones may have been collected since.
         return replace(record, spec=spec, entry=entry, checkpoints=kept, token=None)

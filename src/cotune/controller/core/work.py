@@ -4,6 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
+from cotune.controller.core.records import JobRecord
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
 from cotune.core.messages import Update
@@ -41,9 +42,10 @@ class Seed(Struct, frozen=True, tag=True):
 
 
 class Adopt(Struct, frozen=True, tag=True):
-    """Take a lead's word for an entry that the ledger has lost, as after restoring a backup."""
+    """After a restore, take a lead's word for a lost entry, or a snapshot that no record names."""
 
     job: str
+    step: int | None = None
 
 
 Command: TypeAlias = Pin | Cancel | Delete | Freeze | Seed | Adopt
@@ -57,13 +59,13 @@ class Send(Struct, frozen=True):
 
 
 class Collect(Struct, frozen=True):
-    """Delete the job's checkpoints that are older than the newest of `keep`, and not in it.
+    """Call `surveyed`. Unless the store knows more, file `record` and delete what it has left.
 
-    With none kept, delete all, and then call `emptied`.
+    With no record, delete all, and then call `emptied`.
     """
 
     job: str
-    keep: tuple[Manifest, ...]
+    record: JobRecord | None
 
 
 class Done(Struct, frozen=True):

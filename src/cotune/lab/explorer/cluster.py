@@ -13,7 +13,7 @@ from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.work import Collect, Send, StepDown, Work
 from cotune.core.configuration import Grant, Reason, Setting
-from cotune.core.entries import Entry, Manifest, Shard
+from cotune.core.entries import Entry, Shard
 from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Address, Ticket
@@ -118,10 +118,6 @@ class Cluster:
                 self._record(EntrySaved(self.loop.time(), entry))
         return Outcome.UNKNOWN if doubtful else Outcome.SAVED
 
-    def collect(self, keep: Iterable[Manifest]) -> None:
-        kept = {(each.generation, each.step) for each in keep}
-        self.delete(lambda position: position < max(kept) and position not in kept)
-
     def delete(self, doomed: Callable[[Position], bool]) -> None:
         self.objects = {key: held for key, held in self.objects.items() if not doomed(held[0])}
 
@@ -168,8 +164,8 @@ class Replica:
                         uplink.deliver(self, item.update)
                 case Transaction():
                     Process(cluster.loop, None).after(cluster.network.delay(), self._commit, item)
-                case Collect():
-                    cluster.collect(item.keep)
+                case Collect(record=record) if record:
+                    cluster.delete(record.has_left)
                 case StepDown():
                     self.process.kill()
                     if cluster.leader is self:
@@ -284,9 +280,9 @@ class Store:
             raise StoreError(f"no copy of {shard.key}")
         return self._cluster.objects[shard.key][1]
 
-    async def discard(self, abandoned: Callable[[Position], bool]) -> None:
+    async def discard(self, failed: Position) -> None:
         await self._reach()
-        self._cluster.delete(abandoned)
+        self._cluster.delete(failed.__eq__)
 
     async def _reach(self) -> None:
         network = self._cluster.network

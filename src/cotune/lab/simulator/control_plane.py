@@ -155,7 +155,7 @@ class ControlPlane:
                 self._clock.after(MESSAGE_S, self._deliver, item.job, item.update)
             elif isinstance(item, Transaction):
                 self._write = item, self._clock.after(COMMIT_S, self._commit, item)
-            elif isinstance(item, Collect) and not item.keep and self.controller:
+            elif isinstance(item, Collect) and item.record is None and self.controller:
                 self.controller.emptied(item.job)
             elif isinstance(item, StepDown):
                 self._depose()

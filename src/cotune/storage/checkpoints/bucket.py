@@ -23,7 +23,7 @@ import aiohttp
 import yarl
 
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.failures import Failure, Final, Full, WrongClock
+from cotune.storage.checkpoints.failures import Failure, Final, Full, Unknown, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
 from cotune.transport.tcp import limit_unsent
@@ -43,6 +43,7 @@ _CLOCK_SLACK_S = 60.0
 # A message may quote a name, so only phrases count there.
 _FULL_CODE = re.compile("quota|storagefull|insufficientstorage", re.IGNORECASE)
 _FULL_MESSAGE = re.compile("no space left|kind: storagefull|quota is reached", re.IGNORECASE)
+_GARAGE_LACKS_KEY = "Forbidden: No such key"
 _PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
 _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
@@ -97,7 +98,11 @@ class Bucket:
                 pass
 
     async def byte_at(self, key: str, place: int) -> bytes:
-        async with self._request("GET", key, {}, {"Range": f"bytes={place}-{place}"}) as response:
+        return await self.read(key, place, place + 1)
+
+    async def read(self, key: str, start: int, stop: int) -> bytes:
+        headers = {"Range": f"bytes={start}-{stop - 1}"}
+        async with self._request("GET", key, {}, headers) as response:
             return await response.read()
 
     async def get(self, key: str) -> bytes:
@@ -233,6 +238,8 @@ def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
         return Full("the store's disk is full")
     passing = status >= 500 or status in _PASSING_STATUSES or code in _PASSING_CODES
     why = message.partition(": [")[0][:200] or code or response.reason
+    if message.startswith(_GARAGE_LACKS_KEY):
+        return Unknown(f"{status} {why}")
     return (Failure if passing else Final)(f"{status} {why}")
 
 

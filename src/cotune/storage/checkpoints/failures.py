@@ -11,12 +11,20 @@ class StoreRefused(StoreError):
     """The store answers, and will not do it however often it is asked."""
 
 
+class NoBucket(StoreRefused):
+    """The job has never had a ticket."""
+
+
 class Failure(Exception):
     """One try at one endpoint failed."""
 
 
 class Final(Failure):
     """The endpoint works, and refuses the request or has no whole copy."""
+
+
+class Unknown(Final):
+    """The cluster's own store has never admitted the job."""
 
 
 class Corrupt(Final):

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 import random
-import re
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -13,18 +12,31 @@ import aiohttp
 import xxhash
 
 from cotune.core.backoff import pauses
+from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.bucket import Bucket, Pacer
+from cotune.storage.checkpoints.contents import (
+    FOLDER,
+    RECORDS,
+    SPARED,
+    SYNCED,
+    Contents,
+    Edition,
+    hashed,
+)
 from cotune.storage.checkpoints.failures import (
     Corrupt,
     Failure,
     Final,
     Full,
+    NoBucket,
     StoreError,
     StoreRefused,
+    Unknown,
     WrongClock,
 )
+from cotune.storage.checkpoints.wholeness import whole_shards
 from cotune.storage.checkpoints.witnesses import Witnesses, block_names
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
@@ -35,14 +47,9 @@ GRACE_S = 10.0
 _FIRST_PAUSE_S = 0.1
 _LONGEST_PAUSE_S = 2.0
 _WARN_EVERY_S = 30.0
-_FOLDER = "checkpoints-v1"
-_NAME = re.compile(rf"{_FOLDER}/(\d+)/(\d+)/[^/]+$")
-_SYNCED = ".synced"
 _UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
 
 T = TypeVar("T")
-# A generation and a step.
-Position = tuple[int, int]
 
 _log = logging.getLogger(__name__)
 
@@ -60,7 +67,7 @@ class Store:
         dscp: int = 0,
         patience: float = PATIENCE_S,
     ) -> None:
-        self._folder = access.prefix + _FOLDER
+        self._folder = access.prefix + FOLDER
         self._patience = patience
         self._buckets = [Bucket(access, endpoint, pacer, dscp) for endpoint in access.endpoints]
         self._witnesses = Witnesses(access, pacer, dscp) if access.is_garage else None
@@ -69,8 +76,18 @@ class Store:
 
     async def put(self, generation: int, step: int, data: bytes) -> Shard:
         """Return once it lies whole on two disks, or another S3 service says that it holds it."""
+        return await self._put(f"{generation}/{step}", data)
+
+    async def put_record(self, edition: Edition, data: bytes) -> None:
+        await self._put("/".join(map(str, (RECORDS, *edition))), data)
+
+    async def spare(self, position: Position) -> None:
+        key = "/".join(map(str, (self._folder, *position, SPARED)))
+        await self._anywhere(f"save {key}", lambda bucket: bucket.put(key, b""))
+
+    async def _put(self, folder: str, data: bytes) -> Shard:
         digest = await _digest(data)
-        shard = Shard(f"{self._folder}/{generation}/{step}/{digest}", len(data), digest)
+        shard = Shard(f"{self._folder}/{folder}/{digest}", len(data), digest)
         naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
 
         async def put_durably(bucket: Bucket) -> None:
@@ -78,11 +95,11 @@ class Store:
                 await bucket.put(shard.key, data)
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
-                await bucket.put(shard.key + _SYNCED, b"")
+                await bucket.put(shard.key + SYNCED, b"")
                 raise
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
             # could undo the newest write of all. Let that be one that nobody needs.
-            await bucket.put(shard.key + _SYNCED, b"")
+            await bucket.put(shard.key + SYNCED, b"")
             if self._witnesses and naming and (names := await naming):
                 await self._witnesses.prove(names)
             elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
@@ -94,32 +111,53 @@ class Store:
     async def check(self) -> None:
         """Raise unless the key may write and read. Generation and step 0 are no checkpoint's."""
         await self.get(await self.put(0, 0, b"cotune"))
-        await self.discard(lambda position: position == (0, 0))
+        await self.discard((0, 0))
 
     async def get(self, shard: Shard) -> bytes:
         """The very bytes that were put. A missing or corrupt copy is passed over for another."""
+        return await self._get(shard.key, shard.digest)
 
+    async def get_record(self, contents: Contents) -> bytes:
+        """The newest."""
+        return await self._get(*min(hashed(contents.records[max(contents.records)]).items()))
+
+    async def _get(self, key: str, digest: str) -> bytes:
         async def get_verified(bucket: Bucket) -> bytes:
-            data = await bucket.get(shard.key)
-            if not await is_intact(shard, data):
+            data = await bucket.get(key)
+            if await _digest(data) != digest:
                 raise Corrupt("its copy is corrupt")
             return data
 
-        return await self._anywhere(f"read {shard.key}", get_verified)
+        return await self._anywhere(f"read {key}", get_verified)
 
-    async def collect(self, keep: Iterable[Manifest]) -> None:
-        """Delete all else that is older than the newest of `keep`, or everything if it is empty.
+    async def contents(self, patient: bool = True) -> Contents:
+        try:
+            keys = await self._anywhere("list checkpoints", lambda b: b.list(self._folder), patient)
+        except NoBucket:
+            keys = []
+        return Contents(keys)
 
-        Anything newer may be an upload that is about to be acknowledged.
-        """
-        kept = {(manifest.generation, manifest.step) for manifest in keep}
-        newest = max(kept, default=(math.inf, 0))
-        await self._delete(lambda position: position < newest and position not in kept)
+    async def describe(self, position: Position, keys: Iterable[str]) -> Manifest | None:
+        """The manifest of a snapshot that no record names. None unless it is whole."""
 
-    async def discard(self, abandoned: Callable[[Position], bool]) -> None:
-        """Try once to delete uploads that can never be acknowledged. Collection is the backstop."""
+        async def read(key: str, start: int, stop: int) -> bytes:
+            return await self._anywhere(f"read {key}", lambda b: b.read(key, start, stop))
+
+        shards = await whole_shards(hashed(keys), read)
+        return Manifest(*position, shards) if shards else None
+
+    async def delete(self, keys: Iterable[str], patient: bool = True) -> None:
+        if old := tuple(keys):
+            await self._anywhere("delete old checkpoints", lambda b: b.delete(old), patient)
+
+    async def empty(self) -> None:
+        await self.delete((await self.contents()).keys)
+
+    async def discard(self, failed: Position) -> None:
+        """Try once to delete an upload that failed. Collection is the backstop."""
         with contextlib.suppress(StoreError):
-            await self._delete(abandoned, patient=False)
+            contents = await self.contents(patient=False)
+            await self.delete(contents.snapshots.get(failed, ()), patient=False)
 
     async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
         """Copy another job's checkpoint into this job's bucket, one shard at a time."""
@@ -128,12 +166,6 @@ class Store:
             for shard in manifest.shards
         ]
         return Manifest(generation, manifest.step, tuple(shards))
-
-    async def _delete(self, doomed: Callable[[Position], bool], patient: bool = True) -> None:
-        keys = await self._anywhere("list checkpoints", lambda b: b.list(self._folder), patient)
-        names = filter(None, map(_NAME.search, keys))
-        if old := tuple(name.string for name in names if doomed((int(name[1]), int(name[2])))):
-            await self._anywhere("delete old checkpoints", lambda b: b.delete(old), patient)
 
     async def _anywhere(
         self, action: str, attempt: Callable[[Bucket], Awaitable[T]], patient: bool = True
@@ -157,9 +189,11 @@ class Store:
                 self._buckets.remove(bucket)
                 self._buckets.append(bucket)
             answers, kinds = _summarise(failures), set(map(type, failures.values()))
-            refused = 2 * sum(isinstance(why, Final) for why in failures.values()) > len(failures)
+            refused = _most_are(Final, failures)
             refused_until = min(refused_until, clock() + GRACE_S) if refused else math.inf
             deadline = min(deadline, clock() + patience)
+            if _most_are(Unknown, failures) and clock() >= min(refused_until, deadline):
+                raise NoBucket(f"cannot {action}: {answers}")
             if clock() >= refused_until or kinds == {Corrupt}:
                 raise StoreRefused(f"cannot {action}: {answers}")
             if clock() >= deadline or Full in kinds:
@@ -172,6 +206,10 @@ class Store:
 
 async def is_intact(shard: Shard, data: bytes) -> bool:
     return len(data) == shard.size and await _digest(data) == shard.digest
+
+
+def _most_are(kind: type[Failure], failures: dict[str, Failure]) -> bool:
+    return 2 * sum(isinstance(why, kind) for why in failures.values()) > len(failures)
 
 
 def _summarise(failures: dict[str, Failure]) -> str:

@@ -9,20 +9,35 @@ import safetensors
 
 MODEL_FILE = "model.safetensors"
 MODEL_PREFIX = "parts.model."
+HEADER = "header"
+OWN = "own/"
 
 
 def model_file(shards: Iterable[bytes]) -> bytes | None:
-    """None if the shards name no tensor of a model, as those of format 1 and of replays do not."""
+    """None if the shards name no tensor of a model, as those of replays do not."""
     try:
         tensors = {
-            name.removeprefix(MODEL_PREFIX): tensor
+            name: tensor
             for shard in shards
             for name, tensor in safetensors.deserialize(shard)  # type: ignore[no-untyped-call]
-            if name.startswith(MODEL_PREFIX)
+            if name.startswith(MODEL_PREFIX) or name.isdigit() or name == HEADER
         }
     except safetensors.SafetensorError:
         return None
-    return as_safetensors(tensors) if tensors else None
+    header = tensors.pop(HEADER, None)
+    if any(map(str.isdigit, tensors)) and header:
+        model = _model_of_format_1(json.loads(bytes(header["data"]))["state"], tensors)
+    else:
+        model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}
+    return as_safetensors(model) if model else None
+
+
+def _model_of_format_1(tree: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:
+    """It numbers its tensors, and only its header has their names."""
+    for name in ("parts", "model"):
+        tree = dict(tree["dict"])[name]
+    leaves = ((name, its) for name, its in tree["dict"] if isinstance(its, dict))
+    return {name: tensors[str(its["tensor"])] for name, its in leaves if "tensor" in its}
 
 
 def as_safetensors(tensors: Mapping[str, Mapping[str, Any]]) -> bytes:

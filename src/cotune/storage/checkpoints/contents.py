@@ -1,0 +1,41 @@
+"""The names of a job's objects, and what a list of them shows.
+
+checkpoints-v1/GENERATION/STEP/HASH        a shard
+checkpoints-v1/GENERATION/STEP/spared      collection leaves this snapshot alone
+checkpoints-v1/records/STEP/ENTRY/HASH     the ledger's record of the job, as of that checkpoint
+"""
+
+import re
+from collections.abc import Iterable
+
+from cotune.core.configuration import Position
+
+FOLDER = "checkpoints-v1"
+RECORDS = "records"
+SPARED = "spared"
+SYNCED = ".synced"
+
+_NAME = re.compile(rf"{FOLDER}/({RECORDS}/)?(\d+)/(\d+)/([^/]+)$")
+
+# The step of a record's newest checkpoint, and the number of its entry. Neither ever falls.
+Edition = tuple[int, int]
+
+
+class Contents:
+    def __init__(self, keys: Iterable[str]) -> None:
+        self.keys = tuple(keys)
+        self.snapshots: dict[Position, list[str]] = {}
+        self.records: dict[Edition, list[str]] = {}
+        self.spared: dict[Position, str] = {}
+        for name in filter(None, map(_NAME.search, self.keys)):
+            place = int(name[2]), int(name[3])
+            (self.records if name[1] else self.snapshots).setdefault(place, []).append(name.string)
+            if name[4] == SPARED:
+                self.spared[place] = name.string
+        # A refused upload can leave just its empty companion.
+        self.records = {place: keys for place, keys in self.records.items() if hashed(keys)}
+
+
+def hashed(keys: Iterable[str]) -> dict[str, str]:
+    """Of those that hold data, each with its hash."""
+    return {key: key.rpartition("/")[2] for key in keys if not key.endswith((SYNCED, SPARED))}

@@ -1,0 +1,81 @@
+"""A ledger that is restored from a backup catches up with the store, and costs no checkpoint."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+import torch
+
+from tests.released.commands import Commands
+from tests.released.train import STEPS_AN_EPOCH, train
+
+EXACT = {"pin": (32, 1)}
+LAST = 4 * STEPS_AN_EPOCH
+
+
+@pytest.fixture(scope="module")
+def restored(tmp_path_factory):
+    """The backup has the first of four checkpoints of "known", and nothing of the other jobs."""
+    folder = tmp_path_factory.mktemp("restore")
+    cluster, ends = Commands(folder / "cluster"), {}
+
+    def launch(job, epochs):
+        ends[job] = cluster.launcher(folder, job).run(train, EXACT | {"epochs": epochs})[0][
+            "weights"
+        ]
+
+    with cluster:
+        launch("known", 1)
+        cluster("backup", folder / "backup")
+        for epochs in (2, 3, 4):
+            launch("known", epochs)
+        for job in ("exported", "relaunched"):
+            launch(job, 4)
+        cluster("fork", "known", "--name", "unlaunched", "--out", folder / "fork")
+        ends["unlaunched"] = ends["known"]
+        cluster.restore(folder / "backup")
+        yield cluster, ends
+    shutil.rmtree(folder)
+
+
+@pytest.mark.parametrize("job", ["known", "exported"])
+def test_the_last_checkpoint_can_be_exported_forked_and_adopted(restored, job, tmp_path):
+    cluster, ends = restored
+    assert cluster.export(job, tmp_path / "last") == (LAST, True, ends[job])
+    made = json.loads(cluster("fork", job, "--out", tmp_path / "fork", "--json"))
+    assert cluster.export(made["job"], tmp_path / "forked") == (LAST, True, ends[job])
+    assert json.loads(cluster("adopt", job, "--json"))["checkpoint"] == LAST
+    told = cluster.job(job)
+    assert told["state"] == "finished"
+    assert told["checkpoints"] == ([24, 36, LAST] if job == "known" else [LAST])
+
+
+@pytest.mark.parametrize("job", ["relaunched", "unlaunched"])
+def test_a_relaunch_goes_on_from_the_last_checkpoint(restored, job, tmp_path):
+    cluster, ends = restored
+    lead, _ = cluster.launcher(tmp_path, job).run(train, EXACT | {"epochs": 5})
+    assert lead["steps"] == list(range(LAST + 1, LAST + STEPS_AN_EPOCH + 1))
+    assert cluster.export(job, tmp_path / "old", "--step", LAST) == (LAST, True, ends[job])
+
+
+def test_a_name_that_never_had_a_ticket_is_unknown(restored, tmp_path):
+    with pytest.raises(subprocess.CalledProcessError) as raised:
+        restored[0]("export", "nobody", tmp_path / "none")
+    assert "there is no job named" in raised.value.stderr
+
+
+def test_a_relaunch_that_trains_nothing_leaves_the_outcome(restored, tmp_path):
+    cluster, options = restored[0], EXACT | {"epochs": 3, "target_loss": 100.0}
+    launcher = cluster.launcher(tmp_path, "reached")
+
+    def outcome():
+        return cluster.job("reached")["state"]
+
+    launcher.run(train, options)
+    assert outcome() == "reached"
+    with pytest.raises(RuntimeError, match="has no unsaved"):
+        launcher.run(train, options | {"state": {"unsaved": torch.nn.Identity()}})
+    assert outcome() == "reached"
+    assert launcher.run(train, options)[0]["steps"] == []
+    assert outcome() == "reached"
