@@ -68,10 +68,12 @@ def measure(bits, shapes, gradient):
 
 
 def measure_streaming(values, tensors):
-    random = np.random.default_rng(0)
-    agreed, gradient = random.random((2, values), np.float32) - np.float32(0.5)
+    memory = np.random.default_rng(0).random(3 * values + 16, np.float32) - np.float32(0.5)
+    # As PyTorch does, it starts each tensor on a cache line.
+    own, agreed, gradient = memory[-memory.ctypes.data % 64 // 4 :][: 3 * values].reshape(3, -1)
+    cuts = np.linspace(0, values // 16, tensors + 1, dtype=int)[1:-1] * 16
     agreed *= 0.05
-    own, cuts = agreed + gradient * 1e-3, np.linspace(0, values, tensors + 1, dtype=int)[1:-1]
+    own[:] = agreed + gradient * 1e-3
     stream = Stream(np.split(own, cuts), np.split(agreed, cuts), 0)
 
     def timed(times, name, work, *arguments):

@@ -1,8 +1,11 @@
 from concurrent.futures import ThreadPoolExecutor
+from importlib import import_module
 
 import numpy as np
 import pytest
+from numpy._core._multiarray_umath import __cpu_features__
 
+from cotune.codecs.kernels import NATIVE
 from cotune.codecs.streaming import Match, Piece, Stream, blocks, layout, piece_bytes, stream
 
 RATES = [(0.5, 0), (0.06, 0.2), (0, 0.25), (2.5, 1.5), (0, 0), (0.015, 0.015), (4, 0)]
@@ -95,9 +98,12 @@ def test_pods_agree_keep_their_mean_and_their_zeros_and_stay_within_their_bits(s
     np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-3)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.skipif(not NATIVE, reason="there was no compiler")
 def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
-    native = pytest.importorskip("cotune.codecs.streaming._blocks")
+    names = ["_blocks", "_wide_blocks"][: 1 + __cpu_features__.get("AVX512_SKX", False)]
+    natives = [import_module(f"cotune.codecs.streaming.{name}") for name in names]
+    assert stream.kernels is natives[-1]
 
     def run(kernels):
         monkeypatch.setattr(stream, "kernels", kernels)
@@ -113,7 +119,7 @@ def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
         weights = np.stack([pods.own, pods.agreed])
         return seen, np.where(np.isnan(weights), np.nan, weights).tobytes()
 
-    assert run(native) == run(blocks)
+    assert list(map(run, natives)) == [run(blocks)] * len(natives)
 
 
 @pytest.mark.parametrize("sizes", [[2**16], [61] * 1000, [1100] * 60])

@@ -14,25 +14,13 @@
 #error "payloads are little-endian"
 #endif
 
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx2", "default")))
-#else
-#define FOR_EACH_PROCESSOR
-#endif
-#define INLINE static inline __attribute__((always_inline))
-#define UNROLL _Pragma("GCC unroll 16")
-#define EACH_ROW UNROLL for (int i = 0; i < ROWS; i++)
+#include "_rows.h"
 
-enum { LANES = 8, ROWS = 16, BLOCK = LANES * ROWS, RUN = 64, LINE = 16, FETCH_AHEAD = 4 };
+enum { RUN = 64, LINE = 16, FETCH_AHEAD = 4 };
 enum { MASKED = 128, NOT_FINITE = 127, SCALE_UNIT = 1 << 21 };
 enum { OCTAVE = 1 << 23, LEVEL = 1 << 18, LEVELS = 3 * 128 * 32, PASS_LEVELS = 47 };
 enum { FLATTEST = 10 * OCTAVE, INFINITE = 0x7F800000 };
 static const float STEEPNESS_GAIN = 0.02f, LEAST_STEEPNESS = 1e-30f, LARGEST_SCALE = 0x1p53f;
-
-typedef float Floats __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
-typedef int32_t Ints __attribute__((vector_size(4 * LANES)));
-/* A bit for each value of a block, and so a byte for each row. */
-typedef union { uint8_t rows[ROWS]; uint32_t words[4]; uint64_t halves[2]; } Bits;
 
 typedef struct { int64_t start, stop, flat, own, agreed; } Tensor;
 typedef struct { const Tensor *first, *end; int number, shards, blocks; } Shard;
@@ -41,47 +29,24 @@ typedef struct { float *own, *agreed; const float *gradient; } Place;
 typedef struct {
     uint32_t seed, floor;
     const int32_t *positions;
-    uint8_t *scales, *signs, *changes;
+    uint8_t *scales;
+    Bits *signs, *changes;
     size_t count, masks, next, next_mask;
     float to_own, to_agreed;
     const Tensor *fetched;
     Py_buffer buffers[4];
 } Term;
 
-/* For each byte: its bits as 1 or -1, and their transform. */
-static Floats UNITS[256] __attribute__((aligned(64))), MIXED[256] __attribute__((aligned(64)));
-
 INLINE int32_t bits_of(float value) { return (union { float f; int32_t i; }){.f = value}.i; }
 INLINE float float_of(int32_t bits) { return (union { float f; int32_t i; }){.i = bits}.f; }
 INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 INLINE int64_t most(int64_t a, int64_t b) { return a > b ? a : b; }
 
-INLINE Floats mix_lanes(Floats v) {
-    v = (Floats){v[1], v[0], v[3], v[2], v[5], v[4], v[7], v[6]}
-        + v * (Floats){1, -1, 1, -1, 1, -1, 1, -1};
-    v = (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]}
-        + v * (Floats){1, 1, -1, -1, 1, 1, -1, -1};
-    return (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]}
-        + v * (Floats){1, 1, 1, 1, -1, -1, -1, -1};
-}
-
-INLINE void mix_rows(Floats rows[ROWS]) {
-    UNROLL for (int gap = 1; gap < ROWS; gap *= 2) EACH_ROW {
-        if (i & gap) continue;
-        Floats low = rows[i], high = rows[i + gap];
-        rows[i] = low + high;
-        rows[i + gap] = low - high;
-    }
-}
-
 /* It spoils `rows`. */
 INLINE float add_up(Floats rows[ROWS]) {
     UNROLL for (int half = ROWS / 2; half; half /= 2)
         UNROLL for (int i = 0; i < half; i++) rows[i] += rows[i + half];
-    Floats v = rows[0];
-    v += (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]};
-    v += (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]};
-    return v[0] + v[1];
+    return add_lanes(rows[0]);
 }
 
 INLINE float energy(const Floats rows[ROWS]) {
@@ -90,27 +55,10 @@ INLINE float energy(const Floats rows[ROWS]) {
     return add_up(squares);
 }
 
-INLINE uint32_t or_lanes(Ints v) {
-    v |= (Ints){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]};
-    v |= (Ints){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]};
-    return v[0] | v[1];
-}
-
-INLINE Bits packed(const Ints truths[ROWS]) {
-    Bits bits;
-    UNROLL for (int word = 0; word < 4; word++) {
-        Ints set = {0};
-        UNROLL for (int i = 0; i < 4; i++)
-            set |= truths[4 * word + i] & (Ints){1, 2, 4, 8, 16, 32, 64, 128} << 8 * i;
-        bits.words[word] = or_lanes(set);
-    }
-    return bits;
-}
-
 INLINE int any(Bits bits) { return (bits.halves[0] | bits.halves[1]) != 0; }
 
 INLINE void wipe(Floats rows[ROWS], Bits zeros) {
-    EACH_ROW rows[i] = (Floats)((Ints)rows[i] & (UNITS[zeros.rows[i]] > 0));
+    EACH_ROW rows[i] = wiped(rows[i], zeros.rows[i]);
 }
 
 INLINE Bits changes_of(Bits zeros) {
@@ -136,24 +84,17 @@ INLINE Bits flips_of(const Term *term) {
     return flips;
 }
 
-INLINE void shape_of(const Term *term, Floats shape[ROWS]) {
-    Bits flips = flips_of(term);
-    EACH_ROW shape[i] = MIXED[term->signs[ROWS * term->next + i]];
-    mix_rows(shape);
-    EACH_ROW shape[i] *= UNITS[flips.rows[i]];
+INLINE void shape_of(const Term *term, float scale, Floats out[ROWS]) {
+    transform_signs(term->signs[term->next], flips_of(term), scale, out);
 }
 
 /* The term's next entry, which it then moves past. */
 INLINE void decode(Term *term, Floats values[ROWS]) {
     uint32_t byte = term->scales[term->next], code = byte % MASKED;
     float scale = code == NOT_FINITE ? NAN : code ? float_of((code + term->floor) * SCALE_UNIT) : 0;
-    shape_of(term, values);
-    EACH_ROW values[i] *= scale;
-    if (byte >= MASKED && term->next_mask < term->masks) {
-        Bits changes;
-        memcpy(&changes, term->changes + ROWS * term->next_mask++, ROWS);
-        wipe(values, zeros_of(changes));
-    }
+    shape_of(term, scale, values);
+    if (byte >= MASKED && term->next_mask < term->masks)
+        wipe(values, zeros_of(term->changes[term->next_mask++]));
     term->next++;
 }
 
@@ -179,6 +120,7 @@ INLINE Place place_in(const Tensor *tensor, int64_t start, const float *gradient
 }
 
 /* Between the tensors and `spare`, for a block that no one tensor holds. */
+FOR_EACH_PROCESSOR
 static void copy_parts(const Shard *shard, const Tensor *tensor, int64_t start,
                        const float *gradient, float spare[3][BLOCK], int back) {
     if (!back) memset(spare, 0, 3 * sizeof *spare);
@@ -218,14 +160,8 @@ INLINE void fetch_ahead(const Shard *shard, Term *term) {
 
 /* Returns the block's mask. */
 INLINE Bits distance_of(Place place, int32_t block, Term *ahead, Term *end, Floats out[ROWS]) {
-    Ints truths[ROWS], some = {0};
-    Bits zeros = {0};
     EACH_ROW out[i] = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
-    EACH_ROW some |= out[i] == 0;
-    if (or_lanes(some)) {
-        EACH_ROW truths[i] = out[i] == 0;
-        zeros = packed(truths);
-    }
+    Bits zeros = has_zero(out) ? zeros_in(out) : (Bits){0};
     for (Term *term = ahead; term < end; term++) {
         while (position(term) < block) term->next_mask += term->scales[term->next++] >= MASKED;
         while (position(term) == block) {
@@ -258,7 +194,7 @@ static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const fl
         Bits zeros = distance_of(place, block, ahead, end, distance), changes = changes_of(zeros);
         needs[block] = bits_of(energy(distance)) & INT32_MAX;
         int bytes = 2 * any(zeros);
-        for (int i = 0; bytes && i < ROWS; i++) bytes += changes.rows[i] != 0;
+        for (int i = 0; bytes && i < BLOCK / 8; i++) bytes += changes.bytes[i] != 0;
         mask_bytes[block] = bytes;
     }
     int32_t flattest = total / most(steep, 1) - FLATTEST;
@@ -273,6 +209,7 @@ static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const fl
 }
 
 /* Counts in `costs` the bits that each level takes, to find where the room runs out. */
+FOR_EACH_PROCESSOR
 static size_t choose_blocks(int32_t *needs, const uint8_t *mask_bytes, size_t blocks, int64_t room,
                             int entry_bits, int most_passes, int64_t *costs, int32_t *out,
                             size_t capacity) {
@@ -305,21 +242,20 @@ static void encode_blocks(const Shard *shard, Term *ahead, Term *end, Term *out)
         float spare[3][BLOCK];
         Floats left[ROWS], rows[ROWS];
         Place place = open_block(shard, &tensor, block, NULL, spare);
-        Bits zeros = distance_of(place, block, ahead, end, left), changes = changes_of(zeros);
+        Bits zeros = distance_of(place, block, ahead, end, left);
         for (;;) {
-            Ints negative[ROWS];
             Bits flips = flips_of(out);
             fetch_ahead(shard, out);
-            EACH_ROW rows[i] = mix_lanes(left[i] * UNITS[flips.rows[i]]);
+            EACH_ROW rows[i] = mix_lanes(flipped(left[i], flips.rows[i]));
             mix_rows(rows);
-            EACH_ROW negative[i] = rows[i] < 0, rows[i] = (Floats)((Ints)rows[i] & INT32_MAX);
-            memcpy(out->signs + ROWS * out->next, packed(negative).rows, ROWS);
+            out->signs[out->next] = negatives_in(rows);
+            EACH_ROW rows[i] = (Floats)((Ints)rows[i] & INT32_MAX);
             float sizes = add_up(rows), scale = sizes / (BLOCK * BLOCK);
             if (any(zeros)) {
-                shape_of(out, rows);
+                shape_of(out, 1, rows);
                 wipe(rows, zeros);
                 scale = sizes / most(energy(rows), 1);
-                memcpy(out->changes + ROWS * out->next_mask, &changes, ROWS);
+                out->changes[out->next_mask] = changes_of(zeros);
             }
             int64_t code = ((int64_t)bits_of(scale) + SCALE_UNIT / 2) / SCALE_UNIT - out->floor;
             code = scale < LARGEST_SCALE ? least(most(code, 0), NOT_FINITE - 1) : NOT_FINITE;
@@ -384,9 +320,9 @@ static int add_term(Call *call, PyObject *entries, const char *format) {
         return 0;
     call->end++;
     term->positions = given[0].buf, term->scales = given[1].buf, term->count = given[1].len;
-    term->signs = given[2].buf, term->changes = given[3].buf, term->masks = given[3].len / ROWS;
-    term->fetched = call->shard.first;
-    return (given[0].len == 4 * given[1].len && given[2].len == ROWS * given[1].len) || refused();
+    term->signs = given[2].buf, term->changes = given[3].buf;
+    term->masks = given[3].len / sizeof(Bits), term->fetched = call->shard.first;
+    return (given[0].len == 4 * given[1].len && given[2].len == 16 * given[1].len) || refused();
 }
 
 static int begin(Call *call, PyObject *shard, PyObject *terms) {
@@ -494,9 +430,6 @@ static struct PyModuleDef definition = {
     .m_base = PyModuleDef_HEAD_INIT, .m_name = "_blocks", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__blocks(void) {
-    for (int byte = 0; byte < 256; byte++) {
-        for (int lane = 0; lane < LANES; lane++) UNITS[byte][lane] = byte >> lane & 1 ? -1 : 1;
-        MIXED[byte] = mix_lanes(UNITS[byte]);
-    }
+    if (!prepare_rows()) return PyErr_Format(PyExc_ImportError, "this processor has no AVX-512");
     return PyModule_Create(&definition);
 }

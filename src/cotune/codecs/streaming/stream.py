@@ -9,14 +9,10 @@ from xxhash import xxh32_intdigest
 
 from cotune.codecs.streaming import payload
 from cotune.codecs.streaming.blocks import Ints, Term
+from cotune.codecs.streaming.kernels import kernels
 from cotune.codecs.streaming.layout import Shard, is_flat, lay_out, shard_count
 from cotune.codecs.streaming.payload import FLOORS, SCALE_UNIT, SIGN_BYTES, Entries
 from cotune.core.gradients import Floats
-
-try:
-    from cotune.codecs.streaming import _blocks as kernels
-except ImportError:
-    from cotune.codecs.streaming import blocks as kernels  # type: ignore[no-redef]
 
 # Without a floor, a model of a few hundred values would never send a block.
 LEAST_BYTES = 128

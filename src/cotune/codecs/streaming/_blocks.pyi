@@ -1,3 +1,0 @@
-from cotune.codecs.streaming.blocks import choose, encode, land, measure
-
-__all__ = ["choose", "encode", "land", "measure"]
