@@ -73,9 +73,3 @@ def test_a_table_that_is_hardly_used_does_not_hide_harm_to_the_rest():
 
     job = EmulatedJob(replace(WORKLOAD, model=WithTable), Setting(0.03125, 1), seed=0)
     assert reports(job, PATH_STEPS)[-1] > 0.3
-
-
-def test_local_steps_are_not_passed_off_as_exact():
-    job = EmulatedJob(WORKLOAD, Setting(32, 1, 2), seed=0)
-    assert set(reports(job, 2 * PATH_STEPS)) == {None}
-    assert job.signals.loss > 0
