@@ -1,4 +1,4 @@
-"""Does a job with default options train as well as under plain DDP? Live training.
+"""Does a job with default options train as well as under stock DDP? Live training.
 
 Each workload runs on two pods of one worker in a private cluster, on an idle link and a slow one.
 
@@ -74,11 +74,11 @@ def free_port():
         return str(probe.getsockname()[1])
 
 
-def launch(name, race, seed, variables):
+def launch(name, race, seed, variables, engine="cotune"):
     """What rank 0 printed."""
     master = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port(), "WORLD_SIZE": str(PODS)}
     shared = ENVIRONMENT | master | variables | {"OMP_NUM_THREADS": "1"}
-    command, ranks = [sys.executable, RANK_SCRIPT, name, race, str(seed)], []
+    command, ranks = [sys.executable, RANK_SCRIPT, name, race, str(seed), engine], []
     with ExitStack() as stack:
         out, log = (stack.enter_context(tempfile.TemporaryFile("w+")) for _ in range(2))
         for rank in map(str, range(PODS)):
@@ -113,7 +113,7 @@ def verdict(race, ours, ddp, crossing_s):
 
 def compare(name, races, links, seed, gradient_bytes):
     """A row for each link and race."""
-    ddp = {race: launch(name, race, seed, {"COTUNE_DISABLE": "1"}) for race in races}
+    ddp = {race: launch(name, race, seed, {}, "ddp") for race in races}
     slow_s = STEPS_PER_CROSSING * ddp[races[0]]["median_step_s"]
     for link in links:
         crossing_s = slow_s if link == "slow" else 0.0

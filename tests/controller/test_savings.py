@@ -43,7 +43,7 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
     assert 0.5 * saved < tuned.saved_s <= saved
     assert 0 < tuned.least_saved_s < saved < tuned.most_saved_s
     assert 0 < observed.least_forecast_s < saved < observed.most_forecast_s
-    assert 0.75 * saved < observed.forecast_s < 1.02 * saved
+    assert 0.75 * saved < observed.forecast_s < 1.005 * saved
     assert tuned.saved_bytes == pytest.approx(observed.sent_bytes - tuned.sent_bytes, rel=0.25)
     assert observed.saved_s == tuned.forecast_s == 0
 

@@ -37,7 +37,7 @@ def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up,
                 received[rank := plan.next_hop(rank, target, chunk)] += bits
     moved = max(*sent.values(), *received.values()) / 32 * size / len(chunks)
     modelled = load(Way(bits), StandIn(size, matrices=MEGABYTE), pod_size, [pod_size] * 2)
-    assert modelled.moved_bytes == pytest.approx(moved, rel=0.05)
+    assert modelled.moved_bytes == pytest.approx(moved, rel=0.005)
 
 
 @pytest.mark.parametrize(

@@ -7,15 +7,17 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import OneCycleLR
 from torch.utils.data import DataLoader
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.history.check import check
 from cotune.history.events import StepMeasured
 from cotune.history.files import read_history
 from cotune.torch import Job
+from cotune.worker.local import LocalRounds
 from tests.pytorch.launching import Launcher, free_port
 from tests.pytorch.toys import Line, classifier, points, train, weights
 
@@ -213,3 +215,28 @@ def test_bad_options_are_refused(options):
     model = Line()
     with pytest.raises(InputError, match=r"pin|local.steps"):
         Job(model, torch.optim.SGD(model.parameters()), [[1.0]], **options)
+
+
+def stray(steps, versions):
+    """Rank 1 takes its pod's steps for another round, or under another version."""
+    rank, take_steps = int(os.environ["RANK"]), LocalRounds._take_steps
+    os.environ["COTUNE_POD"] = str(rank // 2)
+
+    def astray(self, step, configuration, shift):
+        other = replace(configuration, version=configuration.version + versions)
+        return take_steps(self, step + steps, other, shift)
+
+    if rank == 1:
+        LocalRounds._take_steps = astray
+    job, model = line(numbers(64), epochs=1)
+    try:
+        notes(job, model)
+    except CotuneError as error:
+        return str(error), model.weight.item()
+    return "no error", model.weight.item()
+
+
+@pytest.mark.parametrize("offsets", [(1, 0), (0, 1)], ids=["round", "version"])
+def test_a_pod_applies_no_step_that_one_of_it_took_under_another_stamp(tmp_path, offsets):
+    for error, weight in Launcher(tmp_path, "cotune", 4).run(stray, *offsets)[:2]:
+        assert "workers in pod 0 differ" in error and weight == 0

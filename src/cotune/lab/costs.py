@@ -6,7 +6,7 @@ holds them against the real exchange.
 
 from collections.abc import Collection, Mapping
 from functools import cache
-from math import ceil
+from math import ceil, gcd
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -173,18 +173,22 @@ def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load
     finishing_s = values * decodes * rung.decode_s * (owned if is_plain else 1)
 
     partial, result = (0.0 if alike else values * up_bits / 8), payloads * values * down_bits / 8
-    moved = max(
-        to_parent * partial + to_children * result, to_children * partial + to_parent * result
-    )
+
+    def moved(children: float) -> float:
+        return max(to_parent * partial + children * result, children * partial + to_parent * result)
+
     gateways = min(MAX_GATEWAYS, *sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
     crossing = values * bits / 8 * 2 * (pods - 1) / pods
-    # A gateway hands on inside its pod what it does not own itself.
-    relayed = crossing / gateways * (1 if size == gateways else 2)
+    # A gateway hands on what it does not own itself, and its own chunks may take another gateway.
+    through_itself = gcd(pod.lanes * groups, gateways) / gateways
+    relayed = crossing * (2 / gateways + (1 - 2 * through_itself) / (pod.lanes * groups))
+    # Gateways are in the first group, which is never the larger.
+    at_gateway = moved(to_children - (members - len(pod.groups[0])) * summed) + relayed
     frames = (to_parent + to_children) * (payloads + (not alike)) + 2 * owned * (pods > 1)
     return Load(
         first_s,
         first_s + adding_s + owned * owning_s + finishing_s,
-        moved + relayed,
+        max(moved(to_children), at_gateway),
         crossing / gateways,
         min(1.0, pod.lanes / chunks),
         chunks * (frames + 2),
