@@ -207,6 +207,19 @@ def test_a_node_that_has_just_restarted_knows_a_new_job(rig):
     asyncio.run(run())
 
 
+def test_every_node_takes_a_ticket_as_soon_as_it_is_issued(rig):
+    async def run():
+        await rig.start()
+        for number in range(12):
+            access = (await issue_ticket(rig.cluster, f"at-once-{number}")).store
+            alone = (
+                msgspec.structs.replace(access, endpoints=(each,)) for each in access.endpoints
+            )
+            await asyncio.gather(*(Store(each, patience=0).put(1, 1, b"x") for each in alone))
+
+    asyncio.run(run())
+
+
 def test_a_wiped_node_catches_up_before_it_serves(rig):
     async def waits_for_the_third_alone():
         return (await health(rig.cluster)).waiting_for == ("store:2",)

@@ -17,6 +17,8 @@ READY_TIMEOUT_S = 120.0
 
 _POLL_S = 0.2
 _ADMIT_TIMEOUT_S = 10.0
+# A write that is not lost reaches the third store node within this.
+_SPREADING_S = 2.0
 # Garage takes a minute to give up on a frozen node.
 _TICKET_TIMEOUT_S = 90.0
 
@@ -117,18 +119,33 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
 
 
 async def _admit(cluster: Cluster, job: str, timeout: float) -> None:
+    """Garage answers once two nodes have the key. A job would die of the third's refusal if one of
+    those were then lost, so this returns only when no node that answers refuses it.
+    """
+    deadline, store = time.monotonic() + timeout, Store(cluster.store_access(job))
+    await _ask_to_admit(cluster, Admit(job), deadline)
+    spread_at = time.monotonic() + _SPREADING_S
+    while await store.is_refused_anywhere():
+        if time.monotonic() > deadline:
+            raise CotuneError(f"a store node still refuses {job!r}; see `cotune status`")
+        if time.monotonic() > spread_at:
+            await _ask_to_admit(cluster, Admit(job, spread=True), deadline)
+            spread_at = time.monotonic() + _SPREADING_S
+        await asyncio.sleep(_POLL_S)
+
+
+async def _ask_to_admit(cluster: Cluster, request: Admit, deadline: float) -> None:
     """Always through the first node that can, so that two callers do not make two buckets."""
-    deadline = time.monotonic() + timeout
     while True:
         answers = []
         for node in cluster.nodes_of("store"):
             try:
-                await call(cluster, node, Admit(job), _ADMIT_TIMEOUT_S)
+                await call(cluster, node, request, _ADMIT_TIMEOUT_S)
                 return
             except CotuneError as error:
                 answers.append(f"{node}: {error}")
         if time.monotonic() > deadline:
-            raise CotuneError("\n".join([f"the store cannot admit {job!r}:", *answers]))
+            raise CotuneError("\n".join([f"the store cannot admit {request.job!r}:", *answers]))
         await asyncio.sleep(_POLL_S)
 
 

@@ -37,6 +37,8 @@ class Admit(Struct, tag=True):
     """Make a job's bucket and key in the store."""
 
     job: str
+    # A node still refuses it, so may have missed the write: have all compare their lists of jobs.
+    spread: bool = False
 
 
 class Revoke(Struct, tag=True):

@@ -102,6 +102,8 @@ class StoreSupervisor:
         elif isinstance(request, Admit):
             async with self._admitting:
                 await self._admit(request.job)
+            if request.spread and (garage := self._serving):
+                await learn_jobs(garage, [self._ids[number] for number in self._connected])
         return self._describe()
 
     async def vouch(self, names: list[bytes]) -> list[Copy]:

@@ -113,6 +113,12 @@ class Store:
         await self.get(await self.put(0, 0, b"cotune"))
         await self.discard((0, 0))
 
+    async def is_refused_anywhere(self) -> bool:
+        """By an endpoint that answers."""
+        lists = (bucket.list(f"{self._folder}/0/0/") for bucket in self._buckets)
+        answers = await asyncio.gather(*lists, return_exceptions=True)
+        return any(isinstance(answer, Final) for answer in answers)
+
     async def get(self, shard: Shard) -> bytes:
         """The very bytes that were put. A missing or corrupt copy is passed over for another."""
         return await self._get(shard.key, shard.digest)
