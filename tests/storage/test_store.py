@@ -27,6 +27,7 @@ from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
 from tests.controller.core.world import OPEN, SAFE, WHY
 
+MUST_BE_SIGNED = re.compile("host|content-type|content-md5|x-amz-", re.IGNORECASE)
 DATA = bytes(range(256)) * 400
 
 
@@ -44,6 +45,10 @@ class Endpoint:
         self.requests += 1
         # Errors quote URLs, so none may be signed.
         assert "signature" not in request.raw_path.lower()
+        covered = re.search("SignedHeaders=(.*?),", request.headers["Authorization"])[1].split(";")
+        needed = {name.lower() for name in request.headers if MUST_BE_SIGNED.match(name)}
+        if not needed <= set(covered) or covered != sorted(covered):
+            return error(403, "AccessDenied", "there were headers present that were not signed")
         self.heard += f"{request.raw_path} {request.headers}"
         key, now = request.path.removeprefix("/bucket/"), time.time() + self.ahead_s
         signed = datetime.fromisoformat(request.headers["x-amz-date"]).timestamp()

@@ -144,7 +144,7 @@ def test_off_loopback_the_password_travels_under_an_authority_good_for_the_clust
 
     async def status(credentials, name):
         trusting = ssl.create_default_context(cadata=cluster.web_certificates(0).authority)
-        trusting.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        trusting.verify_flags |= ssl.VERIFY_X509_STRICT  # As Python 3.13 does.
         async with (
             serve_web(Address("ops-a", free.port), (), "password", credentials, None, None),
             aiohttp.ClientSession() as session,

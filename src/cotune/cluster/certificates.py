@@ -11,6 +11,17 @@ from cotune.transport.certificates import authority_draft, draft, in_pem, named
 
 # Keeps the key below the order of the curve.
 _KEY_BYTES = 31
+_ONLY_SIGNS_CERTIFICATES = x509.KeyUsage(
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    key_cert_sign=True,
+    crl_sign=False,
+    encipher_only=False,
+    decipher_only=False,
+)
 
 
 def issue_for_hosts(seed: bytes, authority: str, hosts: list[str], only: list[str]) -> Credentials:
@@ -20,8 +31,13 @@ def issue_for_hosts(seed: bytes, authority: str, hosts: list[str], only: list[st
     """
     signer = ec.derive_private_key(int.from_bytes(seed[:_KEY_BYTES]), ec.SECP256R1())
     key = ec.generate_private_key(ec.SECP256R1())
-    root = authority_draft(named(authority), signer)
-    certificate = draft(named("cotune node"), named(authority), key)
+    # RFC 5280 requires these three, and Python 3.13 checks them by default.
+    signers_id = x509.SubjectKeyIdentifier.from_public_key(signer.public_key())
+    root = authority_draft(named(authority), signer).add_extension(signers_id, critical=False)
+    root = root.add_extension(_ONLY_SIGNS_CERTIFICATES, critical=True)
+    certificate = draft(named("cotune node"), named(authority), key).add_extension(
+        x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(signers_id), critical=False
+    )
     if hosts:
         names = x509.SubjectAlternativeName(map(_name_of, hosts))
         certificate = certificate.add_extension(names, critical=False)

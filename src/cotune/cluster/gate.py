@@ -87,13 +87,15 @@ class Gate:
         given = http.client.parse_headers(io.BytesIO(rest))
         headers = {name: " ".join(given[name].split()) for name in _PASSED_ON if name in given}
         url = yarl.URL(f"http://garage{target}", encoded=True)
-        headers |= signed_headers(self._cluster.garage_access(job), method, url, time.time())
+        headers = signed_headers(
+            self._cluster.garage_access(job), method, url, headers, time.time()
+        )
         lines = [
             f"{method} {target} HTTP/1.1",
             "Connection: close",
             *map(": ".join, headers.items()),
         ]
-        return "\r\n".join([*lines, "", ""]).encode(), int(headers.get("Content-Length", 0))
+        return "\r\n".join([*lines, "", ""]).encode(), int(headers.get("content-length", 0))
 
     async def _pass_on(
         self, head: bytes, size: int, reader: asyncio.StreamReader, caller: asyncio.StreamWriter

@@ -150,7 +150,7 @@ class Bucket:
     async def _ask(self, method: str, query: Mapping[str, str], body: bytes = b"") -> str:
         digest = base64.b64encode(hashlib.md5(body, usedforsecurity=False).digest()).decode()
         await self._charge(len(body))
-        headers = {"Content-MD5": digest} if body else {}
+        headers = {"Content-MD5": digest, "Content-Type": "application/xml"} if body else {}
         async with self._request(method, "", query, headers, body or None) as response:
             answer = await response.text(errors="replace")
         await self._charge(len(answer))
@@ -172,7 +172,7 @@ class Bucket:
         ahead_s = self._ahead_s
         if not self._access.credentials:
             now = time.time() + ahead_s
-            headers = {**headers, **signed_headers(self._access, method, url, now)}
+            headers = signed_headers(self._access, method, url, headers, now)
         async with (
             self._session() as session,
             session.request(

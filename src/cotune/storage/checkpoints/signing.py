@@ -3,6 +3,7 @@
 import hashlib
 import hmac
 import time
+from collections.abc import Mapping
 
 import yarl
 
@@ -12,11 +13,14 @@ _ALGORITHM = "AWS4-HMAC-SHA256"
 _PAYLOAD = "UNSIGNED-PAYLOAD"
 
 
-def signed_headers(access: StoreAccess, method: str, url: yarl.URL, now: float) -> dict[str, str]:
-    """`url` must be in canonical form: fully quoted, and with its query sorted."""
+def signed_headers(
+    access: StoreAccess, method: str, url: yarl.URL, given: Mapping[str, str], now: float
+) -> dict[str, str]:
+    """`given`, and the signature of them all. `url` must be fully quoted, with its query sorted."""
     stamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(now))
     host = url.host_port_subcomponent or ""
-    headers = {"host": host, "x-amz-content-sha256": _PAYLOAD, "x-amz-date": stamp}
+    own = {"host": host, "x-amz-content-sha256": _PAYLOAD, "x-amz-date": stamp}
+    headers = dict(sorted((name.lower(), value) for name, value in {**given, **own}.items()))
     names, lines = ";".join(headers), "".join(f"{k}:{v}\n" for k, v in headers.items())
     request = "\n".join([method, url.raw_path, url.raw_query_string, lines, names, _PAYLOAD])
     scope = [stamp[:8], access.region, "s3", "aws4_request"]
