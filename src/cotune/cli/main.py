@@ -45,5 +45,9 @@ def main() -> None:
     try:
         app(prog_name="cotune")
     except (CotuneError, PermissionError) as error:
-        print(f"cotune: {error}", file=sys.stderr)
+        # It may quote a file, and a terminal would obey that file's escape codes.
+        shown = (
+            each if each.isprintable() or each == "\n" else repr(each)[1:-1] for each in str(error)
+        )
+        print("cotune:", "".join(shown), file=sys.stderr)
         sys.exit(2)

@@ -137,6 +137,25 @@ def test_faults_are_sorted_and_random_ones_follow_the_seed(tmp_path):
         ({"rest": fault(1, "kill", "worker:b:0")}, "no job 'b'; did you mean 'a'"),
         ({"rest": fault(1, "kill", "controller:3")}, "from 0 to 2, leader or all"),
         ({"rest": fault(1, "skew", "controller:0")}, "`by`"),
+        ({"top": "a." * 30_000 + "a = 1"}, "line 1: a key has over 16 parts"),
+        ({"top": "[" + '"#" . ' * 30_000 + "a]"}, "line 1: a key has over 16 parts"),
+        ({"top": "\nseed = " + "9" * 100_000}, "line 2: a key or number has over 100 characters"),
+        ({"top": "seed = 0x" + "f" * 100_000}, "over 100 characters"),
+        ({"top": f"seed = {2**64}"}, "seed: must fit in 64 bits"),
+        ({"top": 'name = "' + '\\"' * 100_000}, "not valid TOML"),
+        ({"top": '"\\u001b[2J" = 1'}, r"'\\x1b\[2J': unknown key"),
+        ({"name": "a\\u001b[2J"}, r"jobs\[0\].name: must have no control characters"),
+        ({"job": 'family = "\\u009b2J"'}, "family: must have no control characters"),
+        ({"job": "weight = 10000"}, "weight: must be less than or equal to 1000"),
+        (
+            {"job": "max_accumulation = 40960"},
+            "max_accumulation: must be less than or equal to 4096",
+        ),
+        (
+            {"recording": "bits,accumulation,step,loss\n1e-9,1,1,1"},
+            r"jobs\[0\]: .* is not a setting",
+        ),
+        ({"top": "seed =\xa01"}, "line 1: it has a non-breaking space"),
         ({"top": "seed = "}, "not valid TOML.*line 1"),
         ({"top": "seed = " + "[" * 5000}, "nested too deeply"),
         ({"recording": "bits,accumulation,step,loss\n32,1,1,2"}, "target_loss: no offered run"),
@@ -146,6 +165,12 @@ def test_faults_are_sorted_and_random_ones_follow_the_seed(tmp_path):
 def test_a_bad_scenario_is_refused_by_file_key_and_cause(tmp_path, parts, message):
     with pytest.raises(InputError, match=f"sample.toml: .*{message}"):
         sample(tmp_path, **parts)
+
+
+def test_dots_and_long_words_in_strings_and_comments_are_only_text(tmp_path):
+    text = "a." * 40 + "b" * 10
+    top = f"# {text} {'=-' * 200} it's\nname = '''\n{text}'''"
+    assert sample(tmp_path, top=top, name=text).name == text
 
 
 def test_a_file_past_the_size_limit_is_refused(tmp_path):

@@ -46,7 +46,7 @@ def test_a_recording_reads_the_same_however_it_was_saved(tmp_path, text):
         (RECORDING + "#DIV/0!,1,7,2,8,0", "line 18: bits: '#DIV/0!' is not a number"),
         (RECORDING + "32,1,7,2,5,8,0", "line 18: 7 cells, but the header has 6"),
         (RECORDING + "32,1.5,7,2,8,0", "line 18: accumulation must be a whole number"),
-        (RECORDING + '32,1,"1,000",2,8,0', "line 18: step: '1,000' is ambiguous"),
+        (HEADER + '\n32,1,"1,000",2,8,0', "line 2: step: '1,000' is ambiguous"),
         (HEADER, "no rows"),
     ],
     ids=range(9),
@@ -171,3 +171,20 @@ def test_a_rate_and_a_slowdown_are_reported_and_written_back(tmp_path):
     assert statistics.stdev(slowdowns) == pytest.approx(0.3, rel=0.06)
     write_recording(tmp_path / "copy.csv", replay.job.recording.runs)
     assert set((tmp_path / "copy.csv").read_text().split()) == set(recording.split())
+
+
+@pytest.mark.parametrize(
+    ("row", "values"),
+    [
+        ("1,000;2.5;1,300", (1000, 2.5, 1300)),
+        ("1.000;2,5;1.300,5", (1000, 2.5, 1300.5)),
+        ("1\xa0000;2,5;1,300", (1000, 2.5, 1.3)),
+        ("1'000'000;2.125;1.300", (1e6, 2.125, 1.3)),
+        ("2.000;2.5;1.300", (2, 2.5, 1.3)),
+    ],
+)
+def test_thousands_are_told_from_decimals_by_the_rest_of_the_file(tmp_path, row, values):
+    path = tmp_path / "grouped.csv"
+    path.write_text(f"bits;accumulation;step;loss;noise_scale\n32;1;1;3;1\n32;1;{row}", "utf-8")
+    last = read_recording(path).runs[0].rows[-1]
+    assert (last.step, last.loss, last.noise_scale) == values

@@ -1,13 +1,14 @@
 """Reads the files that people write. Every error names the file, the key or line, and the cause."""
 
 import difflib
+import re
 import tomllib
 import typing
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationError
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, ValidationError
 from pydantic_core import ErrorDetails
 
 from cotune.core.errors import InputError
@@ -16,11 +17,33 @@ from cotune.core.text import read_text
 
 MAX_TOML_BYTES = 4_000_000
 MAX_ERRORS_SHOWN = 10
+# The parser's time and memory grow with the square of these.
+MAX_KEY_PARTS = 16
+MAX_WORD = 100
+
+# Strings and comments. Each may lack its end, so that nothing is scanned twice.
+_QUOTED = re.compile(
+    r'"""(?:[^"\\]|\\.|"(?!""))*+"{0,5}|"(?:[^"\\\n]|\\.)*+"?|#[^\n]*'
+    r"|'''(?:[^']|'(?!''))*+'{0,5}|'[^'\n]*+'?",
+    re.DOTALL,
+)
+# Of the rest.
+_FAULTS = {
+    rf"(?<![\w-])[\w-]{{{MAX_WORD + 1}}}": f"a key or number has over {MAX_WORD} characters",
+    rf"(?:\.[ \t]*+[\w-]++[ \t]*+){{{MAX_KEY_PARTS}}}": f"a key has over {MAX_KEY_PARTS} parts",
+    r"[^\x00-\x7f]": "it has a non-breaking space, curly quote or other special character",
+}
 
 
 def _refuse_boolean(value: object) -> object:
     if isinstance(value, bool):
         raise ValueError("must be a number, not true or false")
+    return value
+
+
+def _check_width(value: int) -> int:
+    if not -(2**63) <= value < 2**63:
+        raise ValueError("must fit in 64 bits")
     return value
 
 
@@ -31,7 +54,7 @@ def _fold_case(value: object) -> object:
 # Annotates a Literal of lower-case words, so that any letter case is accepted.
 AnyCase = BeforeValidator(_fold_case)
 
-Integer = Annotated[int, BeforeValidator(_refuse_boolean)]
+Integer = Annotated[int, BeforeValidator(_refuse_boolean), AfterValidator(_check_width)]
 Number = Annotated[float, BeforeValidator(_refuse_boolean)]
 Share = Annotated[Number, BeforeValidator(parse_share), Field(ge=0)]
 SignedSeconds = Annotated[float, BeforeValidator(parse_seconds)]
@@ -51,8 +74,14 @@ T = TypeVar("T", bound=Table)
 
 
 def read_toml(path: Path, schema: type[T]) -> T:
+    text = read_text(path, MAX_TOML_BYTES)
+    bare = _QUOTED.sub(lambda found: "_" + "\n" * found[0].count("\n"), text)
+    for pattern, cause in _FAULTS.items():
+        if found := re.search(pattern, bare):
+            line = bare.count("\n", 0, found.start()) + 1
+            raise InputError(f"{path}: line {line}: {cause}")
     try:
-        return schema.model_validate(tomllib.loads(read_text(path, MAX_TOML_BYTES)))
+        return schema.model_validate(tomllib.loads(text))
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path}: not valid TOML: {error}") from None
     except RecursionError:
@@ -82,8 +111,12 @@ def _describe(error: ErrorDetails, schema: type[Table]) -> str:
         cause = f"must be a list of tables; write [[{place[-1]}]]"
     else:
         cause = f"{error['msg'].replace('Input should', 'must')}, not {error['input']!r:.60}"
-    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in place)
+    key = "".join(f"[{part}]" if isinstance(part, int) else f".{_shown(part)}" for part in place)
     return f"{key.removeprefix('.')}: {cause}" if key else cause
+
+
+def _shown(key: str) -> str:
+    return key if key.isprintable() and len(key) <= MAX_WORD else f"{key!r:.60}"
 
 
 def _keys_at(schema: type[Table], place: Iterable[int | str]) -> list[str]:

@@ -7,6 +7,7 @@ from typing import Any, cast, get_args
 
 from msgspec.structs import replace
 
+from cotune.controller.core.admission import spec_fault
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import read_toml, suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
@@ -109,7 +110,10 @@ class _Loader:
                 "start": table.start + copy * table.start_every,
             }
             if table.model is None:
-                yield self._replay_job(key, table, fields)
+                yield (job := self._replay_job(key, table, fields))
+                # Or the controller would refuse it, some way into the run.
+                if not copy and (fault := spec_fault(name, job.spec(), job.pods)):
+                    raise self._error(key, fault)
             else:
                 yield ModelJob(model=table.model, options=table.options, **fields)
 

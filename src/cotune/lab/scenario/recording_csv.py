@@ -30,6 +30,9 @@ SEPARATORS = ",;\t| "
 COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
 ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
 
+GROUPED = re.compile(r"[1-9]\d{0,2}([.,'\s])\d{3}(\1\d{3})*(?!\1)([.,]\d+)?")
+DECIMAL = re.compile(r"[-+]?\d*([.,])\d+([eE][-+]?\d+)?")
+
 
 class _Header(NamedTuple):
     line: int
@@ -41,7 +44,9 @@ def read_recording(path: Path) -> Recording:
     lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
     header = _find_header(path, lines)
     rows: dict[Setting, dict[float, tuple[int, Row]]] = defaultdict(dict)
-    for line, cells in _data_lines(path, lines, header):
+    data = list(_data_lines(path, lines, header))
+    _ungroup([cells for _, cells in data])
+    for line, cells in data:
         try:
             setting, row = _parse_row(cells, header)
             earlier_line, earlier = rows[setting].setdefault(row.step, (line, row))
@@ -122,6 +127,20 @@ def _data_lines(path: Path, lines: list[str], header: _Header) -> Iterator[tuple
         raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from None
 
 
+def _ungroup(rows: list[list[str]]) -> None:
+    """Takes out the marks of thousands. A file with 0.25 in it means 1300 by 1,300."""
+    distinct = {cell for cells in rows for cell in cells}
+    grouped = {cell: found for cell in distinct if (found := GROUPED.fullmatch(cell))}
+    marks = {found[1] for cell in distinct - grouped.keys() if (found := DECIMAL.fullmatch(cell))}
+    plain = {
+        cell: cell.replace(found[1], "")
+        for cell, found in grouped.items()
+        if found[1] not in marks and (marks or found[2] or found[3] or found[1] not in ".,")
+    }
+    for cells in rows if plain else ():
+        cells[:] = (plain.get(cell, cell) for cell in cells)
+
+
 def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, Row]:
     if any(cells[len(header.names) :]):
         raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
@@ -153,7 +172,7 @@ def _parse_cell(column: str, text: str) -> float:
             raise ValueError(f"{column} is empty{hint}")
         return math.nan
     try:
-        # In these columns a comma cannot group thousands.
+        # Where the file shows no decimal mark, only a step is likely to be in thousands.
         value = parse_number(text if column == "step" else text.replace(",", "."))
     except ValueError as error:
         raise ValueError(f"{column}: {error}") from None

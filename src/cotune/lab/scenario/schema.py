@@ -1,10 +1,12 @@
 """The keys of a scenario file, with their defaults and limits."""
 
 import itertools
+import re
 from typing import Annotated, Any, Literal, Self, get_args
 
 from pydantic import AfterValidator, ConfigDict, Field, StringConstraints, model_validator
 
+from cotune.controller.core.admission import MAX_ACCUMULATION, MAX_WEIGHT
 from cotune.core.inputs.files import (
     AnyCase,
     Bytes,
@@ -46,11 +48,23 @@ def _check_pods(pods: tuple[int, ...]) -> tuple[int, ...]:
     return pods
 
 
+def _check_plain(text: str) -> str:
+    """A terminal would obey these."""
+    if re.search(r"[\x00-\x1f\x7f-\x9f]", text):
+        raise ValueError(f"must have no control characters, not {text!r:.60}")
+    return text
+
+
+Plain = Annotated[str, AfterValidator(_check_plain)]
 Positive = Annotated[Number, Field(gt=0)]
 Side = Annotated[Integer, Field(ge=1, le=1 << 18)]
 Load = Annotated[Share, AfterValidator(_check_load)]
 Pods = Annotated[tuple[Index, ...], AfterValidator(_check_pods)]
-Name = Annotated[str, StringConstraints(strip_whitespace=True, min_length=1, max_length=100)]
+Name = Annotated[
+    str,
+    StringConstraints(strip_whitespace=True, min_length=1, max_length=100),
+    AfterValidator(_check_plain),
+]
 
 
 class NetworkTable(Table):
@@ -131,14 +145,14 @@ class JobTable(Table):
     start: Seconds = 0.0
     start_every: Seconds = 0.0
     target_loss: Number
-    max_accumulation: Annotated[Integer, Field(ge=1)] | None = None
+    max_accumulation: Annotated[Integer, Field(ge=1, le=MAX_ACCUMULATION)] | None = None
     min_bits: Annotated[Number, Field(ge=0)] | None = None
     family: Name | None = None
-    weight: Positive = 1.0
+    weight: Annotated[Number, Field(ge=1 / MAX_WEIGHT, le=MAX_WEIGHT)] = 1.0
     checkpoint: CheckpointTable = CheckpointTable()
     restart: Seconds = 10.0
 
-    recording: str | None = None
+    recording: Plain | None = None
     gradient: Bytes | None = None
     matrices: Annotated[tuple[tuple[Side, Side], ...], Field(max_length=MAX_MATRICES)] = ()
     compute: PositiveSeconds | None = None
@@ -147,7 +161,7 @@ class JobTable(Table):
     overlap: Fraction = 0.0
     codec_speed: Rate | None = None
 
-    model: str | None = None
+    model: Plain | None = None
     options: dict[str, Any] = Field(default_factory=dict)
 
     @model_validator(mode="after")
@@ -205,7 +219,7 @@ class Opening(Table):
 class VariantTable(Table):
     """Another scenario, on other hardware."""
 
-    like: str
+    like: Plain
     name: Name | None = None
     hardware: HardwareTable
 
