@@ -3,10 +3,12 @@
     python benchmarks/suite.py --seeds 0:10 --policy best-fixed    # quick
     python benchmarks/suite.py --policy joint-no-prices            # what a part contributes
     python benchmarks/suite.py --models set-aside --seeds 1000:1030 --json
+    python benchmarks/suite.py --suite scarce                      # a tenth of the spine
+    python benchmarks/suite.py --suite long                        # ten jobs, ten times as long
     python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
-The models are the `open` corpus; the same among `traps`; or, for final figures only, those
-`set-aside` or `made-up`. Scenarios and results are kept in the cache, until a source file that they
+The models are the `open` corpus; the same among `traps`; those `made-up`; or, for final figures only,
+those `set-aside`. Scenarios and results are kept in the cache, until a source file that they
 depend on changes. To use several machines, give each a `--shard`, such as 0/4, merge their caches,
 and run once more with none.
 """
@@ -31,7 +33,7 @@ from msgspec.structs import replace
 from suite_targets import TARGETS, Case, congested, time_of
 
 from cotune.history.results import Results
-from cotune.lab.scenario.generator import generate, generate_from, indexed
+from cotune.lab.scenario.generator import SUITES, generate, generate_from, indexed
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
 from cotune.lab.simulator.comparison import POLICIES, check_names, rank, run_entrant
@@ -47,15 +49,14 @@ NO_SEARCH = ("fixed:", "untuned", "bandit", "independent")
 Models = Literal["open", "traps", "set-aside", "made-up"]
 
 
-def scenario_path(seed: int, models: Models, corpus: Path, folder: Path) -> Path:
+def scenario_path(seed: int, models: Models, suite: str, corpus: Path, folder: Path) -> Path:
+    place = folder / f"{models}-{suite}", SUITES[suite]
     if models == "made-up":
-        return generate_from(seed, made_up.model, folder / models)
+        return generate_from(seed, made_up.model, *place)
     recordings = indexed(corpus / "set-aside" if models == "set-aside" else corpus)
     if models == "traps":
-        return generate(seed, list(recordings), folder / models)
-    return generate_from(
-        seed, lambda draws: draws.choice(list(recordings.values()))(), folder / models
-    )
+        return generate(seed, list(recordings), *place)
+    return generate_from(seed, lambda draws: draws.choice(list(recordings.values()))(), *place)
 
 
 @cache
@@ -176,6 +177,7 @@ def print_tables(cases: list[Case], figures: dict) -> None:
 def main(
     files: Annotated[list[Path] | None, typer.Argument()] = None,
     models: Models = "open",
+    suite: Literal["usual", "scarce", "long"] = "usual",
     seeds: Annotated[str, typer.Option(help="FIRST:END[:STEP], without END itself.")] = "0:30",
     policy: Annotated[list[str] | None, typer.Option(help="Beside joint. Default: rivals.")] = None,
     corpus: Path = CORPUS,
@@ -188,7 +190,7 @@ def main(
     mine, shards = map(int, shard.split("/"))
     cache.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(processes) as pool:
-        make = partial(scenario_path, models=models, corpus=corpus, folder=cache)
+        make = partial(scenario_path, models=models, suite=suite, corpus=corpus, folder=cache)
         numbers = range(*map(int, seeds.split(":")))[mine::shards]
         paths = files[mine::shards] if files else list(pool.map(make, numbers))
         cases = run_all(pool, paths, policies, cache)

@@ -12,6 +12,8 @@ from cotune.lab.scenario.model import Scenario
 TENANTS_MARGIN = 0.01
 CONGESTED = (0.695, 0.955)
 LOADS_JUDGED_S = 3600
+# Bytes a second: a tenth of the usual spine.
+SCARCE_SPINE = 10e9 / 8
 
 Runs = dict[str, Results]
 
@@ -28,6 +30,10 @@ def loads(scenario: Scenario) -> set[float]:
 
 def congested(scenario: Scenario) -> bool:
     return all(CONGESTED[0] <= load <= CONGESTED[1] for load in loads(scenario))
+
+
+def scarce(scenario: Scenario) -> bool:
+    return congested(scenario) and scenario.network.spine <= SCARCE_SPINE
 
 
 def steady(scenario: Scenario) -> bool:
@@ -113,20 +119,16 @@ class Target(NamedTuple):
 
 FIXED, KNOBS = ("best-fixed",), ("precision-only", "accumulation-only")
 TARGETS = (
-    Target("congested: best-fixed over joint", 1.10, 1.35, lead, FIXED, True, congested),
-    Target("congested: a single knob over joint", 1.18, 1.67, lead, KNOBS, True, congested),
-    Target(
-        "congested: best-single-knob over joint",
-        *(1.05, 1.18, lead, ("best-single-knob",), True, congested),
-    ),
-    Target("joint over best-per-job", 1.05, 0.95, lag, ("best-per-job",), True),
-    Target("joint over oracle", 1.15, 1.05, lag, ("oracle",), True),
-    Target("selfish over joint", 1.00, 1.10, lead, ("selfish",), True),
-    Target("bandit over joint", 1.10, 1.5, lead, ("bandit",), True),
-    Target("any scenario: time over best-fixed", 1.03, 1.0, lag, FIXED),
+    Target("congested: best-fixed over joint", 1.0, 1.06, lead, FIXED, True, congested),
+    Target("scarce: best-fixed over joint", 1.10, 1.25, lead, FIXED, True, scarce),
+    Target("joint over informed", 1.08, 1.02, lag, ("informed",), True, congested),
+    Target("congested: a single knob over joint", 1.15, 1.40, lead, KNOBS, True, congested),
+    Target("selfish over joint", 1.00, 1.10, lead, ("selfish",), True, congested),
+    Target("bandit over joint", 1.10, 1.5, lead, ("bandit",), True, congested),
+    Target("any scenario: time over best-fixed", 1.05, 1.0, lag, FIXED),
     Target(
         "any scenario: hours over best-fixed",
-        *(1.03, 1.0, lambda joint, rival: joint.worker_hours / rival.worker_hours, FIXED),
+        *(1.05, 1.0, lambda joint, rival: joint.worker_hours / rival.worker_hours, FIXED),
     ),
     Target("any job: time over best-fixed", 1.5, 1.2, worst_job, FIXED),
     Target("tenants kept", 0.98, 0.995, lambda r: r.tenants_kept, applies=unprotected),

@@ -54,3 +54,16 @@ def test_a_single_knob_leaves_the_others_as_an_owner_does(tmp_path):
     used = settings_used(tmp_path, "accumulation-only")
     assert {(each.bits, each.local_steps) for each in used} == {(16, 1)}
     assert used[-1].accumulation == 2
+
+
+def test_informed_knows_what_a_setting_costs_over_the_run_and_the_oracle_at_each_point(tmp_path):
+    """2 bits take four times as long as 4 bits to reach a loss of 2, and are quicker from there."""
+    runs = {32: (100, 200), 4: (100, 200), 2: (400, 420)}
+    rows = (f"{b},1,0,3\n{b},1,{half},2\n{b},1,{end},1\n" for b, (half, end) in runs.items())
+    scenario = sample(tmp_path, recording="bits,accumulation,step,loss\n" + "".join(rows))
+
+    def last_bits(policy):
+        steps = [each for each in simulate(scenario, policy) if isinstance(each, StepMeasured)]
+        return steps[-1].measurement.setting.bits
+
+    assert (last_bits("informed"), last_bits("oracle")) == (4, 2)

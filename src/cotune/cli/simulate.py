@@ -62,11 +62,12 @@ def compare(
     from cotune.lab.scenario.loading import load
     from cotune.lab.simulator import comparison
     from cotune.lab.simulator.hindsight import compute_only_s
+    from cotune.tuning.policies import FORETOLD
 
     if scale is not None and not live:
         raise InputError("--scale only goes with --live; a simulation is the same at any scale")
     scenario = load(path, seed)
-    rivals = policy or [each for each in comparison.POLICIES if not (live and each == "oracle")]
+    rivals = policy or [each for each in comparison.POLICIES if not (live and each in FORETOLD)]
     policies = list(dict.fromkeys(["joint", *rivals]))
     comparison.check_names(scenario, policies)
     folder = out or Path("runs", f"{path.stem}-{time.strftime('%Y%m%d-%H%M%S')}")

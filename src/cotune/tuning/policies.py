@@ -22,6 +22,7 @@ SEARCHES = {
     "joint-no-families": Levers(families=False),
     "joint-no-learning": Levers(learning=False, trials=False),
 }
+FORETOLD = ("informed", "oracle")
 _FIXED = "fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"
 
 
@@ -33,13 +34,13 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
         return FixedPolicy(fleet, Setting(FULL_BITS, 1))
     if name.startswith("fixed:"):
         return FixedPolicy(fleet, _fixed_setting(name))
-    if name == "oracle":
-        raise InputError("the oracle must be told the future, so it runs only in the simulator")
+    if name in FORETOLD:
+        raise InputError(f"{name} must be told the future, so it runs only in the simulator")
     added = entry_points(group="cotune.policies")
     if name in added.names:
         policy: Policy = added[name].load()(fleet)
         return policy
-    known = ", ".join([*SEARCHES, *sorted(added.names), "untuned", _FIXED, "oracle"])
+    known = ", ".join([*SEARCHES, *sorted(added.names), "untuned", _FIXED, *FORETOLD])
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 

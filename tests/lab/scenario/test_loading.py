@@ -10,7 +10,7 @@ from cotune.core.inputs import files
 from cotune.core.inputs.units import parse_bytes, parse_rate, parse_seconds
 from cotune.lab.costs import step_cost
 from cotune.lab.scenario.faults import Target
-from cotune.lab.scenario.generator import KINDS, generate, indexed
+from cotune.lab.scenario.generator import KINDS, SUITES, generate, indexed
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import Scenario
 from cotune.lab.testbed.jobs import workload_command
@@ -200,6 +200,19 @@ def test_generated_scenarios_load_and_depend_on_their_seed_alone(tmp_path):
     generate(1, RECORDINGS[-1:], tmp_path / "again")
     for path in (tmp_path / "again").iterdir():
         assert path.read_bytes() == (tmp_path / "first" / path.name).read_bytes()
+
+
+def test_the_scarce_and_long_suites_change_only_the_spine_and_the_length(tmp_path):
+    usual, scarce, long = (
+        load(generate(0, RECORDINGS[-1:], tmp_path / name, suite)) for name, suite in SUITES.items()
+    )
+    assert 10 * scarce.network.spine == usual.network.spine == long.network.spine
+    assert usual.backgrounds == scarce.backgrounds == long.backgrounds and len(long.jobs) == 10
+    as_recorded, same, stretched = (
+        each.jobs[0].recording.runs[0] for each in (usual, scarce, long)
+    )
+    assert as_recorded.steps == same.steps and as_recorded.losses == stretched.losses
+    assert stretched.steps == pytest.approx([10 * step for step in as_recorded.steps])
 
 
 def test_a_real_model_gets_no_limit_that_the_scenario_did_not_give(tmp_path):

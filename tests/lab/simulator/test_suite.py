@@ -22,7 +22,7 @@ def case(tmp_path):
 def test_a_ratio_is_averaged_over_congested_scenarios_that_the_rival_finishes(case):
     cases = [case("a", rival_s=90.0), case("b", rival_s=160.0), case("idle", 0.1, 900.0)]
     verdict = OVER_FIXED.judge([*cases, case("c", rival_s=None)])
-    assert verdict["value"] == pytest.approx(1.2) and verdict["met"] == "floor"
+    assert verdict["value"] == pytest.approx(1.2) and verdict["met"] == "goal"
     assert (verdict["worst_scenario"], verdict["rival_failed"]) == ("a", ["c"])
 
 

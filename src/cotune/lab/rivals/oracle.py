@@ -1,4 +1,8 @@
-"""The same planner, told each job's recording and each link's future load."""
+"""The same planner, told each job's recording and each link's future load.
+
+`oracle` is told what each setting costs just ahead, and `informed` only over the whole run, so that
+it cannot ride a recording's noise.
+"""
 
 import numpy as np
 
@@ -31,11 +35,13 @@ class _Recording:
         reaching = self.steps[np.isfinite(self.steps[:, -1])]
         self.progress: Reals = np.median(reaching, axis=0) if len(reaching) else np.zeros(_LEVELS)
 
-    def outlook(self, loss: float, grid: Grid, timed: Outlook) -> Outlook:
+    def outlook(self, loss: float, grid: Grid, timed: Outlook, whole_run: bool) -> Outlook:
         progress = float(np.interp(-loss, -self.losses, self.progress))
         end = int(np.searchsorted(self.progress, _WINDOW[1] * progress + _LEAST_WINDOW))
         end = min(max(end, 1), _LEVELS - 1)
         start = min(int(np.searchsorted(self.progress, _WINDOW[0] * progress)), end - 1)
+        if whole_run:
+            start, end = 0, _LEVELS - 1
         fails = np.isinf(self.steps[:, end])
         steps = np.where(fails, 1e3, self.steps[:, end] - np.nan_to_num(self.steps[:, start]))
         made = self.progress[end] - self.progress[start]
@@ -52,9 +58,9 @@ class _Recording:
 
 
 class OraclePolicy(SearchPolicy):
-    def __init__(self, fleet: FleetSpec, future: Future) -> None:
+    def __init__(self, fleet: FleetSpec, future: Future, whole_run: bool) -> None:
         super().__init__(fleet, Levers(learning=False, trials=False))
-        self._future = future
+        self._future, self._whole_run = future, whole_run
         self._recordings: dict[str, _Recording] = {}
 
     def retire(self, now: float, job: str) -> None:
@@ -75,5 +81,5 @@ class OraclePolicy(SearchPolicy):
         if job not in self._recordings:
             self._recordings[job] = _Recording(self._future, belief)
         return self._recordings[job].outlook(
-            self._future.best_loss(job), belief.grid, super()._outlook(belief)
+            self._future.best_loss(job), belief.grid, super()._outlook(belief), self._whole_run
         )

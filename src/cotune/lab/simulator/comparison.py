@@ -22,7 +22,7 @@ from cotune.lab.simulator.hindsight import (
     entrants,
 )
 from cotune.lab.simulator.simulation import simulate
-from cotune.tuning.policies import make_policy
+from cotune.tuning.policies import FORETOLD, make_policy
 
 HISTORY_NAME = "simulator"
 POLICIES = (
@@ -36,7 +36,7 @@ POLICIES = (
     "bandit",
     "independent",
     "untuned",
-    "oracle",
+    *FORETOLD,
 )
 
 

@@ -15,7 +15,7 @@ from cotune.lab.simulator.future import ScenarioFuture
 from cotune.lab.simulator.job import JobActor, Phase
 from cotune.lab.simulator.monitors import Monitors
 from cotune.lab.simulator.world import World
-from cotune.tuning.policies import make_policy
+from cotune.tuning.policies import FORETOLD, make_policy
 
 # A run ends once nothing has moved for this long, and nothing is scheduled that could change that.
 STANDSTILL_S = 1800.0
@@ -55,8 +55,9 @@ class Simulation:
         )
         self.world = world = World(scenario, record)
         future = ScenarioFuture(scenario, replays)
-        oracle, other = partial(OraclePolicy, fleet, future), partial(make_policy, policy, fleet)
-        self.control = ControlPlane(world, fleet, oracle if policy == "oracle" else other)
+        told = partial(OraclePolicy, fleet, future, whole_run=policy == "informed")
+        other = partial(make_policy, policy, fleet)
+        self.control = ControlPlane(world, fleet, told if policy in FORETOLD else other)
         self.jobs = {
             name: JobActor(world, self.control, replay, self._job_over)
             for name, replay in replays.items()

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 import tomlkit
 
-from cotune.lab.scenario.generator.recordings import TRAPS, Runs, log_uniform, made_up
+from cotune.lab.scenario.generator.recordings import TRAPS, Runs, log_uniform, made_up, stretched
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
 
 Table: TypeAlias = dict[str, Any]
@@ -41,11 +41,27 @@ KINDS = (
 LOAD_POINTS = 16
 
 
+class Suite(NamedTuple):
+    """What sets a suite's scenarios apart from the usual ones of the same seeds."""
+
+    spine: str = "100 Gb/s"
+    # Every run takes this many times its recorded steps.
+    stretch: int = 1
+    most_jobs: int = 40
+
+
+USUAL = Suite()
+SUITES = {"usual": USUAL, "scarce": Suite("10 Gb/s"), "long": Suite(stretch=10, most_jobs=10)}
+
+
 class Model(NamedTuple):
     name: str
     runs: Runs
     target_loss: float
     loss_noise: float
+
+
+Draw: TypeAlias = Callable[[random.Random], Model]
 
 
 def indexed(folder: Path) -> dict[Path, Callable[[], Model]]:
@@ -58,40 +74,40 @@ def indexed(folder: Path) -> dict[Path, Callable[[], Model]]:
     return {folder / f"{name}.csv": partial(read, name, keys) for name, keys in index.items()}
 
 
-def generate(seed: int, recordings: Sequence[Path], folder: Path) -> Path:
+def generate(seed: int, recordings: Sequence[Path], folder: Path, suite: Suite = USUAL) -> Path:
     """Write a scenario, and the recordings that it makes from the real ones; return its path."""
     kind = KINDS[seed % len(KINDS)]
-    return _write(seed, kind, partial(_mixed, kind, recordings), folder)
+    return _write(seed, kind, partial(_mixed, kind, recordings), folder, suite)
 
 
-def generate_from(seed: int, draw: Callable[[random.Random], Model], folder: Path) -> Path:
+def generate_from(seed: int, draw: Draw, folder: Path, suite: Suite = USUAL) -> Path:
     """The same kinds of load, with models just as `draw` gives them."""
     kind = KINDS[seed % len(KINDS)]
     name = kind.name.removesuffix("-misleading").replace("misleading", "congested")
-    return _write(seed, kind._replace(name=name), draw, folder)
+    return _write(seed, kind._replace(name=name), draw, folder, suite)
 
 
-def _write(seed: int, kind: Kind, draw: Callable[[random.Random], Model], folder: Path) -> Path:
+def _write(seed: int, kind: Kind, draw: Draw, folder: Path, suite: Suite) -> Path:
     draws = random.Random(f"scenario/{seed}")
     folder.mkdir(parents=True, exist_ok=True)
     name = f"{kind.name}-{seed}"
     pods = draws.choice(kind.pods)
     network = {
         "pods": pods,
-        "spine": "100 Gb/s",
+        "spine": suite.spine,
         "worker_link": draws.choice(("100 Gb/s", "100 Gb/s", "400 Gb/s")),
         "protect_tenants": kind.loads[1] < 1 and draws.random() < 0.2,
         "monitor": draws.random() < 0.8,
     }
     models = [
-        _keys(draws, draw(draws), folder / f"{name}-{index}.csv")
+        _keys(draws, draw(draws), folder / f"{name}-{index}.csv", suite.stretch)
         for index in range(draws.randint(2, 4))
     ]
     tables = [
         ("", {"name": name, "seed": seed}),
         ("[network]", network),
         *(("[[background]]", table) for table in _backgrounds(draws, kind, pods)),
-        *(("[[jobs]]", table) for table in _jobs(draws, models, pods)),
+        *(("[[jobs]]", table) for table in _jobs(draws, models, pods, suite.most_jobs)),
     ]
     path = folder / f"{name}.toml"
     write_toml(path, tables)
@@ -123,9 +139,9 @@ def _mixed(kind: Kind, recordings: Sequence[Path], draws: random.Random) -> Mode
     return Model(name, runs, target, fall * log_uniform(draws, 0.006, 0.075))
 
 
-def _keys(draws: random.Random, model: Model, path: Path) -> Table:
+def _keys(draws: random.Random, model: Model, path: Path, stretch: int) -> Table:
     """Write one recording; return the keys that all jobs of this model share."""
-    write_recording(path, model.runs)
+    write_recording(path, [stretched(run, stretch) for run in model.runs])
     return {
         "name": model.name,
         "recording": path.name,
@@ -163,10 +179,10 @@ def _load(draws: random.Random, kind: Kind, low: float, high: float) -> Table:
     return table | ({"repeat": f"{at} s"} if kind.holds else {})
 
 
-def _jobs(draws: random.Random, models: Sequence[Table], pods: int) -> list[Table]:
+def _jobs(draws: random.Random, models: Sequence[Table], pods: int, most: int) -> list[Table]:
     """Groups of like jobs. The first few are far heavier than the rest."""
     tables: list[Table] = []
-    left = draws.choice((12, 20, 30, 40, 40))
+    left = min(draws.choice((12, 20, 30, 40, 40)), most)
     arrivals_s = draws.choice((0, 60, 180, 400))
     while left:
         heavy = len(tables) < 2

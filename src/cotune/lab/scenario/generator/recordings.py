@@ -56,6 +56,10 @@ def _times(values: Sequence[float], factor: float) -> tuple[float, ...]:
     return tuple(value * factor for value in values)
 
 
+def stretched(run: Run, times: int) -> Run:
+    return replace(run, steps=_times(run.steps, times), diverges_at=run.diverges_at * times)
+
+
 def without_signals(runs: Runs, draws: random.Random) -> Runs:
     noise, error = draws.choice([(math.nan, 1), (1, math.nan), (math.nan, math.nan)])
     return _with_signals_times(runs, noise, error)
