@@ -5,6 +5,7 @@
     python benchmarks/suite.py --models set-aside --seeds 1000:1030 --json
     python benchmarks/suite.py --suite scarce                      # a tenth of the spine
     python benchmarks/suite.py --suite long                        # ten jobs, ten times as long
+    python benchmarks/suite.py --suite waves                       # load that swings in seconds
     python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
 The models are the `open` corpus; the same among `traps`; those `made-up`; or, for final figures only,
@@ -177,7 +178,7 @@ def print_tables(cases: list[Case], figures: dict) -> None:
 def main(
     files: Annotated[list[Path] | None, typer.Argument()] = None,
     models: Models = "open",
-    suite: Literal["usual", "scarce", "long"] = "usual",
+    suite: Literal["usual", "scarce", "long", "waves"] = "usual",
     seeds: Annotated[str, typer.Option(help="FIRST:END[:STEP], without END itself.")] = "0:30",
     policy: Annotated[list[str] | None, typer.Option(help="Beside joint. Default: rivals.")] = None,
     corpus: Path = CORPUS,

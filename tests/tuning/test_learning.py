@@ -188,3 +188,36 @@ def test_one_lucky_stretch_of_losses_does_not_pass_for_the_end_of_the_run():
     before = student.belief.outlook().progress_left
     student.belief.memory.trace.blocks[-1].loss.value = 2.1
     assert student.belief.outlook().progress_left > before / 4
+
+
+def test_a_job_that_has_gone_far_past_its_familys_last_fit_still_knows_what_is_left():
+    student = Student(Model(steps=200), target_loss=0.1)
+    student.train(SAFE, steps=30)
+    student.knowledge = Knowledge(Levers(learning=False))
+    student.train(SAFE, steps=2000)
+    assert 0 < student.belief.outlook().progress_left < math.inf
+
+
+@pytest.mark.parametrize(
+    ("finite", "bad", "blamed"),
+    [
+        ([(1, 4)], [(1, 4), (2, 4)], {(1, 4), (2, 4)}),
+        ([(8, 2)], [(8, 2), (8, 4)], {(8, 2), (8, 4)}),
+        ([(1, 4)], [(2, 4), (2, 4)], {(1, 4), (2, 4)}),
+        ([(1, 4)], [(1, 4), (8, 1)], {(1, 4)}),
+        ([(8, 4)], [(1, 4), (1, 4)], {(1, 4)}),
+        ([(1, 4), (2, 4)], [(2, 4)], {(2, 4)}),
+    ],
+)
+def test_a_divergence_counts_against_each_setting_that_it_spans_but_a_retreat(finite, bad, blamed):
+    student = Student(Model())
+    for noise, settings in (0.02, finite), (math.nan, bad):
+        student.noise = noise
+        for each in settings:
+            student.train(Setting(*each), steps=2)
+    belief = Knowledge(Levers()).admit(spec(), encode(student.belief.memory))
+    belief.restart("diverged", 0, None)
+    barred = belief.outlook().ruled_out
+    assert {
+        (each.bits, each.accumulation) for each in np.array(GRID.settings)[barred > 0]
+    } == blamed

@@ -11,14 +11,13 @@ from msgspec.structs import replace
 from torch.optim.lr_scheduler import ConstantLR, CosineAnnealingLR, LambdaLR, LinearLR, SequentialLR
 from torch.utils.data import DataLoader
 
-from cotune.controller.core.rules import LONGEST_TRIAL_S
 from cotune.controller.core.work import Pin
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.torch import Job
 from cotune.tuning.policies import make_policy
-from cotune.tuning.policy import Decision
+from cotune.tuning.policy import LONGEST_TRIAL_S, Decision
 from cotune.worker.core.round_health import Health
 from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
 from tests.pytorch.toys import Line

@@ -9,16 +9,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cotune.core.configuration import Configuration, Setting
+from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.damping import MoveBudget
 from cotune.tuning.policies import make_policy
-from cotune.tuning.policy import JobView
-from tests.tuning.toy import Model, play, settings_of, spec
+from tests.tuning.toy import FLEET, Bench, Model, play, settings_of, spec
 
-FLEET = FleetSpec((LinkSpec(0, 12.5e9), LinkSpec(1, 12.5e9)))
 CROWD = ({"count": 12, "gradient": "4 GB", "family": "toy"},)
 FAILOVERS = [
     {"at": f"{at} s", "do": "kill", "target": "controller:all", "duration": "3 s"}
@@ -128,37 +126,6 @@ def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
     assert jobs["a"].failed and jobs["a"].ended < 880
     assert not set(settings_of(jobs["b"])) & jobs["a"].failed.keys()
     assert jobs["c"].failed
-
-
-class Bench:
-    """A policy whose decisions all take effect at once."""
-
-    def __init__(self, *specs):
-        self.policy, self.views = make_policy("joint", FLEET), {}
-        for each in specs:
-            self.policy.admit(0.0, each, None)
-            opening = self.policy.start(0.0, each.name, "first", 0, self.views)
-            configuration = Configuration(each.name, 1, 1, 1, opening.setting, opening.grant, None)
-            self.views[each.name] = JobView(each, configuration)
-
-    def step(self, signals, seconds_a_bit=0.0):
-        for name, view in self.views.items():
-            view.step, setting = view.step + 1, view.current.setting
-            busy_s = 0.1 + seconds_a_bit * setting.bits
-            compute_s, transfers = (
-                0.3 * setting.accumulation,
-                (Transfer(0, int(busy_s * 1e9), busy_s),),
-            )
-            times = compute_s + busy_s, compute_s, 0.0
-            step = Measurement(name, 1, view.step, 1, setting, *times, transfers, signals(name))
-            self.policy.observe_step(view.step, step)
-        decisions = self.policy.plan(view.step, self.views)
-        self.before = {name: view.current for name, view in self.views.items()}
-        for each in decisions:
-            self.views[each.job].current = Configuration(
-                each.job, 1, 1, 1, each.setting, each.grant, None, each.risky
-            )
-        return decisions
 
 
 def test_a_job_in_rate_only_mode_keeps_its_setting_and_is_still_assessed():

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cotune.core.configuration import Setting
-from cotune.core.jobs import JobSpec
-from cotune.core.measurements import Measurement, Signals
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.jobs import FleetSpec, JobSpec, LinkSpec
+from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
 from cotune.lab.scenario.generator import write_toml
@@ -19,7 +19,10 @@ from cotune.lab.scenario.recording_csv import write_recording
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.knowledge import Knowledge
 from cotune.tuning.levers import Levers
+from cotune.tuning.policies import make_policy
+from cotune.tuning.policy import JobView
 
+FLEET = FleetSpec((LinkSpec(0, 12.5e9), LinkSpec(1, 12.5e9)))
 OFFERED = tuple(Setting(float(b), a) for b in (32, 8, 4, 2, 1, 0.5) for a in (1, 2, 4, 8, 16))
 
 
@@ -121,3 +124,38 @@ class Student:
         name = self.belief.spec.name
         step = Measurement(name, 1, self.step, 1, setting, compute_s, compute_s, 0, (), signals)
         self.belief.observe(step)
+
+
+class Bench:
+    """A policy whose decisions all take effect at once."""
+
+    def __init__(self, *specs):
+        self.policy, self.views = make_policy("joint", FLEET), {}
+        self.step_s = 0.0
+        for each in specs:
+            self.policy.admit(0.0, each, None)
+            opening = self.policy.start(0.0, each.name, "first", 0, self.views)
+            configuration = Configuration(
+                each.name, 1, 1, 1, opening.setting, opening.grant, None, opening.risky
+            )
+            self.views[each.name] = JobView(each, configuration)
+
+    def step(self, signals, seconds_a_bit=0.0):
+        for name, view in self.views.items():
+            view.step, setting = view.step + 1, view.current.setting
+            busy_s = 0.1 + seconds_a_bit * setting.bits
+            compute_s, transfers = (
+                0.3 * setting.accumulation,
+                (Transfer(0, int(busy_s * 1e9), busy_s),),
+            )
+            self.step_s = compute_s + busy_s
+            times = self.step_s, compute_s, 0.0
+            step = Measurement(name, 1, view.step, 1, setting, *times, transfers, signals(name))
+            self.policy.observe_step(view.step, step)
+        decisions = self.policy.plan(view.step, self.views)
+        self.before = {name: view.current for name, view in self.views.items()}
+        for each in decisions:
+            self.views[each.job].current = Configuration(
+                each.job, 1, 1, 1, each.setting, each.grant, None, each.risky
+            )
+        return decisions

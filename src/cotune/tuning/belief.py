@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Configuration
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid, Mask, knobs
@@ -12,12 +12,13 @@ from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family
 from cotune.tuning.fit import estimate
 from cotune.tuning.hazards import Hazards
-from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory, Observer, Trial
+from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory, Observer
 from cotune.tuning.observations import RIPPLE_PHASE
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.slowdown import Points
 from cotune.tuning.timing import Timing
 from cotune.tuning.trace import BLOCK_PHASE, PROGRESS_OFFSET, phase_of
+from cotune.tuning.trials import Trials
 
 # Each knob that leaves the owner's recipe must save this share of the job's time.
 LEAST_GAIN = 0.015
@@ -27,8 +28,6 @@ _DEVIATIONS = 1.5
 _UNAFFORDABLE = 100
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
-# For this long after a trial begins, no checkpoint is published and the job can be taken back.
-_RISKY_S = 60.0
 # Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
 
@@ -39,8 +38,6 @@ class Belief:
         self.grid = grid = Grid(spec.offered)
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
-        self.can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
-        self._harmless_reach = grid.knobs[~self.can_hurt].max(axis=0, initial=-np.inf)
         self._other_batch = grid.accumulation != spec.default.accumulation
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
@@ -55,6 +52,7 @@ class Belief:
         family.join(spec.name, spec.recipe, memory.trace)
         family.heritage.timings.setdefault(spec.recipe, memory.timing)
         self.hazards = Hazards(spec, grid, family, memory)
+        self.trials = Trials(spec, grid, family, memory)
 
     @property
     def staleness(self) -> float:
@@ -91,17 +89,18 @@ class Belief:
         cooling = (step.signals.learning_rate or 0.0) / (memory.trace.highest_rate or math.inf)
         made = self._progress_made[index] * (cooling if 0 < cooling < 1 else 1.0)
         self.family.news += self._observer.observe(step, made)
-        if (trial := memory.trial) and trial.setting == step.setting:
-            trial.begun = True
-            trial.rounds_left -= 1
-            if trial.rounds_left <= 0:
-                self.family.note_tried(trial.setting)
-                memory.trial = None
+        was_resting = self.trials.must_rest
+        self.trials.observe(step)
+        self._unseen += self.trials.must_rest != was_resting
+        if (check := memory.check) and check.setting == step.setting:
+            check.rounds_left -= 1
+            if check.rounds_left <= 0:
+                memory.check, self.family.news = None, math.inf
 
     def check_losses(self) -> None:
         self._unseen += self.hazards.check(self.has_free_exchange)
 
-    def restart(self, cause: StartCause, step: int, given: Setting | None) -> Failure | None:
+    def restart(self, cause: StartCause, step: int, given: Configuration | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         failure = self.hazards.restarted(cause, given)
         self._observer.rewind(step)
@@ -109,7 +108,7 @@ class Belief:
         return failure
 
     def outlook(self) -> Outlook:
-        grid, family, progress = self.grid, self.family, self.memory.trace.progress
+        grid, family = self.grid, self.family
         present = grid.index.get(self.memory.setting or self.spec.default, self.default)
         points = self._points_ahead()
         references = Points(*(column[[present, self.default]] for column in points))
@@ -120,30 +119,20 @@ class Belief:
         self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
 
         progress_left = self._progress_left()
-        reach = np.maximum(self._harmless_reach, family.heritage.tried or -np.inf)
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
+        bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
-            doubt=doubt,
             reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
             recipe=self.default,
             recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
-            ruled_out=self.hazards.ruled_out() + _UNAFFORDABLE * self._unaffordable(progress_left),
-            unproven=self.can_hurt & (grid.knobs > reach + 1e-9).any(axis=1),
-            may_try=self.hazards.may_try(),
-            progress=progress,
+            ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),
+            unproven=self.trials.unproven(),
             progress_left=progress_left,
         )
-
-    def begin_trial(self, trial: Trial) -> None:
-        memory = self.memory
-        memory.trial = trial
-        # Trials in a row must not hold checkpoints back, so a pause comes between two risky spells.
-        if self.spec.needs_evidence(trial.setting) and memory.risky_s < -_RISKY_S:
-            memory.risky_s = _RISKY_S
 
     def inertia(self) -> float:
         """The further gain that any move must show, while the last has yet to show its effect."""
@@ -172,7 +161,7 @@ class Belief:
         """A finite schedule cannot make up lost progress, and no measurement that we have is sharp
         enough to show that its final loss would be within the promise."""
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
-        return np.asarray(barred | self.can_hurt & self._is_finite(progress_left))
+        return np.asarray(barred | self.trials.can_hurt & self._is_finite(progress_left))
 
     def _is_finite(self, progress_left: float) -> bool:
         """The rate's own record has the last word. A cap far beyond the target is no limit."""

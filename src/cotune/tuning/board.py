@@ -35,17 +35,16 @@ class Seat:
         """What keeps the job from staying at each setting."""
         outlook = self.outlook
         bars = outlook.ruled_out + RULED_OUT * self.off_limits
-        return RULED_OUT * bars + self.lack_of_evidence()
+        return RULED_OUT * bars
+
+    def is_trial(self, setting: Setting) -> bool:
+        return setting in self.grid.index and bool(self.outlook.unproven[self.grid.index[setting]])
 
     def first_choice(self, costs: Reals) -> Setting:
         """A generation never opens with a trial, nor with rounds that would take long to leave."""
         costs = costs + RULED_OUT / 4 * (self.grid.local_steps > 4)
         charges = self.outlook.reluctance + self.barred() + RULED_OUT / 2 * self.outlook.unproven
         return self.grid.settings[int((costs + charges).argmin())]
-
-    def lack_of_evidence(self) -> Reals:
-        """Does not hold for a trial. Without one, the time saved must outweigh any likely harm."""
-        return np.asarray(self.outlook.unproven * self.outlook.doubt)
 
 
 def round_times(outlook: Outlook, pace: float) -> Reals:

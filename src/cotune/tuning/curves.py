@@ -48,13 +48,6 @@ class Curves:
         is_here = (inside >= 0) & (inside < CELL)
         return slopes * inside.clip(0.0, CELL).mean(axis=0), (slopes * is_here).sum(axis=2)
 
-    def slope(self, recipe: str, phase: float) -> float:
-        """How far the loss falls in a unit of phase, around this one; NaN for a new recipe."""
-        if recipe not in self._recipes:
-            return math.nan
-        near = np.exp(-np.abs(self._cells - min(phase, self._cells[-1])) / RIPPLE_PHASE)
-        return float(self._slopes(recipe) @ near / near.sum())
-
     def phase_reaching(self, recipe: str, trace: Trace, target: float) -> float:
         """Along the curve as far as any job has gone, and from there as a power law."""
         if recipe not in self._recipes:
@@ -65,7 +58,9 @@ class Curves:
         losses = loss - np.cumsum(self._slopes(recipe) * np.diff(ends, prepend=phase))
         if losses[-1] <= target:
             return float(np.interp(-target, -losses, ends))
-        lately = np.diff(np.clip(self._cells + CELL, seen - _LATELY, seen), prepend=seen - _LATELY)
+        # A job that the last fit left out may have gone past the last cell.
+        end = min(seen, self._cells[-1] + CELL)
+        lately = np.diff(np.clip(self._cells + CELL, end - _LATELY, end), prepend=end - _LATELY)
         last, slope = float(losses[-1]), float(self._slopes(recipe) @ lately) / _LATELY
         return seen + (last * math.log(last / target) if target > 0 else last - target) / slope
 

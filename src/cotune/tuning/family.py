@@ -63,7 +63,7 @@ class Family:
     def note_tried(self, setting: Setting) -> None:
         reach = knobs([setting])[0]
         self.heritage.tried = np.maximum(reach, self.heritage.tried or reach).tolist()
-        self.news = math.inf
+        self.news, self.alarms = math.inf, self.alarms + 1
 
     @property
     def urgency(self) -> float:

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from cotune.core.configuration import Grant, Reason
+from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
 from cotune.tuning.belief import Belief
@@ -46,18 +46,18 @@ class Granter:
                 continue
             held, setting = view.current, view.pinned or board.setting(row)
             grant, reason = held.grant, moves.get(seat.name)
-            risky = belief.memory.risky_s > 0 and view.spec.needs_evidence(setting)
-            if reason is None and held.risky and not risky:
-                reason = Reason("kept", f"{held.setting} has done no harm on trial")
+            # Until a job has left a setting that blew its loss up, the way back stays open.
+            failed = held.risky and belief.hazards.has_diverged(held.setting)
+            undo = failed and setting != held.setting
+            risky = not (undo or view.pinned) and (failed or seat.is_trial(setting))
+            if reason is None and risky != held.risky:
+                reason = _on_trial(setting) if risky else _kept(held.setting)
             if view.spec.mode != "observe" and (reason or regrants < _MOST_REGRANTS):
                 grant = _regrant(planner.budget, row, grant, self.shares.of(view.spec), priority)
             if reason is None and grant is not held.grant:
                 reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
-                undo = held.risky and belief.hazards.has_diverged(held.setting)
-                yield Decision(
-                    seat.name, setting, grant, reason, risky and not undo, "evidence", undo
-                )
+                yield Decision(seat.name, setting, grant, reason, risky, "evidence", undo)
 
 
 def priorities(value: Reals, sent_bytes: Reals) -> Reals:
@@ -81,6 +81,14 @@ def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: fl
     if abs(change) > 0.4 and budget.take(row, change < 0, change > 0):
         grant = replace(grant, priority=priority)
     return grant
+
+
+def _on_trial(setting: Setting) -> Reason:
+    return Reason("trial", f"{setting} is new to the job's family")
+
+
+def _kept(setting: Setting) -> Reason:
+    return Reason("kept", f"{setting} has done no harm on trial")
 
 
 def _explain(held: Grant, grant: Grant) -> Reason:

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from cotune.core.configuration import Reason, Setting
+from cotune.core.configuration import Configuration, Reason, Setting
 from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
-from cotune.tuning.arrays import Grid, Mask, Reals
+from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory
@@ -42,7 +42,7 @@ class Hazards:
     def check(self, has_free_exchange: bool) -> bool:
         """Judge the newest losses. Returns whether a setting came under suspicion, or out of it."""
         spec, memory, setting = self._spec, self._memory, self._memory.setting
-        gap = 2 + (0 if memory.trial else memory.step / 30)
+        gap = 2 + (0 if memory.on_trial_s else memory.step / 30)
         if setting is None or abs(memory.step - self._checked_at) < gap:
             return False
         self._checked_at, losses, flat_before = memory.step, self.losses, self._flat
@@ -54,23 +54,24 @@ class Hazards:
             self._check_for_stall(setting, losses)
         return self._flat != flat_before
 
-    def restarted(self, cause: StartCause, given: Setting | None) -> Failure | None:
-        """What a restart counts against, if anything. The job was last `given` that setting."""
-        memory, trial = self._memory, self._memory.trial
-        if cause == "diverged" and (culprit := memory.first_skipped or memory.setting or given):
-            return self._fail(culprit, "diverged", memory.trace.loss)
-        if cause == "lost-worker" and trial and (trial.begun or trial.setting == given):
-            return self._fail(trial.setting, "interrupted", memory.trace.loss)
+    def restarted(self, cause: StartCause, given: Configuration | None) -> Failure | None:
+        """What a restart counts against, if anything. The job was last `given` that version."""
+        memory, loss = self._memory, self._memory.trace.loss
+        culprit = memory.first_skipped or memory.setting or (given and given.setting)
+        if cause == "diverged" and culprit:
+            for each in memory.accomplices:
+                # A retreat to a harmless setting only inherits the bad weights.
+                if self._spec.needs_evidence(each) or (knobs([each]) > knobs([culprit])).any():
+                    self._fail(each, "diverged", loss)
+            return self._fail(culprit, "diverged", loss)
+        if cause == "lost-worker" and given and given.risky:
+            return self._fail(given.setting, "interrupted", loss)
         return None
 
     def charges(self) -> Reals:
         """What each setting's chance of failing adds to the logarithm of the job's time."""
         chance = self._family.suspicion_of(self._grid)
         return _LONGEST_REST * self.losses.patience * chance / (1.1 - chance)
-
-    def may_try(self) -> Mask:
-        failed = {failure.setting for failure in self._memory.failures}
-        return np.array([each not in failed for each in self._grid.settings])
 
     def ruled_out(self) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
@@ -148,6 +149,6 @@ class Hazards:
         memory = self._memory
         failure = Failure(self._spec.name, setting, kind, memory.step, loss)
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
-        memory.failures, memory.trial = [*others, failure], None
+        memory.failures, memory.check = [*others, failure], None
         self._family.blame(failure)
         return failure

@@ -15,7 +15,7 @@ class Levers(Struct, frozen=True):
     priority: bool = True
     learning: bool = True
     families: bool = True
-    trials: bool = True
+    checks: bool = True
 
     def off_limits(self, grid: Grid) -> Mask:
         held = np.zeros(len(grid), dtype=bool)

@@ -14,14 +14,15 @@ from cotune.tuning.trace import LARGEST, Mean, Trace
 
 # A change takes two rounds to land, and shows nothing in fewer than this.
 FEWEST_ROUNDS = 6
+# Times the usual square: four deviations.
+_OUTLIER = 16
 
 
-class Trial(Struct, array_like=True):
+class Check(Struct, array_like=True):
+    """A stay in a setting that is expected to lose, made in case that is wrong."""
+
     setting: Setting
     rounds_left: int
-    # It is expected to lose, and is made in case that is wrong.
-    is_check: bool = False
-    begun: bool = False
 
 
 class JobMemory(Struct, array_like=True):
@@ -30,14 +31,16 @@ class JobMemory(Struct, array_like=True):
     noise_scale: Mean = field(default_factory=Mean)
     loss_variance: Mean = field(default_factory=Mean)
     failures: list[Failure] = []
-    trial: Trial | None = None
+    check: Check | None = None
     setting: Setting | None = None
     # The setting under which the present run of skipped steps began.
     first_skipped: Setting | None = None
     step: int = 0
     trained_s: float = 0.0
-    # For how much longer its steps can be undone.
-    risky_s: float = -math.inf
+    # Its time on trial, less its time since then.
+    on_trial_s: float = 0.0
+    # The other settings that may have had a part in those skipped steps.
+    accomplices: list[Setting] = []
 
 
 class Observer:
@@ -48,15 +51,18 @@ class Observer:
     def observe(self, step: Measurement, progress: float) -> bool:
         """Take in a round that made about this much progress. Returns whether it began a block."""
         memory, setting, signals = self._memory, step.setting, step.signals
-        if setting != memory.setting:
+        before = memory.setting or setting
+        if setting != before:
             self._recent_losses.clear()
         memory.setting, memory.step = setting, step.step
         memory.trained_s += step.step_s
-        memory.risky_s -= step.step_s
         if step.skipped or not abs(signals.loss or 0.0) < LARGEST:
             memory.first_skipped = memory.first_skipped or setting
+            # A loss is that of the weights which the round before it left.
+            others = {*memory.accomplices, before, setting} - {memory.first_skipped}
+            memory.accomplices = sorted(others)
             return False
-        memory.first_skipped = None
+        memory.first_skipped, memory.accomplices = None, []
         # Both drift as the run goes on, so they forget at the same pace.
         span = 3 + step.step / 10
         if signals.noise_scale is not None and 0 < signals.noise_scale < LARGEST:
@@ -70,14 +76,15 @@ class Observer:
         if len(self._recent_losses) == 3:
             # A second difference has six times the noise's variance, and none of the trend.
             first, second, third = self._recent_losses
-            memory.loss_variance.add(
-                (first - 2 * second + third) ** 2 / 6 * setting.batches, 5 * span
-            )
+            square, usual = (first - 2 * second + third) ** 2 / 6, memory.loss_variance
+            # A loss that blows up must not pass for noise, and so hide itself.
+            most = max(_OUTLIER * usual.value, (first / 100) ** 2) if usual.count else math.inf
+            usual.add(min(square * setting.batches, most), 5 * span)
             memory.trace.loss_variance = memory.loss_variance.value
         return memory.trace.add(step, progress)
 
     def rewind(self, step: int) -> None:
         memory = self._memory
         memory.trace.rewind(step)
-        memory.step, memory.risky_s = step, -math.inf
-        memory.setting = memory.first_skipped = memory.trial = None
+        memory.step, memory.on_trial_s, memory.accomplices = step, 0.0, []
+        memory.setting = memory.first_skipped = memory.check = None

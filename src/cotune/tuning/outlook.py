@@ -10,8 +10,6 @@ class Outlook(NamedTuple):
 
     # The logarithm of the rounds that a unit of progress is expected to take.
     log_rounds: Reals
-    # The standard deviation of that, less its value at the job's present setting.
-    doubt: Reals
     # Added to it for doubt, for the chance of a failure, and for leaving the owner's recipe.
     reluctance: Reals
     # A round's time apart from crossing the spine, and how much of the crossing runs beside that.
@@ -26,6 +24,4 @@ class Outlook(NamedTuple):
     ruled_out: Reals
     # Can hurt, and goes beyond anything that the family has been through a trial of.
     unproven: Mask
-    may_try: Mask
-    progress: float
     progress_left: float

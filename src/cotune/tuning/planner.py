@@ -45,10 +45,10 @@ class Planner:
         """The cost of each of one job's settings."""
         return np.asarray(self._costs(slice(row, row + 1))[0, : len(self.board.seats[row].grid)])
 
-    def extra_costs(self, row: int) -> Reals:
+    def _extra_costs(self, row: int) -> Reals:
         """Each setting's cost over the present one, whether or not the job may stay there."""
         seat, present = self.board.seats[row], self.board.choice[row]
-        costs = self.costs(row) - seat.lack_of_evidence()
+        costs = self.costs(row)
         # The learning rate follows the batch, and jumps in it set training back.
         batch = seat.grid.knobs[:, ACCUMULATION]
         levels = np.unique(batch)
@@ -92,9 +92,8 @@ class Planner:
 
     def _try(self, now: float, row: int, news_at: float) -> Move | None:
         seat, present = self.board.seats[row], int(self.board.choice[row])
-        extra, unproven = self.extra_costs(row), seat.lack_of_evidence()
-        net = extra + unproven - unproven[present]
-        net += LEAST_GAIN + seat.momentum.resistance(now, seat.grid, present, news_at)
+        extra = self._extra_costs(row)
+        net = extra + LEAST_GAIN + seat.momentum.resistance(now, seat.grid, present, news_at)
         new = int(net.argmin())
         if net[new] < 0:
             net += seat.inertia()

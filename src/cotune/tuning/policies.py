@@ -18,9 +18,9 @@ SEARCHES = {
     "selfish": Levers(prices=False, priority=False),
     "joint-no-prices": Levers(prices=False),
     "joint-no-priority": Levers(priority=False),
-    "joint-no-trials": Levers(trials=False),
+    "joint-no-trials": Levers(checks=False),
     "joint-no-families": Levers(families=False),
-    "joint-no-learning": Levers(learning=False, trials=False),
+    "joint-no-learning": Levers(learning=False, checks=False),
 }
 FORETOLD = ("informed", "oracle")
 _FIXED = "fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"

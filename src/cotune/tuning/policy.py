@@ -10,6 +10,9 @@ from cotune.core.configuration import Configuration, Grant, Reason, Setting, War
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 
+# The controller ends a trial after this long, so that checkpoints go on.
+LONGEST_TRIAL_S = 300.0
+
 
 class JobView(Struct):
     """A running job, as the controller knows it."""

@@ -12,6 +12,7 @@ from cotune.tuning.arrays import Reals
 from cotune.tuning.assessing import assess
 from cotune.tuning.belief import LEAST_GAIN, Belief
 from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, round_times
+from cotune.tuning.checks import due_check
 from cotune.tuning.granting import Granter
 from cotune.tuning.grants import spine_pods
 from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
@@ -21,7 +22,6 @@ from cotune.tuning.outlook import Outlook
 from cotune.tuning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
 from cotune.tuning.timing import is_free
-from cotune.tuning.trials import TRYING_SHARE, best_trial, check_trial, shortest_trial
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
@@ -67,12 +67,12 @@ class SearchPolicy:
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
         belief, view = self._beliefs[job], jobs.get(job)
-        failure = belief.restart(cause, step, view.current.setting if view else None)
+        failure = belief.restart(cause, step, view.current if view else None)
         if view:
             self._restarted.add(job)
         self._seats[job].outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view)
-        if view and cause in ("lost-worker", "rejoined") and not failure:
+        if view and cause in ("lost-worker", "rejoined") and not view.current.risky:
             held = view.current.setting  # It goes on from where it was.
             setting = setting or (held if held in belief.grid.index else None)
         setting = setting or self._opening(now, belief)
@@ -92,10 +92,9 @@ class SearchPolicy:
         self._follow(board, jobs)
         planner = self._planner = self._survey(now, board)
         tunable = {name for name, view in jobs.items() if self._is_tunable(name, view)}
-        moves = dict(self._continue_trials(planner, tunable))
-        moves.update(self._improve(now, planner, tunable))
-        idle = [name for name in renewed if name in tunable and name not in moves]
-        moves.update(self._begin_trials(planner, idle))
+        moves = dict(self._improve(now, planner, tunable))
+        self._plan_checks(planner, [name for name in renewed if name in tunable - moves.keys()])
+        moves.update(self._make_checks(planner, tunable))
         return list(self._granter.decisions(planner, jobs, moves, self._beliefs))
 
     def job_memory(self, job: str) -> bytes:
@@ -218,50 +217,28 @@ class SearchPolicy:
         self, now: float, planner: Planner, jobs: set[str]
     ) -> Iterator[tuple[str, Reason]]:
         board = planner.board
-        free = [s.name in jobs and not self._beliefs[s.name].memory.trial for s in board.seats]
+        free = [s.name in jobs and not self._beliefs[s.name].memory.check for s in board.seats]
         for move in planner.improve(now, np.array(free), self._network.news_at(board.uses)):
-            seat, index = board.seats[move.row], board.choice[move.row]
-            if seat.outlook.unproven[index]:
-                self._beliefs[seat.name].begin_trial(shortest_trial(seat.grid, seat.outlook, index))
-            yield seat.name, self._explain(board, move)
+            yield board.seats[move.row].name, self._explain(board, move)
 
-    def _continue_trials(self, planner: Planner, jobs: set[str]) -> Iterator[tuple[str, Reason]]:
-        """A trial is proposed until it begins, and dropped once it is known to lose."""
+    def _plan_checks(self, planner: Planner, jobs: list[str]) -> None:
+        for name in jobs if self._levers.checks else ():
+            belief, row = self._beliefs[name], planner.board.row[name]
+            is_checking = any(self._beliefs[each].memory.check for each in belief.family.histories)
+            if not is_checking and belief.inertia() <= 3 * LEAST_GAIN:
+                outlook = self._seats[name].outlook
+                belief.memory.check = due_check(belief, outlook, planner.costs(row))
+
+    def _make_checks(self, planner: Planner, jobs: set[str]) -> Iterator[tuple[str, Reason]]:
+        """A check is proposed until it begins, and dropped if its setting is ruled out."""
         for name, belief in self._beliefs.items():
-            if name in jobs and (trial := belief.memory.trial):
-                row, index = planner.board.row[name], belief.grid.index[trial.setting]
-                extra, outlook = planner.extra_costs(row), self._seats[name].outlook
-                best = int((extra + self._seats[name].lack_of_evidence()).argmin())
-                bearable = 3 * outlook.doubt[[index, best]].max() + 0.1 + belief.inertia()
-                if extra[index] - extra[best] > (RULED_OUT / 2 if trial.is_check else bearable):
-                    belief.memory.trial = None
+            if name in jobs and (check := belief.memory.check):
+                row, index = planner.board.row[name], belief.grid.index[check.setting]
+                if planner.costs(row)[index] > RULED_OUT / 2:
+                    belief.memory.check = None
                 elif index != planner.board.choice[row] and planner.move(row, index):
-                    yield name, _trying(trial.setting)
-
-    def _begin_trials(self, planner: Planner, jobs: list[str]) -> Iterator[tuple[str, Reason]]:
-        beliefs, board = self._beliefs, planner.board
-        trying = sum(belief.memory.trial is not None for belief in beliefs.values())
-        for name in jobs:
-            belief, row = beliefs[name], board.row[name]
-            relatives = [beliefs[each] for each in belief.family.histories if each != name]
-            trials = [each.memory.trial for each in relatives if each.memory.trial]
-            if belief.memory.trial or len(trials) > TRYING_SHARE * len(relatives):
-                continue
-            outlook, extra = self._seats[name].outlook, planner.extra_costs(row)
-            may_check = self._levers.trials and not trials
-            check = may_check and check_trial(belief, outlook, planner.costs(row), len(relatives))
-            if trying > TRYING_SHARE * len(beliefs) or not self._levers.trials:
-                # What is only in doubt can wait, but not what looks better and needs evidence.
-                extra[extra > 0] = RULED_OUT
-            extra[board.choice[row]] = RULED_OUT
-            left = sum(self._seats[each.spec.name].outlook.progress_left for each in relatives)
-            trial = check or best_trial(belief, outlook, extra, left / (1 + 2 * len(trials)))
-            if not trial or belief.inertia() > 3 * LEAST_GAIN:
-                continue
-            if planner.move(row, belief.grid.index[trial.setting]):
-                belief.begin_trial(trial)
-                trying += 1
-                yield name, _trying(trial.setting)
+                    why = f"a while at {check.setting} will show what bolder settings cost"
+                    yield name, Reason("check", why)
 
     def _explain(self, board: Board, move: Move) -> Reason:
         belief, new = self._beliefs[board.seats[move.row].name], board.setting(move.row)
@@ -271,13 +248,7 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
-        if move.gain <= 0:
-            return Reason("unproven", f"{move.old} is not shown to be harmless; {new} is next best")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
-
-
-def _trying(setting: Setting) -> Reason:
-    return Reason("trial", f"{setting} may be faster, and that is worth measuring")
 
 
 def _forced(spec: JobSpec, view: JobView | None) -> Setting | None:

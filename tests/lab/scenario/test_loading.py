@@ -203,7 +203,7 @@ def test_generated_scenarios_load_and_depend_on_their_seed_alone(tmp_path):
 
 
 def test_the_scarce_and_long_suites_change_only_the_spine_and_the_length(tmp_path):
-    usual, scarce, long = (
+    usual, scarce, long, _ = (
         load(generate(0, RECORDINGS[-1:], tmp_path / name, suite)) for name, suite in SUITES.items()
     )
     assert 10 * scarce.network.spine == usual.network.spine == long.network.spine

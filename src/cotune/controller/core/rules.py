@@ -5,10 +5,7 @@ from msgspec.structs import replace
 from cotune.controller.core.job import Job
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import JobSpec
-from cotune.tuning.policy import Decision
-
-# A risky setting is ended after this long, so that checkpoints go on.
-LONGEST_TRIAL_S = 300.0
+from cotune.tuning.policy import LONGEST_TRIAL_S, Decision
 
 
 def within_limits(

@@ -47,19 +47,17 @@ class _Recording:
         made = self.progress[end] - self.progress[start]
         return timed._replace(
             log_rounds=np.log((steps + 0.1) / (made + 0.1) / grid.local_steps),
-            doubt=0 * timed.doubt,
             reluctance=0 * timed.reluctance,
             unproven=timed.unproven & False,
             ruled_out=fails * 1.0,
             recipe_work_s=0.0,
-            progress=progress,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )
 
 
 class OraclePolicy(SearchPolicy):
     def __init__(self, fleet: FleetSpec, future: Future, whole_run: bool) -> None:
-        super().__init__(fleet, Levers(learning=False, trials=False))
+        super().__init__(fleet, Levers(learning=False, checks=False))
         self._future, self._whole_run = future, whole_run
         self._recordings: dict[str, _Recording] = {}
 

@@ -48,10 +48,17 @@ class Suite(NamedTuple):
     # Every run takes this many times its recorded steps.
     stretch: int = 1
     most_jobs: int = 40
+    # In place of its kind's load, the spine is in turn half free and all but full.
+    waves: bool = False
 
 
 USUAL = Suite()
-SUITES = {"usual": USUAL, "scarce": Suite("10 Gb/s"), "long": Suite(stretch=10, most_jobs=10)}
+SUITES = {
+    "usual": USUAL,
+    "scarce": Suite("10 Gb/s"),
+    "long": Suite(stretch=10, most_jobs=10),
+    "waves": Suite(waves=True),
+}
 
 
 class Model(NamedTuple):
@@ -103,10 +110,11 @@ def _write(seed: int, kind: Kind, draw: Draw, folder: Path, suite: Suite) -> Pat
         _keys(draws, draw(draws), folder / f"{name}-{index}.csv", suite.stretch)
         for index in range(draws.randint(2, 4))
     ]
+    backgrounds = _backgrounds(draws, kind, pods)
     tables = [
         ("", {"name": name, "seed": seed}),
         ("[network]", network),
-        *(("[[background]]", table) for table in _backgrounds(draws, kind, pods)),
+        *(("[[background]]", table) for table in (_waves(seed) if suite.waves else backgrounds)),
         *(("[[jobs]]", table) for table in _jobs(draws, models, pods, suite.most_jobs)),
     ]
     path = folder / f"{name}.toml"
@@ -168,6 +176,12 @@ def _backgrounds(draws: random.Random, kind: Kind, pods: int) -> list[Table]:
         lengths = {"on": f"{draws.randint(1, 8)} s", "off": f"{draws.randint(10, 40)} s"}
         tables.append({"transport": "tcp", "flows": 16, "burst": {"load": burst, **lengths}})
     return tables
+
+
+def _waves(seed: int) -> list[Table]:
+    half_s = round(log_uniform(random.Random(f"waves/{seed}"), 3, 30))
+    load = [["0 s", 0.5], [f"{half_s} s", 0.99]]
+    return [{"transport": "udp", "load": load, "repeat": f"{2 * half_s} s"}]
 
 
 def _load(draws: random.Random, kind: Kind, low: float, high: float) -> Table:
