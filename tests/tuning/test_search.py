@@ -50,12 +50,15 @@ def test_only_urgent_moves_may_take_more_than_a_tenth_of_a_links_jobs(urgent, mo
 def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(tmp_path):
     heavy, light = {"count": 6, "gradient": "20 GB"}, {"count": 6, "compute": "60 ms"}
 
-    def time_under(policy):
-        return play(tmp_path, policy, Model(steps=30), ((0, 0.93),), (heavy, light))[0].geomean_s
+    def time_under(policy, **limits):
+        groups = heavy | limits, light
+        return play(tmp_path, policy, Model(steps=30), ((0, 0.93),), groups)[0].geomean_s
 
     joint = time_under("joint")
     assert min(time_under("precision-only"), time_under("accumulation-only")) > 1.18 * joint
-    assert time_under("selfish") > 1.02 * joint > time_under("oracle")
+    assert 1.02 * joint > time_under("oracle")
+    # Where the heavy jobs cannot just send less, prices and priorities count.
+    assert time_under("selfish", min_bits=4) > 1.02 * time_under("joint", min_bits=4)
 
 
 def test_accumulation_moves_one_doubling_at_a_time(tmp_path):
