@@ -8,8 +8,8 @@
     python benchmarks/suite.py --suite waves                       # load that swings in seconds
     python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
-The models are the `open` corpus; the same among `traps`; those `made-up`; or, for final figures only,
-those `set-aside`. Scenarios and results are kept in the cache, until a source file that they
+The models are the `open` corpus; the same among `traps`; those `made-up`; or, for final figures
+only, those `set-aside`. Scenarios and results are kept in the cache, until a source file that they
 depend on changes. To use several machines, give each a `--shard`, such as 0/4, merge their caches,
 and run once more with none.
 """
