@@ -1,7 +1,9 @@
 """`cotune.lightning.Trainer` beside the stock one."""
 
+import inspect
 import os
 from collections import Counter
+from fractions import Fraction
 
 import lightning.pytorch as pl
 import numpy as np
@@ -14,6 +16,7 @@ from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
 from cotune.lightning import Trainer
+from cotune.lightning.books import Books
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.toys import classifier, points, weights
@@ -216,6 +219,71 @@ def test_an_aborted_step_takes_the_trainer_back(tmp_path, saves_before):
         == stock["heard"]["before_optimizer_step"] + 27 - saves_before
     )
     assert_alike(ours, stock)
+
+
+class Keeping(Module):
+    kept = None
+
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["kept"] = Fraction(1, self.global_step + 1)
+
+    def on_load_checkpoint(self, checkpoint):
+        self.kept = checkpoint["kept"]
+
+
+def test_any_object_is_kept_if_the_script_trusts_its_checkpoints(tmp_path):
+    module, quiet = Keeping("steps"), {"logger": False, "enable_checkpointing": False}
+    has_option = "weights_only" in inspect.signature(Trainer.fit).parameters
+    with hosting.ticket(tmp_path):
+        if has_option:
+            with pytest.raises(InputError, match=r"'kept'.*weights_only=False"):
+                Trainer(max_steps=9, **quiet).fit(module, points())
+            assert (weights(module) == weights(classifier())).all()
+        with hosting.aborting(saves_before=4, aborts=6):
+            trusting = {"weights_only": False} if has_option else {}
+            Trainer(max_steps=9, **quiet).fit(module, points(), **trusting)
+    assert module.kept == Fraction(1, 4)
+
+
+def test_a_checkpoint_of_format_1_resumes(tmp_path, monkeypatch):
+    def format_1(books):
+        trainer, loop = books._trainer, books._trainer.fit_loop
+        return {
+            "callbacks": {each.state_key: each.state_dict() for each in trainer.callbacks},
+            "should_stop": trainer.should_stop,
+            "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
+            "batches": loop.epoch_loop.batch_progress.total.state_dict(),
+        }
+
+    def export(step):
+        if step == 15:
+            jobs[0].export(tmp_path / "export")
+            raise hosting.Crash
+
+    jobs, stock = [], fit(tmp_path / "stock", "early", stock=True)
+    with hosting.ticket(tmp_path), monkeypatch.context() as old, pytest.raises(hosting.Crash):
+        old.setattr(Books, "state_dict", format_1)
+        old.setattr(Module, "on_train_start", lambda module: jobs.append(module.trainer.job))
+        fit(tmp_path / "old", "early", after_batch=export)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert_alike(fit(tmp_path / "new", "early"), stock)
+
+
+def test_a_stream_whose_last_step_is_short_gives_the_stock_weights(tmp_path):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(points(20))
+
+    def run(kind):
+        module, quiet = Module("epochs"), {"logger": False, "enable_checkpointing": False}
+        trainer = kind(max_epochs=2, accumulate_grad_batches=3, **quiet)
+        trainer.fit(module, torch.utils.data.DataLoader(Stream(), None))
+        return {"weights": weights(module), "place": trainer.global_step}
+
+    with hosting.no_dropout():
+        stock = run(pl.Trainer)
+        with hosting.ticket(tmp_path):
+            assert_alike(run(Trainer), stock)
 
 
 class Manual(Module):

@@ -1,6 +1,9 @@
 """`cotune.transformers.Trainer` beside the stock one."""
 
+import importlib
+import json
 import os
+import sys
 from collections import Counter
 from unittest.mock import patch
 
@@ -10,9 +13,11 @@ import pytest
 import safetensors.torch
 import torch
 import transformers
+from torch.nn.functional import cross_entropy
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.transformers import Seq2SeqTrainer, Trainer
+from cotune.transformers.books import Books
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.launching import Launcher
@@ -99,15 +104,21 @@ class Listener(transformers.TrainerCallback):
 
 
 def build(output, case="tokens", stock=False, after_step=int, cotune=None, **arguments):
+    masked, subclass = arguments.pop("masked", ()), arguments.pop("subclass", None)
+    stream, loss = arguments.pop("stream", Stream), arguments.pop("loss", None)
     kind, settings = transformers.Trainer if stock else Trainer, transformers.TrainingArguments
     if case == "seq2seq":
         kind = transformers.Seq2SeqTrainer if stock else Seq2SeqTrainer
         settings = transformers.Seq2SeqTrainingArguments
     listener = Listener(after_step)
-    trainer = kind(
+    rows = texts(40, case == "classes")
+    for number in masked:
+        rows[number]["labels"].fill_(-100)
+    trainer = (subclass(kind) if subclass else kind)(
         model=model_for(case),
         args=settings(str(output), **ARGUMENTS | CASES[case] | arguments),
-        train_dataset=Stream() if case == "stream" else texts(40, case == "classes"),
+        train_dataset=stream() if case == "stream" else rows,
+        compute_loss_func=loss,
         eval_dataset=texts(7, case == "classes"),
         callbacks=[listener] + [transformers.EarlyStoppingCallback(2, 9.0)] * (case == "early"),
         **{} if stock else {"cotune": cotune or {"pin": (32, 2)}},
@@ -158,8 +169,56 @@ def through_changes(folder):
     return runs
 
 
+def summed(outputs, labels):
+    logits = outputs.logits[:, :-1].flatten(0, 1)
+    return cross_entropy(logits, labels[:, 1:].flatten(), reduction="sum")
+
+
+def guarded(outputs, labels, num_items_in_batch):
+    if (labels == -100).all():
+        return 0 * outputs.logits.sum()
+    return summed(outputs, labels) / max(1, int(num_items_in_batch))
+
+
+def with_penalty(outputs, labels, num_items_in_batch):
+    return summed(outputs, labels) / num_items_in_batch + outputs.logits.square().mean()
+
+
+class Unseeded(Stream):
+    def __iter__(self):
+        return iter(texts(36 + int(os.environ["RANK"])))
+
+
+IN_ORDER = {"train_sampling_strategy": "sequential", "num_train_epochs": 1}
+ODD = {
+    # Rank 0's first micro-batch has no label.
+    "guarded": {"loss": guarded, "masked": range(3), **IN_ORDER},
+    # Nor has the second step, on any rank.
+    "masked": {"masked": range(12, 24), "logging_steps": 1, **IN_ORDER},
+    "penalty": {"loss": with_penalty, "average_tokens_across_devices": False},
+}
+REFUSED = {
+    "num_items_in_batch": {"loss": with_penalty},
+    "different orders": {"case": "stream", "stream": Unseeded},
+}
+
+
+def odd_losses_and_data(folder):
+    runs = {}
+    for name, options in ODD.items():
+        runs[f"stock {name}"] = train(folder / f"stock-{name}", stock=True, **options)
+        with on_cluster(folder, f"hf-{name}"):
+            runs[name] = train(folder / name, **options)
+    for number, (words, options) in enumerate(REFUSED.items()):
+        trainer, heard = build(folder / "refused", **options)
+        with on_cluster(folder, f"hf-refused-{number}"), pytest.raises(CotuneError, match=words):
+            trainer.train()
+        assert not heard["optimizer_step"]
+    return runs
+
+
 def everything(folder):
-    return beside_stock(folder) | through_changes(folder)
+    return beside_stock(folder) | through_changes(folder) | odd_losses_and_data(folder)
 
 
 def assert_alike(ours, stock, tolerance=1e-5):
@@ -171,8 +230,9 @@ def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
     jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
     jobs += [f"hf-local-{case}" for case in LOCAL]
+    jobs += [f"hf-{name}" for name in (*ODD, "refused-0", "refused-1")]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
-    for case in CASES:
+    for case in (*CASES, *ODD):
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
@@ -191,7 +251,8 @@ def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
         assert_alike(ours, stock, tolerance)
         assert np.abs(ours["weights"] - weights(model_for(case))).max() > 10 * tolerance
         assert (ours["outcome"], ours["heard"]) == ("finished", stock["heard"])
-        assert ours["logs"] == [pytest.approx(log, rel=10 * tolerance) for log in stock["logs"]]
+        logs = [pytest.approx(log, rel=10 * tolerance, nan_ok=True) for log in stock["logs"]]
+        assert ours["logs"] == logs
     assert ranks[0][case]["saved"] == ranks[0][f"stock {case}"]["saved"] != []
     assert (ranks[0][case]["weights"] == ranks[1][case]["weights"]).all()
 
@@ -266,6 +327,28 @@ def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path):
     assert [log["step"] for log in ours["logs"]] == [log["step"] for log in stock["logs"]]
 
 
+def test_the_notes_in_a_checkpoint_of_format_1_are_taken_up(tmp_path):
+    trainer, _ = build(tmp_path, "early")
+    state = {"epoch": 1.5, "global_step": 9, "num_input_tokens_seen": 0, "best_metric": 2.0}
+    callbacks = {"0 EarlyStoppingCallback": {"early_stopping_patience_counter": 1}}
+    books = Books(trainer, resumes=False)
+    books.load_state_dict({"json": json.dumps([state, callbacks, True, 1])})
+    stopping = trainer.pop_callback(transformers.EarlyStoppingCallback)
+    assert (trainer.state.global_step, stopping.early_stopping_patience_counter) == (9, 1)
+    assert (books.stops, books.open_epoch) == (False, 1)
+
+
+@pytest.mark.parametrize("version", ["4.57.6", "5.4.0", "6.0.0"])
+def test_an_untested_version_is_refused(version, monkeypatch):
+    monkeypatch.setattr("importlib.metadata.version", lambda _: version)
+    with pytest.raises(InputError, match=f"transformers {version}: pip install"):
+        importlib.reload(sys.modules["cotune.transformers"])
+
+
+def overriding(name):
+    return lambda kind: type("Theirs", (kind,), {name: lambda *_: None})
+
+
 @pytest.mark.parametrize(
     ("name", "options"),
     [
@@ -273,6 +356,8 @@ def test_an_aborted_step_takes_the_trainer_back_an_epoch(tmp_path):
         ("auto_find_batch_size", {"auto_find_batch_size": True}),
         ("split_batches", {"accelerator_config": {"split_batches": True}}),
         ("would ignore it", {"stock": True}),
+        ("_clip_grad_norm", {"subclass": overriding("_clip_grad_norm")}),
+        ("_load_rng_state", {"subclass": overriding("_load_rng_state")}),
     ],
 )
 def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):

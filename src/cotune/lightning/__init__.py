@@ -1,5 +1,9 @@
 """Lightning's trainer, on a cluster. See docs/trainers.md."""
 
-from cotune.lightning.trainer import Trainer
+from cotune.torch.hosts import require_tested_version
+
+require_tested_version("lightning")
+
+from cotune.lightning.trainer import Trainer  # noqa: E402
 
 __all__ = ["Trainer"]

@@ -2,36 +2,41 @@
 
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from copy import deepcopy
 from itertools import islice
 from typing import Any
-from unittest.mock import patch
 
 from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
+from lightning.pytorch import Callback
 from lightning.pytorch.loops.fit_loop import _FitLoop
-from lightning.pytorch.trainer import call
 from lightning.pytorch.utilities import CombinedLoader
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.seed import isolate_rng
 
 from cotune.core.errors import InputError
+from cotune.lightning.books import Books
 from cotune.lightning.steps import StepLoop
-from cotune.torch.hosts import require_same_workers
-from cotune.torch.stepper import Stepper
+from cotune.torch.hosts import Hosted, require_same_workers
 
 
 class FitLoop(_FitLoop):
+    """Call `join` before `on_fit_start`. The job then runs until `held` is closed."""
+
     epoch_loop: StepLoop
+    books: Books
+    held: ExitStack
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         super().__init__(trainer, trainer.min_epochs, trainer.max_epochs)
         self.epoch_loop = StepLoop(trainer, trainer.min_steps, trainer.max_steps)
-        self.job: Stepper[Any] | None = None
+        self.job: Hosted | None = None
         self._options = options
-        # Callbacks have heard it begin, but not end; maybe in another process, if `was_restored`.
+        self._restored_options: list[dict[str, Any]] = []
+        # Callbacks have heard it begin, but not end; maybe in another process.
         self.open_epoch: int | None = None
-        self.was_restored = False
 
     def setup_data(self) -> None:
         if self._combined_loader is None:
@@ -41,7 +46,29 @@ class FitLoop(_FitLoop):
                 self._data_fetcher.teardown()
                 self._data_fetcher = None
 
-    def make_job(self) -> None:
+    def join(self) -> None:
+        self.open_epoch, self.books = None, Books(self.trainer)
+        as_written = self._swap_options()
+        self.job = self._make_job()
+        self.job.ask_every_rank("trainer", self.books.asker)
+        self.held.enter_context(self.job.running())
+        self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
+        if self.job.progress.step or self.books.was_restored:
+            self._restored_options = self._swap_options(as_written)
+
+    def restore_options(self) -> None:
+        """Under the stock trainer, `on_fit_start` neither sees nor overrules a checkpoint's."""
+        self._swap_options(self._restored_options)
+        self._restored_options = []
+
+    def _swap_options(self, new: Sequence[dict[str, Any]] = ()) -> list[dict[str, Any]]:
+        groups = self.trainer.optimizers[0].param_groups
+        old = [deepcopy({k: v for k, v in group.items() if k != "params"}) for group in groups]
+        for group, options in zip(groups, new, strict=False):
+            group.update(options)
+        return old
+
+    def _make_job(self) -> Hosted:
         trainer, steps = self.trainer, self.epoch_loop
         module = trainer.lightning_module
         self.setup_data()
@@ -57,17 +84,21 @@ class FitLoop(_FitLoop):
                 ):
                     scheduler = others.pop(0)
         steps.jobs_scheduler = scheduler
-        steps.job_clips = trainer.gradient_clip_algorithm != "value" and not is_overridden(
-            "configure_gradient_clipping", module
+        steps.job_clips = not (
+            trainer.gradient_clip_algorithm == "value" or _sees_gradients(trainer)
         )
         shared: dict[str, Any] = {f"scheduler {n}": other for n, other in enumerate(others)}
+        shared |= {**self._options.get("shared", {}), "trainer": self.books}
         # Where Lightning has started the processes itself, it has set no RANK.
         place = {"RANK": trainer.global_rank, "WORLD_SIZE": trainer.world_size}
         place["LOCAL_WORLD_SIZE"] = trainer.num_devices
         unset = {name: str(value) for name, value in place.items() if name not in os.environ}
-        with patch.dict(os.environ, unset if trainer.world_size > 1 else {}):
+        with ExitStack() as undo:
+            for name, value in unset.items() if trainer.world_size > 1 else ():
+                os.environ[name] = value
+                undo.callback(os.environ.pop, name)
             require_same_workers(trainer.world_size, "set devices and num_nodes to match")
-            self.job = Stepper(
+            return Hosted(
                 module,
                 trainer.optimizers[0],
                 _loader(self._combined_loader, self.max_batches),
@@ -78,98 +109,102 @@ class FitLoop(_FitLoop):
                 max_grad_norm=_limit(trainer.gradient_clip_val) if steps.job_clips else None,
                 scaler=getattr(trainer.precision_plugin, "scaler", None),
                 sharded=True,
-                shared={"trainer": _Books(trainer), **shared},
-                **self._options,
+                **{**self._options, "shared": shared},
             )
 
     def run(self) -> None:
-        job, trainer = self.job, self.trainer
+        job, trainer, steps, books = self.job, self.trainer, self.epoch_loop, self.books
         assert job
-        if self.is_resuming:
-            job.start_at(trainer.global_step, *self._place_resumed())
-        if job.progress.step == 0 and self.skip:
+        if self.is_resuming and not books.was_restored:
+            self._take_up_own_checkpoint(job)
+        if self.skip and not books.was_restored:  # No hook hears of it.
+            with self.held:
+                job.next_step(ends=lambda: True)
             return
-        self.epoch_loop.restarting = False  # The job knows its place, so Lightning need not guess.
-        self.on_iteration_done()
         self.reset()
-        self._follow(job, job.progress.epoch)
+        if trainer.global_step != job.progress.own_steps:  # Format 1 has no counters.
+            self._count_epochs(job.progress.epoch)
+            steps.batch_progress.current.increment_by(job.batches_done)
+            steps.follow(job)
         self.on_run_start()
-        with self.epoch_loop.optimizer_events(), job.running():
-            while step := job.next_step(ends=self._between_steps):
-                self._enter(job.progress.epoch)
-                if self.epoch_loop.train(job, step).outcome != "aborted":
-                    self._between_steps()
+        self.forget_restart()
+        books.has_begun = True
+        signals: Any = trainer._signal_connector
+        with signals.ending_all(lambda: job.is_waiting), self.held, steps.optimizer_events():
+            steps.finish_validation()
+            self._before_step()
+            while step := job.next_step(ends=self._before_step):
+                result = steps.train(job, step)
+                # Now, so that a checkpoint after this step holds it.
+                is_over = job.progress.finished and step.setting.local_steps == 1
+                if result and (job.progress.epoch != result.epoch or is_over):
+                    self._end_epoch()
+                books.outdate()
                 if trainer.received_sigterm:
                     raise SIGTERMException
-        if self.open_epoch is None:
-            self._follow(job, job.progress.epoch)
         self._end_epoch()
         self.on_run_end()
 
-    def _between_steps(self) -> bool:
+    def forget_restart(self) -> None:
+        """The job knows its place, so Lightning need not guess."""
+        for loop in self, self.epoch_loop, self.epoch_loop.val_loop:
+            loop.on_iteration_done()
+
+    def _before_step(self) -> bool:
         """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
         assert self.job
-        if self.open_epoch != self.job.progress.epoch:
+        progress = self.job.progress
+        if self.open_epoch != progress.epoch:
             self._end_epoch()
-        return self.trainer.should_stop and self._can_stop_early
+            if not (self.stops or progress.finished):
+                self._count_epochs(progress.epoch, is_open=False)
+                self.open_epoch = progress.epoch
+                self.on_advance_start()
+                if not progress.position:
+                    self.epoch_loop.reset()
+        self.books.outdate()
+        if self.stops or progress.finished:
+            return self.stops
+        self._count_epochs(progress.epoch)
+        return False
 
-    def _enter(self, epoch: int) -> None:
-        assert self.job
-        self._follow(self.job, epoch)
-        if self.open_epoch == epoch and not self.was_restored:
-            self.epoch_progress.increment_ready()
-            self.epoch_progress.increment_started()
-        else:
-            self.open_epoch, self.was_restored = epoch, False
-            self.on_advance_start()
+    @property
+    def stops(self) -> bool:
+        return self.trainer.should_stop and self._can_stop_early
 
     def _end_epoch(self) -> None:
         assert self.job
         if self.open_epoch is None:
             return
-        if self.was_restored:
-            self._enter(self.open_epoch)
+        self._count_epochs(self.open_epoch)
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()
         self.on_advance_end()
         self.open_epoch, self.epoch_loop.has_ended_epoch = None, False
 
-    def _follow(self, job: Stepper[Any], epoch: int) -> None:
-        """Sets Lightning's counters from the job's, which a checkpoint may have replaced."""
+    def _count_epochs(self, done: int, is_open: bool = True) -> None:
+        """A checkpoint may have replaced the job's count."""
         self.epoch_progress.reset()
-        self.epoch_progress.increment_by(epoch)
-        self.epoch_loop.follow(job, epoch)
+        self.epoch_progress.increment_by(done)
+        if is_open:
+            self.epoch_progress.increment_ready()
+            self.epoch_progress.increment_started()
 
-    def _place_resumed(self) -> tuple[int, int]:
-        """The epoch and the batch at which Lightning's own checkpoint goes on."""
-        epochs, batches = self.epoch_progress.total, self.epoch_loop.batch_progress
-        done, started, batch = epochs.processed, epochs.started, batches.current.ready  # type: ignore[attr-defined]
-        if done == started or batches.is_last_batch:
-            return started, 0
-        return done, batch - batch % self.trainer.accumulate_grad_batches
-
-
-class _Books:
-    """What the trainer and its callbacks note down, for the job's checkpoints."""
-
-    def __init__(self, trainer: Any) -> None:
-        self._trainer = trainer
-
-    def state_dict(self) -> dict[str, Any]:
-        loop = self._trainer.fit_loop
-        return {
-            "callbacks": call._call_callbacks_state_dict(self._trainer),
-            "should_stop": self._trainer.should_stop,
-            "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
-            "batches": loop.epoch_loop.batch_progress.total.state_dict(),
-        }
-
-    def load_state_dict(self, saved: Any) -> None:
-        call._call_callbacks_load_state_dict(self._trainer, saved)
-        self._trainer.should_stop = saved["should_stop"]
-        loop = self._trainer.fit_loop
-        (loop.open_epoch, loop.epoch_loop.has_ended_epoch), loop.was_restored = saved["epoch"], True
-        loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
+    def _take_up_own_checkpoint(self, job: Hosted) -> None:
+        epochs: Any = self.epoch_progress.total
+        progress = self.epoch_loop.batch_progress
+        batches: Any = progress.current
+        epoch, done = epochs.started, 0
+        if epochs.processed < epochs.started:
+            if not (progress.is_last_batch and batches.processed == batches.ready):
+                epoch = self.open_epoch = epochs.processed
+                done = batches.processed - batches.processed % self.trainer.accumulate_grad_batches
+            elif batches.completed == batches.ready:  # Saved by the epoch's last validation.
+                self.open_epoch, self.epoch_loop.has_ended_epoch = epochs.processed, True
+        if not job.progress.step:
+            job.start_at(self.trainer.global_step, epoch, done)
+        elif epoch > job.progress.epoch:  # A stop has ended the epoch.
+            job.end_epoch()
 
 
 class _Batches:
@@ -189,6 +224,18 @@ class _Batches:
     def set_epoch(self, epoch: int) -> None:
         for loader in self.combined.flattened:
             _set_sampler_epoch(loader, epoch)
+
+
+def _sees_gradients(trainer: Any) -> bool:
+    """Before they are clipped, which Lightning must then do."""
+    hooks, module = ("on_after_backward", "on_before_optimizer_step"), trainer.lightning_module
+    return any(
+        is_overridden(hook, module) for hook in (*hooks, "configure_gradient_clipping")
+    ) or any(
+        getattr(getattr(callback, hook), "__func__", None) is not getattr(Callback, hook)
+        for callback in trainer.callbacks
+        for hook in hooks
+    )
 
 
 def _loader(combined: CombinedLoader, length: float) -> Any:

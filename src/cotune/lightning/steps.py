@@ -3,9 +3,8 @@
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
-from unittest.mock import Mock, patch
 
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
 from lightning.pytorch.trainer import call
@@ -13,7 +12,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.stepper import Stepper
+from cotune.torch.hosts import Hosted, swapped
 
 
 class StepLoop(_TrainingEpochLoop):
@@ -29,45 +28,78 @@ class StepLoop(_TrainingEpochLoop):
         self.job_clips = True
         # The epoch's last validation and its schedulers have had their turn.
         self.has_ended_epoch = False
+        self.is_validating = False
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
 
-    def follow(self, job: Stepper[Any], epoch: int) -> None:
-        done = self._batches_done(job, epoch)
-        self.batch_progress.reset_on_run()
-        self.batch_progress.current.increment_by(done)
+    def follow(self, job: Hosted) -> None:
+        """Sets Lightning's counters from the job's, as a step may have been aborted."""
+        batches, done = self.batch_progress, job.batches_done
+        earlier = batches.total.ready - batches.current.ready
+        batches.reset()
+        batches.total.increment_by(earlier + done)
+        batches.current.increment_by(done)
         self._count_steps(job.progress.own_steps)
         self._batches_that_stepped = job.progress.own_steps
 
-    def train(self, job: Stepper[Any], step: Step[Any]) -> StepResult:
+    def train(self, job: Hosted, step: Step[Any]) -> StepResult | None:
+        """None if the step was aborted, or a stop has cut it short."""
+        self.follow(job)
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()
         fetcher: Any = _Fetcher(step, self)
-        savers = self.trainer.checkpoint_callbacks
+        trainer = self.trainer
+        is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
+        meeting = [each for each in trainer.callbacks if isinstance(each, Checkpoint | Timer)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             # They meet in the process group, so each worker must call them as often as the others.
-            for saver in savers:
-                self._until_commit.enter_context(
-                    patch.object(saver, "on_train_batch_end", lambda *_: None)
-                )
-            try:
-                while step.has_more:
+            for each in meeting:
+                self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
+            while step.has_more:
+                try:
                     self.advance(fetcher)
-            except StopIteration:
-                raise InputError("on_train_batch_start cannot end an epoch of a job") from None
+                except StopIteration:
+                    raise InputError("on_train_batch_start cannot end an epoch of a job") from None
+                if is_in_step and step.has_more:  # All ranks are at the same batch.
+                    self._validate_if_due(fetcher)
+                    if trainer.should_stop and trainer.fit_loop._can_stop_early:
+                        job.stop_in_step()
+                        return None
             if not step.committed:  # This worker had no batch, or its last was None.
                 self.commit_if_whole()
                 self.update_lr_schedulers("step", update_plateau_schedulers=False)
                 if self.has_ended_epoch:
                     self.update_lr_schedulers("epoch", update_plateau_schedulers=False)
-                for saver in savers:
-                    saver.on_train_batch_end(
-                        self.trainer, self.trainer.lightning_module, None, None, self.batch_idx
+                for each in meeting:
+                    each.on_train_batch_end(
+                        trainer, trainer.lightning_module, None, None, self.batch_idx
                     )
-            if self._result.outcome != "aborted":
-                self.on_advance_end(fetcher)
+            if self._result.outcome == "aborted":
+                return None
+            self._validate_if_due(fetcher)
         self._batches_that_stepped = job.progress.own_steps
         return self._result
+
+    def batches_in_own_step(self) -> int:
+        """Of the owner's step that holds the present batch."""
+        own: int = self.trainer.accumulate_grad_batches
+        whole = self.trainer.num_training_batches
+        if isinstance(whole, int):
+            number = min(self.batch_idx, whole - 1)  # A quick worker takes others' batches too.
+            return min(own, whole - number // own * own)
+        return self.batch_idx % own + 1 + len(self.step.peek(own)) if self._job.step_is_own else own
+
+    def finish_validation(self) -> None:
+        """Begins it again, if the checkpoint was taken when a signal interrupted it."""
+        if self.is_validating:
+            self._passed, self._first_batch = range(0), self._batches_so_far() - 1
+            self._validate_if_due(None)
+
+    def _validate_if_due(self, fetcher: Any) -> None:
+        """Every validation during training begins here, on all ranks alike."""
+        self.is_validating = True
+        self.on_advance_end(fetcher)
+        self.is_validating, self._first_batch = False, self._batches_so_far()
 
     def end_epoch(self) -> None:
         """What Lightning does after an epoch's last batch, if that was not known to be the last."""
@@ -76,13 +108,20 @@ class StepLoop(_TrainingEpochLoop):
             self.has_ended_epoch, self._passed = True, range(0)
             self._first_batch = self._batches_so_far()
             self.update_lr_schedulers("epoch", update_plateau_schedulers=False)
-            self.on_advance_end(None)  # type: ignore[arg-type]
+            self._validate_if_due(None)
 
     def commit_if_whole(self) -> None:
+        """After it, hooks may save: `on_train_batch_end` is next."""
         if self.step.has_more:
             return
         job, trainer = self._job, self.trainer
         self._result = self.step.commit()
+        trainer.fit_loop.books.outdate()
+        if self._result.outcome == "aborted":
+            return
+        if not self._result.applied:
+            job.fill_gradients(self._result)
+            self._before_update(trainer.optimizers[0])
         self._until_commit.close()
         self._passed = passed = range(self.global_step + 1, job.progress.own_steps + 1)
         self.has_ended_epoch = job.progress.epoch != self._result.epoch
@@ -93,30 +132,34 @@ class StepLoop(_TrainingEpochLoop):
         # What is due at a step that the job has leapt over happens now.
         for callback in trainer.checkpoint_callbacks:
             if isinstance(callback, ModelCheckpoint) and _due(
-                passed, callback._every_n_train_steps
+                passed[:-1], callback._every_n_train_steps
             ):
-                key = Mock(return_value=callback.state_key)  # It is made from the interval.
-                due = patch.multiple(callback, _every_n_train_steps=1, _generate_state_key=key)
+                # Its key in a checkpoint is made from the interval.
+                keeps_key = {"_generate_state_key": lambda key=callback.state_key, **_: key}
+                due = swapped(callback, _every_n_train_steps=1, **keeps_key)
                 self._after_commit.enter_context(due)
+        if self.jobs_scheduler is not None:
+            self.scheduler_progress.increment_by(len(passed))
         if passed:
             self._batches_that_stepped = (_due(passed, trainer.log_every_n_steps) or passed[-1]) - 1
 
     @contextmanager
     def optimizer_events(self) -> Iterator[None]:
-        trainer = self.trainer
-
-        def before_update(optimizer: Any, *_: Any) -> None:
-            clip = None if self.job_clips else trainer.gradient_clip_val
-            with patch.object(trainer, "gradient_clip_val", clip):
-                trainer.precision_plugin._after_closure(trainer.lightning_module, optimizer)
-
-        with trainer.optimizers[0].register_step_pre_hook(before_update):
+        with self.trainer.optimizers[0].register_step_pre_hook(self._before_update):
             yield
+
+    def _before_update(self, optimizer: Any, *_: Any) -> None:
+        """Under DDP too, a step's last backward pass ends with the gradients exchanged."""
+        trainer = self.trainer
+        _tell(trainer, "on_after_backward")
+        clip = None if self.job_clips else trainer.gradient_clip_val
+        with swapped(trainer, gradient_clip_val=clip):
+            trainer.precision_plugin._after_closure(trainer.lightning_module, optimizer)
 
     def update_lr_schedulers(self, interval: str, update_plateau_schedulers: bool) -> None:
         strategy = self.trainer.strategy
         left = [c for c in strategy.lr_scheduler_configs if c.scheduler is not self.jobs_scheduler]
-        with patch.object(strategy, "lr_scheduler_configs", left):
+        with swapped(strategy, lr_scheduler_configs=left):
             for _ in range(len(self._passed) if interval == "step" else 1):
                 self._update_learning_rates(interval, update_plateau_schedulers)
 
@@ -139,7 +182,7 @@ class StepLoop(_TrainingEpochLoop):
     def _broadcast_sigterm_tensor(self) -> None:
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
 
-    def _batches_done(self, job: Stepper[Any], epoch: int) -> int:
+    def _batches_done(self, job: Hosted, epoch: int) -> int:
         if epoch == job.progress.epoch:
             return job.batches_done
         whole = self.trainer.num_training_batches
@@ -152,7 +195,7 @@ class StepLoop(_TrainingEpochLoop):
 
     def _count_steps(self, steps: int) -> None:
         counter = self.automatic_optimization.optim_progress.optimizer.step
-        counter.total.ready = counter.total.completed = steps
+        counter.increment_by(steps - counter.total.completed)
 
 
 class _Optimization(_AutomaticOptimization):
@@ -165,10 +208,14 @@ class _Optimization(_AutomaticOptimization):
 
     def _make_backward_fn(self, optimizer: Any) -> Callable[[Tensor], None]:
         def backward(loss: Tensor) -> None:
-            self._tell("on_before_backward", loss)
-            # Lightning has divided by the owner's accumulation, and weighs all batches alike.
-            self._steps.step.backward(loss * self.trainer.accumulate_grad_batches, count=1)
-            self._tell("on_after_backward")
+            _tell(self.trainer, "on_before_backward", loss)
+            # Lightning has divided by the owner's accumulation, and weighs all batches alike. So
+            # an epoch's short last step has a smaller gradient, though no smaller a loss.
+            own, batches = self.trainer.accumulate_grad_batches, self._steps.batches_in_own_step()
+            rest = loss.detach() * (own - batches) if batches < own else 0
+            self._steps.step.backward(loss * batches + rest, count=1)
+            if self._steps.step.has_more:
+                _tell(self.trainer, "on_after_backward")
 
         return backward
 
@@ -177,10 +224,6 @@ class _Optimization(_AutomaticOptimization):
         loop = self.trainer.fit_loop.epoch_loop
         assert isinstance(loop, StepLoop)
         return loop
-
-    def _tell(self, hook: str, *arguments: Any) -> None:
-        call._call_callback_hooks(self.trainer, hook, *arguments)
-        call._call_lightning_module_hook(self.trainer, hook, *arguments)
 
 
 class _Fetcher:
@@ -191,6 +234,15 @@ class _Fetcher:
         number = self._loop.batch_idx + 1
         self.done = number + 1 == self._loop.trainer.num_training_batches
         return next(self._batches), number, 0
+
+
+def _tell(trainer: Any, hook: str, *arguments: Any) -> None:
+    call._call_callback_hooks(trainer, hook, *arguments)
+    call._call_lightning_module_hook(trainer, hook, *arguments)
+
+
+def _nothing(*_: Any) -> None:
+    pass
 
 
 def _due(numbers: range, every: int) -> int:

@@ -1,6 +1,8 @@
 """The stock trainer, with another loop inside `fit` if the job has a ticket."""
 
 from collections.abc import Mapping
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import lightning.pytorch as pl
@@ -22,8 +24,8 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signature
 
 from cotune.lightning.fit import FitLoop
-from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, is_asked_for, refuse
-from cotune.torch.stepper import Stepper
+from cotune.lightning.signals import Signals
+from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, Hosted, is_asked_for, refuse
 
 _REFUSED_CALLBACKS = {
     BaseFinetuning: "the trained parameters must stay the same",
@@ -48,24 +50,45 @@ class Trainer(pl.Trainer):
         is_whole = isinstance(strategy, DDPStrategy | SingleDeviceStrategy)
         is_sharded = not is_whole or isinstance(strategy, DeepSpeedStrategy)
         refuse(type(strategy).__name__, is_sharded, WHOLE_MODEL)
-        vars(strategy)["configure_ddp"] = _leave_bare
+        vars(strategy).update(configure_ddp=_leave_bare, setup=partial(_set_up, strategy))
         self.fit_loop = FitLoop(self, DEFAULTS | dict(cotune or {}))
         self._checkpoint_connector = _Checkpoints(self)
+        self._signal_connector = Signals(self)
+
+    def _run(self, *args: Any, **kwargs: Any) -> Any:
+        with ExitStack() as held:
+            if isinstance(self.fit_loop, FitLoop):
+                self.fit_loop.held = held
+            return super()._run(*args, **kwargs)
 
     @property
-    def job(self) -> Stepper[Any] | None:
+    def job(self) -> Hosted | None:
         """Of the latest `fit`, if that had a ticket."""
         return getattr(self.fit_loop, "job", None)
 
 
 class _Checkpoints(_CheckpointConnector):
+    def resume_start(self, *args: Any, **kwargs: Any) -> None:
+        # Before 2.6, Lightning has no such option, and loads any object.
+        self.weights_only = kwargs.get("weights_only", False)
+        super().resume_start(*args, **kwargs)
+
     def restore_training_state(self) -> None:
-        """The job is made first, so that it knows the recipe as it was written."""
-        loop = self.trainer.fit_loop
-        if self.trainer.state.fn == TrainerFn.FITTING and isinstance(loop, FitLoop):
-            _refuse_unsupported(self.trainer)
-            loop.make_job()
-        super().restore_training_state()
+        """The cluster's checkpoint outranks the script's, unless they are of the same step."""
+        loop: Any = self.trainer.fit_loop
+        loop.restore_options()
+        if self.trainer.state.fn == TrainerFn.FITTING and loop.books.was_restored:
+            loop.books.restore_counters()
+        else:
+            super().restore_training_state()
+
+
+def _set_up(strategy: Any, trainer: Any) -> None:
+    """A job needs the optimizer, and `on_fit_start` must see what its checkpoint holds."""
+    type(strategy).setup(strategy, trainer)
+    if trainer.state.fn == TrainerFn.FITTING:
+        _refuse_unsupported(trainer)
+        trainer.fit_loop.join()
 
 
 def _leave_bare() -> None:

@@ -38,7 +38,8 @@ class Hosted(Stepper[Any]):
             self._running.join()
 
     def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
-        super().start_at(steps, epoch, batches_done)
+        with swapped(self._learner.batches, keeps_marks=False):  # No step is under way.
+            super().start_at(steps, epoch, batches_done)
         self.progress.finished = self._learner.goal.met(self.progress)
 
     def stop_in_step(self) -> None:

@@ -1,53 +1,118 @@
 """What a trainer notes down as it trains, for the job's checkpoints."""
 
 import json
+import os
+from collections import Counter
+from dataclasses import fields
 from typing import Any
 
 import torch
+from transformers import EarlyStoppingCallback
 from transformers.trainer_callback import ExportableState
 
-# The rest of a TrainerState follows from the arguments, or from the rank.
-_FIELDS = (
-    "epoch",
-    "global_step",
-    "num_input_tokens_seen",
-    "total_flos",
-    "log_history",
-    "best_metric",
-    "best_global_step",
-    "best_model_checkpoint",
-)
+FORMAT = 2
+REQUESTS = "should_log", "should_evaluate", "should_save"
+# These fields of a TrainerState follow from the arguments, or from the rank.
+_DERIVED = {"max_steps", "num_train_epochs", "train_batch_size"}
+_DERIVED |= {"logging_steps", "eval_steps", "save_steps"}
+_DERIVED |= {"is_local_process_zero", "is_world_process_zero"}
 
 
 class Books:
-    def __init__(self, trainer: Any) -> None:
-        self._trainer = trainer
-        self.stopped_early = False
+    """`resumes` if the script has asked for a resume, which then goes by the stock rules."""
+
+    def __init__(self, trainer: Any, resumes: bool) -> None:
+        self._trainer, self._resumes = trainer, resumes
+        self.has_begun = self.was_restored = False
+        # A callback has asked to stop before the last step.
+        self.stops = False
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
 
     def state_dict(self) -> dict[str, Any]:
-        state = {name: getattr(self._trainer.state, name) for name in _FIELDS}
-        callbacks = {name: each.state()["attributes"] for name, each in self._callbacks().items()}
-        return {
-            "json": json.dumps(
-                [state, callbacks, self.stopped_early, self.open_epoch], default=float
-            )
-        }
+        state, control = self._trainer.state, self._trainer.control
+        kept = {f.name: getattr(state, f.name) for f in fields(state) if f.name not in _DERIVED}
+        callbacks = {name: each.state() for name, each in self._callbacks().items()}
+        # A signal may fall inside an evaluation.
+        requests = [name for name in REQUESTS if getattr(control, name)]
+        notes = [kept, callbacks, self.stops, self.open_epoch, requests]
+        return {"format": FORMAT, "json": json.dumps(notes, default=float)}
 
     def load_state_dict(self, saved: Any) -> None:
-        trainer = self._trainer
-        state, callbacks, self.stopped_early, self.open_epoch = json.loads(saved["json"])
+        if self.has_begun and saved == self.state_dict():
+            return
+        trainer, notes = self._trainer, json.loads(saved["json"])
+        if "format" not in saved:
+            notes = _from_format_1(*notes)
+        state, callbacks, stops, open_epoch, requests = notes
+        is_stock_resume = self._resumes and not self.has_begun
+        if is_stock_resume and state["global_step"] == trainer.state.global_step:
+            return  # The script's own checkpoint is as new, and has been loaded.
+        trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
-        for name, callback in self._callbacks().items():
-            vars(callback).update(callbacks.get(name, {}))
+        self.stops, self.open_epoch = stops, open_epoch
+        vars(trainer.control).update({name: name in requests for name in REQUESTS})
+        trainer.control.should_training_stop = trainer.control.should_epoch_stop = False
         # As after the trainer's own resume, the means of the loss and the speed begin here.
         trainer._initial_global_step = trainer._globalstep_last_logged = state["global_step"]
         trainer._initial_num_input_tokens_seen = state["num_input_tokens_seen"]
         trainer._tr_loss, trainer._total_loss_scalar = torch.zeros(()), 0.0
+        if not is_stock_resume or trainer.args.restore_callback_states_from_checkpoint:
+            for name, callback in self._callbacks().items():
+                _restore(callback, callbacks.get(name, {}))
+        if not self.has_begun:
+            # A stop was a pause, unless the run has converged and nobody asks to go on.
+            self.stops &= not self._resumes and any(map(_has_converged, self._callbacks().values()))
+            if not os.path.isdir(trainer.state.best_model_checkpoint or os.curdir):
+                trainer.state.best_model_checkpoint = None
+        self.was_restored = True
 
-    def _callbacks(self) -> dict[str, ExportableState]:
-        kept = (
-            c for c in self._trainer.callback_handler.callbacks if isinstance(c, ExportableState)
-        )
-        return {f"{number} {type(each).__name__}": each for number, each in enumerate(kept)}
+    def _callbacks(self) -> dict[str, Any]:
+        callbacks = self._trainer.callback_handler.callbacks
+        kept = [each for each in callbacks if isinstance(each, ExportableState)]
+        return dict(zip(_numbered([type(each).__name__ for each in kept]), kept, strict=True))
+
+
+class Flops:
+    """This rank's operations, which the trainer adds to its state only at a log or a save."""
+
+    def __init__(self, trainer: Any, books: Books) -> None:
+        self._trainer, self._books = trainer, books
+
+    def state_dict(self) -> dict[str, float]:
+        return {"unstored": self._trainer.current_flos}
+
+    def load_state_dict(self, saved: Any) -> None:
+        if saved and self._books.was_restored:
+            self._trainer.current_flos = saved["unstored"]
+
+
+def _restore(callback: Any, saved: dict[str, Any]) -> None:
+    """In place, as the script may hold the callback."""
+    present = json.loads(json.dumps(callback.state().get("args", {}), default=float))
+    if saved.get("args", present) != present:
+        vars(callback).update(vars(type(callback)(**saved["args"])))
+    for name, value in saved.get("attributes", {}).items():
+        setattr(callback, name, value)
+
+
+def _has_converged(callback: Any) -> bool:
+    return isinstance(callback, EarlyStoppingCallback) and (
+        callback.early_stopping_patience_counter >= callback.early_stopping_patience
+    )
+
+
+def _numbered(names: list[str]) -> list[str]:
+    """The stock resume reorders callbacks, but not those of one class."""
+    seen: Counter[str] = Counter()
+    numbered = []
+    for name in names:
+        numbered.append(f"{seen[name]} {name}")
+        seen[name] += 1
+    return numbered
+
+
+def _from_format_1(state: Any, callbacks: dict[str, Any], *rest: Any) -> list[Any]:
+    names = _numbered([key.partition(" ")[2] for key in callbacks])
+    states = ({"attributes": each} for each in callbacks.values())
+    return [state, dict(zip(names, states, strict=True)), *rest, []]

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
@@ -11,32 +11,44 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
 from transformers.trainer_utils import has_length
 
+from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.hosts import refuse
-from cotune.torch.stepper import Stepper
-from cotune.transformers.books import Books
+from cotune.torch.hosts import Hosted, refuse
+from cotune.torch.learner import OTHER_DATA
+from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import unprepare
 from cotune.transformers.passes import Passes
 
-_REQUESTS = "should_log", "should_evaluate", "should_save"
+_OTHER_ORDER = (
+    "the workers read the training data in different orders, though the trainer splits one order "
+    "among them: seed the dataset's shuffling and augmentation alike on every worker"
+)
 
 
 class Loop:
+    """Call `join` before the callbacks hear that training begins, and then `run`."""
+
     def __init__(
-        self, trainer: Any, model: nn.Module, prepared: Any, options: Mapping[str, Any]
+        self,
+        trainer: Any,
+        model: nn.Module,
+        prepared: Any,
+        options: Mapping[str, Any],
+        checkpoint: str | None,
     ) -> None:
-        self._trainer, self._model, self._books = trainer, model, Books(trainer)
+        self._trainer, self._model, self._checkpoint = trainer, model, checkpoint
+        self._books = Books(trainer, resumes=bool(checkpoint))
         args, state, scheduler = trainer.args, trainer.state, trainer.lr_scheduler
         self._accumulation = args.gradient_accumulation_steps
         _, self._epoch_steps, *_, self._epoch_batches, _ = trainer.set_initial_training_values(
             args, prepared
         )
-        shared: dict[str, Any] = {"trainer": self._books}
+        shared: dict[str, Any] = {**options.get("shared", {}), "trainer": self._books}
         if isinstance(scheduler, ReduceLROnPlateau | GreedyLR):  # An evaluation steps these.
             shared["scheduler"], scheduler = scheduler, None
         loader, sharded = unprepare(prepared)
         self._optimizer = trainer.optimizer.optimizer
-        self.job: Stepper[Any] = Stepper(
+        self.job = Hosted(
             trainer.model,
             self._optimizer,
             loader,
@@ -47,41 +59,54 @@ class Loop:
             max_grad_norm=args.max_grad_norm if args.max_grad_norm > 0 else None,
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
-            shared=shared,
-            **options,
+            **{**options, "shared": shared},
         )
+        self.job.ask_every_rank("flops", Flops(trainer, self._books))
         self._passes = Passes(trainer, model, self._epoch_batches)
         self._is_sized = has_length(prepared)
-        self._resumed_from: str | None = None
         self._step_is_open = False
-        self._last: StepResult | None = None
+        # Of the latest step, for the log.
+        self._grad_norm: float | None = None
+        self._rate: float | None = None
 
-    def resume(self, checkpoint: str) -> None:
-        self._trainer._load_optimizer_and_scheduler(checkpoint)
-        self._trainer._load_scaler(checkpoint)
-        self._resumed_from = checkpoint
+    def join(self, held: ExitStack) -> None:
+        """The job runs until `held` is closed."""
+        if self._checkpoint:  # Only now, so that the job knows the recipe as it was written.
+            self._trainer._load_optimizer_and_scheduler(self._checkpoint)
+            self._trainer._load_scaler(self._checkpoint)
+        held.enter_context(self.job.running())
+        self._held = held
+        self.job.join(has_own_checkpoint=bool(self._checkpoint))
 
     def run(self, ignore_keys: list[str] | None, start_time: float) -> None:
-        """The stock loop has begun the first epoch."""
-        trainer, job = self._trainer, self.job
+        trainer, job, books = self._trainer, self.job, self._books
         self._ignore_keys, self._start_time = ignore_keys, start_time
-        if self._resumed_from:
-            trainer._load_rng_state(self._resumed_from)
+        books.has_begun = True
+        if books.was_restored:
+            self._log_evaluate_save()
+            if books.open_epoch == job.progress.epoch and not job.progress.finished:
+                books.open_epoch = None  # The stock resume begins it again.
+        elif self._checkpoint and not job.progress.step:
+            trainer._load_rng_state(self._checkpoint)
             epoch, steps = divmod(trainer.state.global_step, self._epoch_steps)
             skipped = 0 if trainer.args.ignore_data_skip else steps * self._accumulation
             job.start_at(trainer.state.global_step, epoch, skipped)
-        self._has_begun = True
-        with self._optimizer_events(), job.running():
-            while step := job.next_step(ends=self._between_steps):
+        with self._held, self._optimizer_events():
+            self._before_step()
+            while step := job.next_step(ends=self._before_step):
                 self._train(step)
+        self._end_steps()
         self._end_epoch()
-        trainer.control.should_training_stop = True
 
-    def _between_steps(self) -> bool:
+    def _before_step(self) -> bool:
         """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
-        if self._books.open_epoch != self.job.progress.epoch:
+        books, progress = self._books, self.job.progress
+        if books.open_epoch != progress.epoch:
             self._end_epoch()
-        return self._books.stopped_early
+            if not (books.stops or progress.finished):
+                books.open_epoch = progress.epoch
+                self._tell("on_epoch_begin")
+        return books.stops
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
@@ -92,36 +117,27 @@ class Loop:
 
     def _note_stop(self) -> None:
         state, control = self._trainer.state, self._trainer.control
-        self._books.stopped_early |= (
-            control.should_training_stop and state.global_step < state.max_steps
-        )
+        self._books.stops |= control.should_training_stop and state.global_step < state.max_steps
 
     def _train(self, step: Step[Any]) -> None:
-        trainer, job = self._trainer, self.job
-        if self._books.open_epoch is None and not self._has_begun:
-            self._tell("on_epoch_begin")
-        self._books.open_epoch, self._has_begun = job.progress.epoch, False
-        before, trainer.state.global_step = job.progress.batches_seen, job.progress.own_steps
-        trainer.control.should_training_stop = False
-        if not self._step_is_open:
-            self._tell("on_step_begin")
-        self._step_is_open = True
-        tokens, done = 0, job.batches_done
-        for inputs in step:
-            tokens += self._passes.run(step, inputs, job.batches_done)
-            done += 1
-            if step.has_more:
+        trainer, job, passes = self._trainer, self.job, self._passes
+        trainer.state.global_step, done = job.progress.own_steps, job.batches_done
+        for number, _ in enumerate(passes.run(job, step)):
+            if number:
                 self._tell("on_substep_end")
-        result = step.commit()
-        self._model.zero_grad()
+                if trainer.control.should_training_stop and job.step_is_own:
+                    self._note_stop()
+                    return job.stop_in_step()
+            elif not self._step_is_open:
+                self._step_is_open = True
+                self._tell("on_step_begin")
+            done += step.has_more
+        result = self._commit(step)
         if result.outcome == "aborted":
             return
         if trainer.args.include_num_input_tokens_seen != "no":
-            everywhere = trainer.accelerator.gather(torch.tensor(tokens))
+            everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
-        if result.applied:
-            self._last = result
-            trainer._tr_loss += result.loss * (job.progress.batches_seen - before)
         done = job.batches_done or (self._epoch_batches if self._is_sized else done)
         trainer.state.epoch = result.epoch + done / self._epoch_batches
         is_local = step.setting.local_steps > 1
@@ -132,32 +148,66 @@ class Loop:
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
             refuse("should_epoch_stop", is_local, "with local steps; pass max_local_steps=1")
             job.end_epoch()
-        self._between_steps()
+        # Now, so that a checkpoint after this step holds it.
+        if job.progress.epoch != result.epoch or (job.progress.finished and not is_local):
+            self._end_epoch()
+
+    def _commit(self, step: Step[Any]) -> StepResult:
+        trainer, progress = self._trainer, self.job.progress
+        batches, count = progress.batches_seen, progress.samples_seen
+        self._rate = trainer._get_learning_rate()
+        try:
+            result = step.commit()
+        except InputError as error:
+            raise InputError(_OTHER_ORDER) if str(error) == OTHER_DATA else error from None
+        batches, count = progress.batches_seen - batches, progress.samples_seen - count
+        if result.applied:
+            self._grad_norm, loss = result.grad_norm, result.loss
+            if step.setting.local_steps == 1 and count:  # A stock rank adds up its own share.
+                loss = self._passes.loss * self.job.workers / count
+            trainer._tr_loss += loss * batches
+        elif result.outcome == "skipped":
+            self._grad_norm = math.nan if result.non_finite_ranks else 0.0
+            self.job.fill_gradients(result)
+            self._tell("on_pre_optimizer_step")
+            self._tell("on_optimizer_step")
+            self._note_no_loss()
+        self._model.zero_grad()
+        return result
+
+    def _note_no_loss(self) -> None:
+        """As the stock loop does for each micro-batch whose loss is not finite."""
+        trainer = self._trainer
+        since = 1 + trainer.state.global_step - trainer._globalstep_last_logged
+        growth = (1 + 1 / since) ** getattr(trainer, "current_gradient_accumulation_steps", 1)
+        trainer._tr_loss *= growth if trainer.args.logging_nan_inf_filter else math.nan
 
     def _end_steps(self) -> bool:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""
         trainer, requests = self._trainer, set()
         passed = range(trainer.state.global_step + 1, self.job.progress.own_steps + 1)
-        for trainer.state.global_step in passed:
+        for number in passed:
             if not self._step_is_open:
                 self._tell("on_step_begin")
+            trainer.state.global_step = number
             self._tell("on_step_end")
             self._step_is_open = False
-            requests |= {name for name in _REQUESTS if getattr(trainer.control, name)}
+            requests |= {name for name in REQUESTS if getattr(trainer.control, name)}
         vars(trainer.control).update(dict.fromkeys(requests, True))
         return bool(passed)
 
     def _log_evaluate_save(self) -> None:
-        trainer, last = self._trainer, self._last
+        """Every evaluation and save that the trainer makes begins here, on all ranks alike."""
+        trainer = self._trainer
         trainer._maybe_log_save_evaluate(
             trainer._tr_loss,
-            last and last.grad_norm,
+            self._grad_norm,
             self._model,
             None,
-            last.epoch if last else 0,
+            max(0, math.ceil(trainer.state.epoch or 0) - 1),
             self._ignore_keys,
             self._start_time,
-            learning_rate=None if last is None or math.isnan(last.lr) else last.lr,
+            learning_rate=self._rate,
         )
 
     @contextmanager

@@ -1,70 +1,151 @@
 """The trainer's `training_step`, with its loss weighed as the stock loop would weigh it.
 
 The stock loop tells the model the number of labels in the whole step, on all workers, which takes
-an exchange. Here the model is told what that would be if every micro-batch were like this one. If
+an exchange. Here the model is told what that would be if all workers had as many as this one. If
 it divides by that, the job weighs the micro-batch by its labels, and otherwise like any other.
 """
 
-from collections import deque
+import math
+from collections.abc import Callable, Iterator
 from typing import Any
-from unittest.mock import patch
 
+import torch
 from torch import Tensor, nn
 
+from cotune.core.errors import InputError
 from cotune.torch import Step
+from cotune.torch.generators import Generators
+from cotune.torch.hosts import Hosted, swapped
 
 
 class Passes:
     def __init__(self, trainer: Any, model: nn.Module, epoch_batches: int) -> None:
         self._trainer, self._model, self._epoch_batches = trainer, model, epoch_batches
-        # None until the first pass. Many models accept the number of labels, and ignore it.
+        args = trainer.args
+        self._workers = args.world_size if args.average_tokens_across_devices else 1
+        # None until a pass has shown it. Many models accept the number of labels, and ignore it.
         self._divides: bool | None = None
+        # Of this worker's latest step: its input tokens, and the sum of its weighted losses.
+        self.tokens, self.loss = 0, 0.0
 
-    def run(self, step: Step[Any], inputs: Any, number: int) -> int:
-        """The step begins at the epoch's micro-batch `number`. Returns any tokens counted."""
-        trainer, args = self._trainer, self._trainer.args
-        own = args.gradient_accumulation_steps
-        batches = max(1, min(own, self._epoch_batches - number // own * own))
-        labels, tokens = self._count(inputs)
-        in_step = None
-        if labels is not None:
-            workers = args.world_size if args.average_tokens_across_devices else 1
-            in_step = labels.clamp(min=1).float() * batches * workers
-            in_step.requires_grad_(self._divides is None)
+    def run(self, job: Hosted, step: Step[Any]) -> Iterator[None]:
+        """Pauses before each pass, or once if there is none."""
+        trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
+        self.tokens, self.loss = 0, 0.0
+        batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
+        if not step.has_more:
+            yield
+        taken = iter(step)
+        while loaded := step.peek(own):
+            with swapped(trainer.accelerator, gather=_own):
+                group, labels = trainer.get_batch_samples(
+                    iter(loaded), len(loaded), trainer.args.device
+                )
+            if job.step_is_own:
+                batches = len(loaded)
+            elif labels is not None:
+                labels = labels * (batches / len(loaded))
+            trainer.current_gradient_accumulation_steps = batches
+            for inputs, _ in zip(group, loaded, strict=True):
+                yield
+                next(taken)
+                trainer.accelerator.sync_gradients = not step.has_more
+                self._pass(step, inputs, labels, batches)
+                self._count(inputs)
 
-        def backward(loss: Tensor, **_: Any) -> None:
-            if in_step is not None and self._divides is None:
-                self._divides = _depends_on(loss, in_step)
-            count = float(labels) if labels is not None and (self._divides or not labels) else 1
-            step.backward(loss * (batches * count), count=count)
-
-        trainer.current_gradient_accumulation_steps = batches
-        trainer.accelerator.sync_gradients = not step.has_more
-        with patch.object(trainer.accelerator, "backward", backward):
-            trainer.training_step(self._model, inputs, in_step)
-        trainer.current_flos += float(trainer.floating_point_ops(inputs))
-        return tokens
-
-    def _count(self, inputs: Any) -> tuple[Tensor | None, int]:
-        """Labels and input tokens, on this worker alone."""
+    def _pass(self, step: Step[Any], inputs: Any, labels: Any, batches: int) -> None:
         trainer = self._trainer
-        with (
-            patch.object(trainer.accelerator, "gather", lambda own: own),
-            patch.object(trainer.state, "num_input_tokens_seen", 0),
-        ):
-            _, labels = trainer.get_batch_samples(iter([inputs]), 1, trainer.args.device)
-            trainer._track_num_input_tokens(inputs)
-            return labels, trainer.state.num_input_tokens_seen
+        if labels is None or self._workers == 1:  # The model is told the truth.
+            self._train(inputs, labels, lambda loss: self._add(step, loss * batches, 1))
+            return
+        told = torch.tensor(float(max(1, round(float(labels))) * self._workers))
+        with swapped(trainer.accelerator, gather=_own):
+            own = float(trainer._get_num_items_in_batch([inputs], trainer.args.device) or 0)
+        trial = _Trial(told) if self._divides is None and own else None
+
+        def backward(loss: Tensor) -> None:
+            if trial:
+                self._divides = trial.divides(loss, lambda other: self._try(inputs, other))
+            if self._divides is False:
+                # The mean over no labels is 0/0, and its gradient is 0.
+                self._add(step, (loss if own else loss.nan_to_num()) * batches, 1)
+            else:
+                self._add(step, loss * (float(told) / self._workers), own)
+
+        self._train(inputs, trial.watched if trial else told, backward)
+
+    def _add(self, step: Step[Any], loss: Tensor, count: float) -> None:
+        step.backward(loss, count=count)
+        self.loss += loss.item() if count else 0.0
+
+    def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> None:
+        with swapped(self._trainer.accelerator, backward=lambda loss, **_: backward(loss)):
+            self._trainer.training_step(self._model, inputs, labels)
+
+    def _try(self, inputs: Any, labels: Tensor) -> float:
+        """The loss of a pass that leaves no trace in the model."""
+        losses: list[float] = []
+        buffers = [(buffer, buffer.clone()) for buffer in self._model.buffers()]
+        self._train(inputs, labels, lambda loss: losses.append(loss.item()))
+        for buffer, before in buffers:
+            buffer.data = before  # The pass under way must not see that it was written to.
+        return sum(losses)
+
+    def _count(self, inputs: Any) -> None:
+        trainer = self._trainer
+        trainer.current_flos += float(trainer.floating_point_ops(inputs))
+        if trainer.args.include_num_input_tokens_seen != "no":
+            with (
+                swapped(trainer.accelerator, gather=_own),
+                swapped(trainer.state, num_input_tokens_seen=0),
+            ):
+                trainer._track_num_input_tokens(inputs)
+                self.tokens += trainer.state.num_input_tokens_seen
 
 
-def _depends_on(loss: Tensor, leaf: Tensor) -> bool:
-    nodes: deque[Any] = deque([loss.grad_fn])
-    seen = set()
-    while nodes:
-        node = nodes.popleft()
-        if getattr(node, "variable", None) is leaf:
-            return True
-        if node is not None and node not in seen:
-            seen.add(node)
-            nodes.extend(earlier for earlier, _ in node.next_functions)
-    return False
+class _Trial:
+    """Finds out how a loss depends on the number of labels that it is told. Make it just before."""
+
+    def __init__(self, told: Tensor) -> None:
+        self._told, self._generators = told, Generators({})
+        self._random_state = self._generators.capture()
+        self._leaf, self._was_read = told.clone().requires_grad_(), False
+        trial = self
+
+        class Watched(Tensor):
+            @classmethod
+            def __torch_function__(
+                cls, call: Any, _: Any, args: Any = (), kwargs: Any = None
+            ) -> Any:
+                trial._was_read = True
+                with torch._C.DisableTorchFunctionSubclass():
+                    if call in (Tensor.numpy, Tensor.__array__, Tensor.__float__):
+                        args = args[0].detach(), *args[1:]
+                    return call(*args, **kwargs or {})
+
+        self.watched = self._leaf.as_subclass(Watched)
+
+    def divides(self, loss: Tensor, loss_if_told: Callable[[Tensor], float]) -> bool | None:
+        """None if this loss cannot tell."""
+        if not math.isfinite(value := loss.item()) or not value:
+            return None
+        if not self._was_read:
+            return False
+        [slope] = torch.autograd.grad(loss, self._leaf, retain_graph=True, allow_unused=True)
+        if slope is not None:
+            share = -float(slope * self._told) / value
+        else:  # It was read as a plain number, maybe only for a log.
+            with self._generators.seeded(0):
+                self._generators.restore(self._random_state)
+                share = 2 * (1 - loss_if_told(2 * self._told) / value)
+        if min(abs(share), abs(share - 1)) > max(1e-5, 4 * torch.finfo(loss.dtype).eps):
+            raise InputError(
+                "a loss of which only a part is divided by num_items_in_batch is not supported, as "
+                "workers learn each other's numbers only after a step: pass "
+                "average_tokens_across_devices=False"
+            )
+        return share > 0.5
+
+
+def _own(value: Tensor) -> Tensor:
+    return value

@@ -2,15 +2,28 @@
 
 import os
 from collections.abc import Mapping
+from contextlib import ExitStack
 from typing import Any
 
 import transformers
 from transformers.trainer import DEFAULT_CALLBACKS
 
 from cotune.core.environment import ticket_ignored, ticket_path
-from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, is_asked_for, refuse, require_same_workers
-from cotune.torch.stepper import Stepper
+from cotune.torch.hosts import (
+    DEFAULTS,
+    WHOLE_MODEL,
+    Hosted,
+    is_asked_for,
+    refuse,
+    require_same_workers,
+)
 from cotune.transformers.loop import Loop
+
+# The job's loop does the work of these, so an override would never be called.
+_REPLACED = "_run_epoch", "_clip_grad_norm", "_get_grad_norm", "get_resumed_dataloader"
+# An override of these may read state from a checkpoint's folder, which the cluster's has not.
+_LOADERS = ["_load_from_checkpoint", "_load_optimizer_and_scheduler", "_load_scaler"]
+_LOADERS += ["_load_rng_state", "_load_callback_state"]
 
 
 class _RefuseStockTrainer(transformers.TrainerCallback):
@@ -27,7 +40,7 @@ class Trainer(transformers.Trainer):
     """`cotune` holds options of `Job`, such as `{"min_bits": 4}`."""
 
     # Of the latest `train`, if that had a ticket.
-    job: Stepper[Any] | None = None
+    job: Hosted | None = None
     _loop: Loop | None = None
 
     def __init__(self, *args: Any, cotune: Mapping[str, Any] | None = None, **kwargs: Any) -> None:
@@ -39,11 +52,23 @@ class Trainer(transformers.Trainer):
         self._job_options = DEFAULTS | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)
 
+    def _inner_training_loop(self, batch_size: int | None = None, **kwargs: Any) -> Any:
+        self.job, self._ignore_keys = None, kwargs.get("ignore_keys_for_eval")
+        try:
+            with ExitStack() as self._held:
+                return super()._inner_training_loop(batch_size, **kwargs)
+        finally:
+            self._loop = None
+
+    def _init_training_state(self, *args: Any, **kwargs: Any) -> tuple[int, int]:
+        epochs_done, batches_done = super()._init_training_state(*args, **kwargs)
+        # A job may go back to an earlier epoch, so the stock loop is left none to run.
+        return self.state.num_train_epochs if is_asked_for() else epochs_done, batches_done
+
     def _prepare_for_training(
         self, max_steps: int, train_dataloader: Any, resume_from_checkpoint: str | None
     ) -> Any:
         if not is_asked_for():
-            self.job = self._loop = None
             return super()._prepare_for_training(
                 max_steps, train_dataloader, resume_from_checkpoint
             )
@@ -51,17 +76,15 @@ class Trainer(transformers.Trainer):
         # Autocast and compilation. A model that is prepared once is never wrapped in DDP.
         model = self.accelerator.prepare_model(self.model, evaluation_mode=True)
         super()._prepare_for_training(max_steps, train_dataloader, None)
-        self._loop = Loop(self, model, train_dataloader, self._job_options)
+        self._loop = Loop(self, model, train_dataloader, self._job_options, resume_from_checkpoint)
         self.job = self._loop.job
-        if resume_from_checkpoint:  # Only now, so that the job knows the recipe as it was written.
-            self._loop.resume(resume_from_checkpoint)
+        self._loop.join(self._held)
         return model, train_dataloader
 
-    def _run_epoch(self, **kwargs: Any) -> None:
-        if self._loop is None:
-            super()._run_epoch(**kwargs)
-        else:  # A job may go back to an earlier epoch, so the first call runs them all.
-            self._loop.run(kwargs["ignore_keys_for_eval"], kwargs["start_time"])
+    def _finalize_training(self, trial: Any, num_train_samples: int, start_time: float) -> Any:
+        if self._loop:
+            self._loop.run(self._ignore_keys, start_time)
+        return super()._finalize_training(trial, num_train_samples, start_time)
 
     def _refuse_unsupported(self) -> None:
         args, one_run = self.args, "a ticket names one run, of one recipe"
@@ -71,7 +94,15 @@ class Trainer(transformers.Trainer):
         refuse("hyperparameter_search", self.state.is_hyper_param_search, one_run)
         refuse("auto_find_batch_size", args.auto_find_batch_size, one_run)
         refuse("split_batches", self.accelerator.split_batches, "give the batch of one worker")
+        for name in filter(self._overrides, _REPLACED):
+            refuse(f"overriding {name}", True, "the job runs the loop, and clips")
+        for name in filter(self._overrides, _LOADERS):
+            remedy = "name what it loads in cotune={'shared': {...}}, which may be empty"
+            refuse(f"overriding {name}", "shared" not in self._job_options, remedy)
         require_same_workers(args.world_size, "pass use_cpu=True, and start it with torchrun")
+
+    def _overrides(self, name: str) -> bool:
+        return getattr(type(self), name, None) is not getattr(transformers.Trainer, name, None)
 
 
 class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):

@@ -1,0 +1,196 @@
+"""Lightning's own checkpoint, as a part of the job's. The stock code makes it and takes it up."""
+
+import io
+import pickle
+from collections import OrderedDict
+from collections.abc import Callable
+from copy import copy, deepcopy
+from typing import Any
+
+import torch
+from lightning.pytorch.callbacks import EarlyStopping
+from lightning.pytorch.trainer import call
+from torch import Tensor
+
+from cotune.core.errors import InputError
+from cotune.torch import snapshots
+from cotune.torch.parts import ModelPart
+
+FORMAT = 2
+# A tensor that the job saves anyway stands in the checkpoint as {_HELD: its name}.
+_HELD = "the job's tensor"
+
+
+class Books:
+    """Make it while the trainer holds any checkpoint that the script gave to `fit`."""
+
+    def __init__(self, trainer: Any) -> None:
+        connector = trainer._checkpoint_connector
+        self._trainer, self._weights_only = trainer, connector.weights_only
+        self._own_step: int | None = connector._loaded_checkpoint.get("global_step")
+        # Until the hooks that begin training have run, callbacks may have nothing to save.
+        self.has_begun = self.was_restored = False
+        # The stock trainer restores its counters only after `on_fit_start`.
+        self._counters: dict[str, Any] = {}
+        self._latest: dict[str, Any] | None = None
+        self._is_checked = False
+        self.asker = _Asker(self)
+
+    def outdate(self) -> None:
+        """Call it whenever hooks have run."""
+        self._latest = None
+
+    def state_dict(self) -> dict[str, Any]:
+        """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
+        if self._latest is None and self.has_begun:
+            trainer, loop = self._trainer, self._trainer.fit_loop
+            self._latest = {
+                "format": FORMAT,
+                "step": trainer.global_step,
+                "checkpoint": self._pack(trainer._checkpoint_connector.dump_checkpoint(False)),
+                "should_stop": trainer.should_stop,
+                "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
+                "is_validating": loop.epoch_loop.is_validating,
+                # The end of an epoch may go by what was logged before the checkpoint.
+                "metrics": dict(trainer._logger_connector._callback_metrics),
+            }
+        return self._latest or {}
+
+    def load_state_dict(self, saved: Any) -> None:
+        if self._latest and snapshots.pack(saved) == snapshots.pack(self._latest):
+            return  # Nothing has happened since, so there is no resume for hooks to hear of.
+        if not self.has_begun and saved.get("step", -1) == self._own_step:
+            return  # The script's own checkpoint is as new, and has been loaded.
+        trainer, loop = self._trainer, self._trainer.fit_loop
+        if "format" in saved:
+            self._restore(self._unpack(saved["checkpoint"]))
+            trainer._logger_connector._callback_metrics = dict(saved["metrics"])
+        else:
+            call._call_callbacks_load_state_dict(trainer, saved)
+            loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
+        loop.open_epoch, loop.epoch_loop.has_ended_epoch = saved["epoch"]
+        loop.epoch_loop.is_validating = saved.get("is_validating", False)
+        # A stop was a pause, unless the run has converged and nobody asks to go on.
+        has_converged = self._own_step is None and any(map(_has_converged, trainer.callbacks))
+        trainer.should_stop = saved["should_stop"] and (self.has_begun or has_converged)
+        self.was_restored, self._latest = True, None
+        if self.has_begun:
+            self.restore_counters()
+            loop.forget_restart()
+
+    def restore_counters(self) -> None:
+        connector = self._trainer._checkpoint_connector
+        connector._loaded_checkpoint, self._counters = self._counters, {}
+        if connector._loaded_checkpoint:
+            connector.restore_precision_plugin_state()
+            connector.restore_loops()
+        connector._loaded_checkpoint = {}
+
+    def _restore(self, checkpoint: dict[str, Any]) -> None:
+        """The job has restored the model, the optimizer and the schedulers, and they stay so."""
+        trainer, model = self._trainer, ModelPart(self._trainer.lightning_module)
+        connector, weights = trainer._checkpoint_connector, deepcopy(model.state_dict())
+        connector._loaded_checkpoint = self._counters = checkpoint
+        call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)
+        trainer.strategy.load_model_state_dict(checkpoint, strict=False)
+        connector.restore_datamodule()
+        connector.restore_callbacks()
+        model.load_state_dict(weights)
+
+    def _pack(self, checkpoint: dict[str, Any]) -> dict[str, Any]:
+        names = {_place(tensor): name for name, tensor in self._held().items() if tensor.numel()}
+
+        def refer(value: Any) -> Any:
+            name = isinstance(value, Tensor) and names.get(_place(value))
+            return {_HELD: name} if name else value
+
+        plain, pickled = {}, {}
+        for key, value in _mapped(checkpoint, refer).items():
+            is_storable = _is_storable(value)
+            if key.endswith(("hyper_parameters", "hparams_type")) and not is_storable:
+                continue  # The script gives them again.
+            if is_storable and self._weights_only is not False:
+                plain[key] = value
+            else:
+                torch.save(value, file := io.BytesIO())
+                pickled[key] = file.getvalue()
+        if not self._is_checked:
+            self._is_checked = True
+            self._unpickle(pickled)
+        return {"plain": plain, "pickled": pickled}
+
+    def _unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
+        held = self._held()
+
+        def resolve(value: Any) -> Any:
+            return held[value[_HELD]].clone() if type(value) is dict and _HELD in value else value
+
+        checkpoint = _mapped(packed["plain"] | self._unpickle(packed["pickled"]), resolve)
+        for owner in self._trainer.lightning_module, self._trainer.datamodule:
+            if owner and owner.hparams:
+                checkpoint.setdefault(owner.CHECKPOINT_HYPER_PARAMS_KEY, dict(owner.hparams))
+        return dict(checkpoint)
+
+    def _unpickle(self, pickled: dict[str, bytes]) -> dict[str, Any]:
+        """With as much trust as the script gives to its own checkpoints."""
+        loaded = {}
+        for key, content in pickled.items():
+            try:
+                loaded[key] = torch.load(io.BytesIO(content), weights_only=self._weights_only)
+            except pickle.UnpicklingError as error:
+                raise InputError(
+                    f"{key!r} in the trainer's checkpoint holds an object that a restart cannot "
+                    "load: allow its class with torch.serialization.add_safe_globals, or call "
+                    "fit(..., weights_only=False)"
+                ) from error
+        return loaded
+
+    def _held(self) -> dict[str, Tensor]:
+        held = {f"model {k}": v for k, v in self._trainer.lightning_module.state_dict().items()}
+        for number, state in self._trainer.optimizers[0].state_dict()["state"].items():
+            if isinstance(state, dict):
+                held |= {f"optimizer {number} {name}": value for name, value in state.items()}
+        return {name: value for name, value in held.items() if isinstance(value, Tensor)}
+
+
+class _Asker:
+    """Has the ranks that upload nothing make the checkpoint too."""
+
+    def __init__(self, books: Books) -> None:
+        self._books = books
+
+    def state_dict(self) -> dict[str, Any]:
+        self._books.state_dict()
+        return {}
+
+    def load_state_dict(self, saved: Any) -> None:
+        """It holds nothing."""
+
+
+def _mapped(value: Any, change: Callable[[Any], Any]) -> Any:
+    value = change(value)
+    if type(value) in (dict, OrderedDict):
+        changed = copy(value)  # A module's versions are an attribute.
+        changed.update({key: _mapped(item, change) for key, item in value.items()})
+        return changed
+    return [_mapped(item, change) for item in value] if type(value) is list else value
+
+
+def _place(tensor: Tensor) -> object:
+    if tensor.layout != torch.strided:
+        return id(tensor)
+    return tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
+
+
+def _is_storable(value: object) -> bool:
+    try:
+        snapshots.check_storable({"value": value})
+    except InputError:
+        return False
+    return True
+
+
+def _has_converged(callback: object) -> bool:
+    return isinstance(callback, EarlyStopping) and (
+        callback.wait_count >= max(1, callback.patience) or callback.stopped_epoch > 0
+    )
