@@ -4,7 +4,7 @@
     python benchmarks/savings.py --live lstm-lm student    # live training, of a fixed budget
 
 A job is run with default options; in observe mode, which is what a claim assumes; and, live, with
-the first option that `explain` advised. Other jobs stay as they were. Times are from step 1.
+each option that `explain` advised. Other jobs stay as they were. Times are from step 1.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -32,7 +32,7 @@ from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.simulation import Simulation
 
 # Live: the steps, and the time that a gradient in fp32 takes to cross the capped link.
-STEPS, CROSSING_S = 500, 0.4
+STEPS, CROSSING_S = 200, 1.2
 
 
 def simulate(path, observed):
@@ -106,12 +106,13 @@ def live(name):
 
     tuned = run({})
     found = list(claims(name, tuned.job.totals, run({"mode": "observe"}).job.totals))
-    for advice in tuned.advice[:1]:
+    for advice in tuned.advice:
         pairs = (each.split("=") for each in advice.option.split(", "))
         advised = run({option: json.loads(value) for option, value in pairs})
         gain = 1 - advised.job.totals.seconds / tuned.job.totals.seconds
         shares = (100 * each for each in (gain, advice.least_gain, advice.most_gain))
-        found.append((f"{name} {advice.option}", "percent advised", *shares))
+        took = f"{advice.option} ({advised.job.current.setting})"
+        found.append((f"{name} {took}", "percent advised", *shares))
     return found
 
 
@@ -131,7 +132,7 @@ def main():
             for name, kind, truth, least, most in rows:
                 by_kind[kind].append((truth, least, most))
                 print(
-                    f"{name:<40}{kind:<18}{least:7.0f} to {most:<7.0f}was {truth:.0f}", flush=True
+                    f"{name:<72}{kind:<18}{least:7.0f} to {most:<7.0f}was {truth:.0f}", flush=True
                 )
     for kind, rows in by_kind.items():
         below = sum(truth < least for truth, least, _ in rows)

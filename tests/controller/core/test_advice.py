@@ -50,13 +50,10 @@ def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(cap
     assert "waiting for gradients to cross the spine, for 90% of its time" in text
 
 
-@pytest.mark.parametrize(
-    ("finite", "why"), [(True, "allow it with min_bits=0.5"), (False, "not yet shown to be")]
-)
-def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys, finite, why):
-    told, text = explained(capsys, finite=finite)
+def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys):
+    told, text = explained(capsys)
     (row,) = [line for line in text.splitlines() if line.startswith(str(COARSE))]
-    assert why in row and bool(told.advice) == finite
+    assert row.endswith("it is not shown to be harmless; allow it with min_bits=0.5")
     assert dict(told.passed_over).keys() == {COARSE, LARGE}
 
 

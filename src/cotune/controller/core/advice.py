@@ -24,7 +24,7 @@ def price_of(spec: JobSpec, each: Assessment) -> Price | None:
 
 
 def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
-    """The options by which an owner vouches for a setting that could raise the final loss."""
+    """The options by which an owner vouches for a setting that could do harm."""
     safe = (spec.default, *spec.harmless)
     options: dict[str, float] = {}
     if setting.bits < min(each.bits for each in safe):
@@ -40,11 +40,8 @@ def why_not(spec: JobSpec, setting: Setting) -> str:
     """Of a setting that looks faster than the policy's choice."""
     if not spec.needs_evidence(setting):
         return "its gain is too small, too unsure or too costly to other jobs"
-    if spec.finite:
-        return (
-            f"it could raise the final loss; allow it with {_written(options_for(spec, setting))}"
-        )
-    return "it is not yet shown to be harmless"
+    options = _written(options_for(spec, setting))
+    return "it is not shown to be harmless" + f"; allow it with {options}" * bool(options)
 
 
 def advise(spec: JobSpec, assessments: Sequence[Assessment], held: Setting) -> tuple[Advice, ...]:
@@ -57,8 +54,7 @@ def advise(spec: JobSpec, assessments: Sequence[Assessment], held: Setting) -> t
         found = held in prices and _advice('mode="full"', prices[held], preferred, False)
         return (found,) if found else ()
     best: dict[str, Advice | None] = {}
-    # With no end in sight the policy finds such settings by itself, in trials.
-    for each in sorted(usable, key=lambda each: each.left_s or 0.0) if spec.finite else ():
+    for each in sorted(usable, key=lambda each: each.left_s or 0.0):
         if each.setting in prices and (options := options_for(spec, each.setting)):
             key = next(iter(options)) if len(options) == 1 else ""
             if key not in best:
