@@ -4,7 +4,7 @@ One job sends without end over an emulated spine, while its ceiling changes at r
 network is cut and mended. The kernel's count of its bytes is read every 10 ms. Half of the
 partitions begin just before a change, so the socket holds bytes from the old grant when they heal.
 
-    python benchmarks/grants.py --seconds 120 --json
+    python -m benchmarks.grants --seconds 120 --json
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -17,8 +17,8 @@ import random
 import time
 
 import numpy as np
-from sharing import connect_pair
 
+from benchmarks.sharing import connect_pair
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.history.check.rates import BINDING_SHARE, BURST_INTERVALS

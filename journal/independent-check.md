@@ -1,8 +1,8 @@
 # Checking the promises from outside
 
 **Problem.** `cotune check` reads events that the product writes about itself, and was written beside it. A
-wrong assumption that both share would pass. So a model that had written none of the product listed the
-promises from the docs, and built its own clients and judge in `benchmarks/audit`.
+wrong assumption that both share would pass. So `benchmarks/audit` takes the promises from the docs, and has
+clients and a judge of its own.
 
 ```sh
 python -m benchmarks.audit run /tmp/audit    # as root, with nft and etcdctl; 6 to 9 minutes

@@ -1,0 +1,49 @@
+# One job of four workers. Untried on a real Kubernetes cluster; see docs/launchers.md.
+apiVersion: v1
+kind: Service
+metadata:
+  name: train
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    job-name: train
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: train
+spec:
+  completionMode: Indexed
+  completions: 4
+  parallelism: 4
+  backoffLimit: 20
+  template:
+    spec:
+      subdomain: train
+      restartPolicy: OnFailure
+      # A worker then has its node's name, by which the cluster file gives it a pod of the network.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      # As process 1, the script would outlive the SIGTERM on which it has saved.
+      shareProcessNamespace: true
+      terminationGracePeriodSeconds: 30
+      containers:
+        - name: worker
+          image: YOUR-IMAGE
+          command:
+            - sh
+            - -c
+            - until getent hosts "$MASTER_ADDR"; do sleep 1; done; RANK=$JOB_COMPLETION_INDEX exec python train.py
+          env:
+            - { name: WORLD_SIZE, value: "4" }
+            - { name: MASTER_ADDR, value: train-0.train }
+            - { name: COTUNE_TICKET, value: /ticket/ticket }
+            - { name: OMP_NUM_THREADS, value: "8" }
+          resources:
+            requests: { cpu: "8" }
+          volumeMounts:
+            - { name: ticket, mountPath: /ticket, readOnly: true }
+      volumes:
+        - name: ticket
+          secret: { secretName: train-ticket }
