@@ -21,15 +21,18 @@ class Cautious(Wishful):
         ]
 
 
-def explained(capsys, parts=(0.5, 0, 0, 0, 5.4, 0.1), capped_s=0.0, ends=False, **spec):
+def explained(
+    capsys, parts=(0.5, 0, 0, 0, 5.4, 0.1), capped_s=0.0, ends=False, counts=False, **spec
+):
     world = World(make_policy=lambda: Cautious({}))
     job = world.submit(offered=tuple(ROUND_S), harmless=(CHOSEN, SAFE), **spec)
     world.settle()
     for step in range(1, 6):
         sent = (Transfer(0, 100, 5.4, capped_s),)
         stamp = ("job", 1, step, 1, SAFE)
+        signals = Signals(2.0, counts_steps=counts)
         world.now += 6
-        job.commit(Measurement(*stamp, 6, 0.5, 0, sent, Signals(2.0), parts=Parts(*parts)))
+        job.commit(Measurement(*stamp, 6, parts[0], 0, sent, signals, parts=Parts(*parts)))
         world.settle()
     if ends:
         job.finish()
@@ -46,8 +49,19 @@ def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(cap
         ("min_bits=0.5", COARSE),
         ("max_accumulation=8", LARGE),
     ]
-    assert "min_bits=0.5: 81% to 86% less time, at 0.5 bits x1. It could raise the final" in text
+    assert "min_bits=0.5: 75% to 89% less time, at 0.5 bits x1. It could raise the final" in text
     assert "waiting for gradients to cross the spine, for 90% of its time" in text
+
+
+def test_no_larger_batch_is_advised_to_a_script_that_counts_steps(capsys):
+    told, _ = explained(capsys, counts=True)
+    assert [each.option for each in told.advice] == ["min_bits=0.5"]
+    assert "count of steps" in dict(told.passed_over)[LARGE]
+
+
+def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys):
+    told, _ = explained(capsys, parts=(1.2, 0, 0, 0, 4.8, 0))
+    assert [each.most_gain for each in told.advice] == pytest.approx([0.8, 0.8])
 
 
 def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys):

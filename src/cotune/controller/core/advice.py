@@ -2,14 +2,18 @@
 
 from collections.abc import Sequence
 from math import isfinite
+from statistics import median
 
 from cotune.core.accounts import Advice, Price
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment
 
 # A smaller forecast gain is lost in the forecast's error.
-_WORTH_SAYING = 0.1
+_WORTH_SAYING = 0.25
+# A live round has taken up to about this many times what the cost model says.
+_UNTRIED_ERROR = 1.5
 
 
 def price_of(spec: JobSpec, each: Assessment) -> Price | None:
@@ -36,29 +40,35 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
     return options
 
 
-def why_not(spec: JobSpec, setting: Setting) -> str:
+def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> str:
     """Of a setting that looks faster than the policy's choice."""
+    if _upsets_count(spec, setting, recent):
+        return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
         return "its gain is too small, too unsure or too costly to other jobs"
     options = _written(options_for(spec, setting))
     return "it is not shown to be harmless" + f"; allow it with {options}" * bool(options)
 
 
-def advise(spec: JobSpec, assessments: Sequence[Assessment], held: Setting) -> tuple[Advice, ...]:
+def advise(
+    spec: JobSpec, assessments: Sequence[Assessment], recent: Sequence[Measurement]
+) -> tuple[Advice, ...]:
     """The best setting that each option opens, and that several do if that is better still."""
     usable = [each for each in assessments if not each.ruled_out and each.left_s is not None]
     prices = {each.setting: price for each in usable if (price := price_of(spec, each))}
-    if not (assessments and (preferred := prices.get(assessments[0].setting))):
+    if not (recent and assessments and (preferred := prices.get(assessments[0].setting))):
         return ()
+    compute_s = median(step.compute_s / step.setting.batches for step in recent)
     if spec.mode != "full":
-        found = held in prices and _advice('mode="full"', prices[held], preferred, False)
+        own = prices.get(spec.default)
+        found = own and _advice('mode="full"', own, preferred, compute_s, can_hurt=False)
         return (found,) if found else ()
     best: dict[str, Advice | None] = {}
     for each in sorted(usable, key=lambda each: each.left_s or 0.0):
-        if each.setting in prices and (options := options_for(spec, each.setting)):
-            key = next(iter(options)) if len(options) == 1 else ""
-            if key not in best:
-                best[key] = _advice(_written(options), preferred, prices[each.setting], True)
+        price, options = prices.get(each.setting), options_for(spec, each.setting)
+        key = next(iter(options)) if len(options) == 1 else ""
+        if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
+            best[key] = _advice(_written(options), preferred, price, compute_s, can_hurt=True)
     several = best.pop("", None)
     single = sorted(filter(None, best.values()), key=lambda each: -each.least_gain)
     if several and all(several.least_gain > each.least_gain + _WORTH_SAYING for each in single):
@@ -66,15 +76,21 @@ def advise(spec: JobSpec, assessments: Sequence[Assessment], held: Setting) -> t
     return tuple(single)
 
 
-def _advice(option: str, now: Price, then: Price, can_hurt: bool) -> Advice | None:
-    share = then.batch_s * then.batches / (now.batch_s * now.batches)
-    if share > 1 - _WORTH_SAYING:
+def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:
+    is_other = setting.accumulation != spec.default.accumulation
+    return is_other and any(step.signals.counts_steps for step in recent)
+
+
+def _advice(
+    option: str, now: Price, then: Price, compute_s: float, can_hurt: bool
+) -> Advice | None:
+    """No setting makes a batch quicker than its computing."""
+    whole = now.batch_s * now.batches
+    slowest = then.batch_s * _UNTRIED_ERROR * then.worst_batches / whole
+    quickest = max(then.batch_s / _UNTRIED_ERROR, compute_s) * then.fewest_batches / whole
+    if then.batch_s * then.batches / whole > 1 - _WORTH_SAYING or quickest >= min(slowest, 1):
         return None
-    error = then.error_against(now)
-    most, least = (
-        share * batches / then.batches for batches in (then.worst_batches, then.fewest_batches)
-    )
-    return Advice(option, then.setting, 1 - most * error, 1 - least / error, can_hurt)
+    return Advice(option, then.setting, 1 - slowest, 1 - quickest, can_hurt)
 
 
 def _written(options: dict[str, float]) -> str:

@@ -51,9 +51,9 @@ class Bookkeeper:
         if spec.default in prices and tuned in prices:
             self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
             # Weighing every setting is slow, so it is done ever more seldom.
-            if (seconds := self.account.totals.seconds) > 2 * self._advised_s:
+            if self.recent and (seconds := self.account.totals.seconds) > 2 * self._advised_s:
                 self._advised_s = seconds
-                self.account.advice = advise(spec, policy.assess(spec.name), setting)
+                self.account.advice = advise(spec, policy.assess(spec.name), self.recent)
 
     def add(
         self,

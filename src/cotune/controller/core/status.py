@@ -191,10 +191,12 @@ def explain(
     spec, account, recent = job.admitted, job.books.account, job.books.recent
     assessments = tuple(controller.tuner.policy.assess(name)) if spec else ()
     advice, passed_over, lately = account.advice, [], Account()
-    if spec and assessments and job.newest:
-        advice, left_s = advise(spec, assessments, job.newest.setting), assessments[0].left_s or 0
+    if spec and assessments and recent:
+        advice, left_s = advise(spec, assessments, recent), assessments[0].left_s or 0
         faster = (each for each in assessments if (each.left_s or inf) < left_s)
-        passed_over = [(e.setting, why_not(spec, e.setting)) for e in faster if not e.ruled_out]
+        passed_over = [
+            (e.setting, why_not(spec, e.setting, recent)) for e in faster if not e.ruled_out
+        ]
     for step in recent:
         lately.add(step, 0.0)
     transfers = [each for step in recent for each in step.transfers]

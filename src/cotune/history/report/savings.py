@@ -40,8 +40,9 @@ def _range(guess: float, least: float, most: float, span: Span) -> str:
     if least == most == 0:  # Release 0.2.0 kept no range.
         return f"roughly {span(guess, 2)}"
     if most < 0:
-        return f"a loss of {span(-most, 2)} to {span(-least, 2)}"
-    return f"{span(least, 2)} to {span(most, 2)}"
+        return f"a loss of {_range(-guess, -most, -least, span)}"
+    low, high = span(least, 2), span(most, 2)
+    return f"{low.removesuffix(' ' + high.partition(' ')[2])} to {high}"
 
 
 def harm(totals: Totals) -> str:
@@ -72,6 +73,6 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
     if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
-        yield f"No prediction is known for {unpriced:.0%} of the time, so it claims no saving."
+        yield f"No prediction is known for {unpriced:.0%} of the time; none is claimed for it."
     elif not (saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."
