@@ -10,7 +10,6 @@ each option that `explain` advised. Other jobs stay as they were. Times are from
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 
 import argparse
-import dataclasses
 import json
 import subprocess
 import sys
@@ -69,14 +68,18 @@ def claims(name, ours, own):
 def train(name, options):
     """One rank of an owner's script that has a budget and no target."""
     from cotune.lab.workloads.catalogue import find
-    from cotune.lab.workloads.script import Script
+    from cotune.lab.workloads.script import loader
+    from cotune.torch import Job
 
-    script = Script(
-        dataclasses.replace(find(name), target_loss=None), 1, max_steps=STEPS, **options
-    )
-    for step in script.job.steps():
-        script.feed(step)
-        script.note(step.commit())
+    workload = find(name)
+    model = workload.seeded_model(1)
+    optimizer, clip = workload.optimizer(model.parameters()), workload.max_grad_norm
+    job = Job(model, optimizer, loader(workload), max_steps=STEPS, max_grad_norm=clip, **options)
+    for step in job.steps():
+        for batch in step:
+            loss, count = workload.loss(model, batch)
+            step.backward(loss, count=count)
+        step.commit()
 
 
 def launch(admit, job, name, options):

@@ -17,6 +17,8 @@ from cotune.core.measurements import Measurement
 from cotune.core.odometer import Odometer
 
 _KEPT_HOLDS = 8
+# A tuned job too makes these at its own setting, before a change can land.
+_OPENING_STEPS = 2
 # The factors by which a predicted time may be off: for a round, and further for another batch,
 # whose worth no worker's test can see. journal/savings.md holds the ranges against paired runs.
 _ROUND_ERROR, _BATCH_ERROR = 1.15, 1.25
@@ -250,6 +252,8 @@ class Account(Struct, omit_defaults=True):
         totals, (own, tuned, is_forecast), links = self.totals, quote, len(step.transfers)
         if step.setting != (own if is_forecast else tuned).setting:
             return
+        if is_forecast and step.step <= _OPENING_STEPS:
+            tuned, is_forecast = own, False
         race = self.forecast if is_forecast else self.race
         error = tuned.error_against(own)
         if tuned.setting == own.setting:

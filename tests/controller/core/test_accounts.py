@@ -45,7 +45,7 @@ def test_a_saving_counts_the_extra_batches():
 
 
 def test_a_forecast_mirrors_it_and_claims_no_saving():
-    totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(1, 81), OWN)
+    totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(3, 83), OWN)
     assert totals.forecast_s == pytest.approx(320 - 160)
     assert totals.least_forecast_s == pytest.approx(320 - 160 * 1.15)
     assert totals.most_forecast_s == pytest.approx(320 - 80 / 1.15)
@@ -129,9 +129,10 @@ def test_a_forecast_outlasts_failovers_the_job_and_its_archiving(world, monkeypa
     world.settle()
     world.elect()
     fleet = fleet_status(world.controller, world.now)
-    assert fleet.archived == ("job",) and fleet.totals.forecast_s == pytest.approx(2 * 160)
+    # Its first two steps would have been no faster.
+    assert fleet.archived == ("job",) and fleet.totals.forecast_s == pytest.approx(2 * 156)
     status = status_of(world)
-    assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 160))
+    assert (status.totals.seconds, status.totals.forecast_s) == pytest.approx((320, 156))
     assert (status.own, status.advised) == (SAFE, FAST)
 
 
