@@ -6,6 +6,8 @@ Two pods are emulated on one core; `--bits` shows what a rung costs at the same 
 Each run prints one line of JSON.
 """
 
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
 import json
 import multiprocessing
 import time

@@ -1,6 +1,5 @@
 import copy
 import math
-import random
 from dataclasses import replace
 
 import pytest
@@ -8,7 +7,7 @@ import torch
 
 from cotune.core.configuration import Setting
 from cotune.lab.workloads import schedules
-from cotune.lab.workloads.catalogue import KINDS, SET_ASIDE, WORKLOADS
+from cotune.lab.workloads.catalogue import WORKLOADS
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.lab.workloads.optimizers import Lion, MuonWithAdamW
 from cotune.lab.workloads.workload import Unavailable
@@ -35,16 +34,20 @@ def test_a_sample_is_the_same_in_any_batch_and_a_step_learns_from_it(name):
     assert 0 < moved.item() < math.inf
 
 
-def test_those_set_aside_are_the_stated_draw():
-    draws = random.Random(0)
-    assert {draws.choice(kind[1:]).name for kind in KINDS.values() if kind[1:]} == SET_ASIDE
-
-
 def test_one_cycle_is_pytorchs():
     optimizer = torch.optim.SGD([torch.zeros(1)])
     theirs = torch.optim.lr_scheduler.OneCycleLR(optimizer, 1.0, 1000, cycle_momentum=False)
     for step in range(999):
         assert schedules.one_cycle(step / 1000) == pytest.approx(theirs.get_last_lr()[0], abs=0.01)
+        optimizer.step()
+        theirs.step()
+
+
+def test_two_drops_are_pytorchs():
+    optimizer = torch.optim.SGD([torch.zeros(1)], lr=1.0)
+    theirs = torch.optim.lr_scheduler.MultiStepLR(optimizer, [60, 85])
+    for step in range(100):
+        assert schedules.two_drops(step / 100) == pytest.approx(theirs.get_last_lr()[0])
         optimizer.step()
         theirs.step()
 

@@ -4,9 +4,10 @@ from pkgutil import resolve_name
 
 from cotune.core.errors import InputError
 from cotune.lab.workloads import attention, convolutional, dense, hub, recurrent, tables
+from cotune.lab.workloads.unseen import charges, deliveries, experts, towers, translator, unet
 from cotune.lab.workloads.workload import Workload
 
-# The corpus, by kind.
+# The corpus's seen models, by kind.
 KINDS = {
     "transformer": (attention.MUON_LM, attention.LION_LM, attention.VIT),
     "recurrent": (recurrent.LSTM_LM, recurrent.LSTM_WORDS, recurrent.GRU_WAVES),
@@ -16,10 +17,17 @@ KINDS = {
     "adapters": (hub.GPT2_LORA, hub.SMOL_LORA, hub.DINO_LORA),
     "dense": (dense.STUDENT,),
 }
-CORPUS = {workload.name: workload for kind in KINDS.values() for workload in kind}
-# For final figures only: until then, run nothing but their exact recipes. Before any run at a lossy
-# setting, `random.Random(0).choice` drew one of each kind from all but the kind's first.
-SET_ASIDE = frozenset(["vit", "gru-waves", "denoiser", "skip-gram", "resnet18-tune", "dino-lora"])
+# For final figures only: until then, run nothing but their exact recipes.
+UNSEEN = (
+    charges.CHARGES,
+    towers.TOWERS,
+    experts.MIXTURE,
+    translator.TRANSLATOR,
+    unet.UNET,
+    deliveries.DELIVERIES,
+)
+SET_ASIDE = frozenset(workload.name for workload in UNSEEN)
+CORPUS = {workload.name: workload for kind in (*KINDS.values(), UNSEEN) for workload in kind}
 # The codecs and the tuner were designed on these, so they never count as unseen.
 TUNED_ON = {
     workload.name: workload

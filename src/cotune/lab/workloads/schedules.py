@@ -25,3 +25,8 @@ def one_cycle(spent: float) -> float:
     if spent < rise:
         return 1 - (1 - start) * cosine(spent / rise)
     return cosine((spent - rise) / (1 - rise))
+
+
+def two_drops(spent: float) -> float:
+    """PyTorch's `MultiStepLR`, with a tenfold drop at 60% and at 85%."""
+    return 0.1 ** ((spent >= 0.6) + (spent >= 0.85))
