@@ -7,6 +7,7 @@ loopback, and its jobs are real leads whose steps take no work. Exits 1 if an al
 if one fires while all is well.
 """
 
+import argparse
 import asyncio
 import contextlib
 import os
@@ -211,5 +212,6 @@ scrape_configs:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         sys.exit(asyncio.run(Drill(Path(scratch)).run()))
