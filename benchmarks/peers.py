@@ -3,125 +3,108 @@
 ddp_over_joint                 time to a mid-curve loss on a congested spine, DDP's over `joint`'s
 best_peer_over_joint           the same for each model's best of DDP, post-local SGD and DiLoCo
 annealed_best_peer_over_joint  the same for the shortest schedule that ends within 2% of the owner's
+scarce_best_peer_over_joint    the same on an eighth of the spine, with `--races scarce`
+four_pods_best_peer_over_joint the same on four pods, with `--races four-pods`
+own_share_joint_over_compute   the owner's schedule with default options, over exchanging nothing
 step_time_over_ddp             a step at a pinned 32 bits over DDP's in fp32, on a fast, idle spine
 
+Old against new: `--contenders joint@FOLDER joint --repeats 3 --at-once 1`.
 docs/figures.md describes the method and holds the figures.
 """
+
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
 
 import argparse
 import json
 import os
-import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import torch
-from peers_arena import Arena, RunFailed
-from peers_races import enter, say, step_time, summary
-from peers_suite import PEERS, PODS, RACES, SUITE, stored
-from peers_timing import speed
+from races import contenders
+from races.arena import RunFailed
+from races.entries import REFERENCES, Part, say
+from races.ratios import EVERY_RACE, summary
+from races.suite import FIRST_SEED, PODS, RACES, SUITES, goal_of, named
+from races.timing import speed
 
 from cotune.core.errors import CotuneError
 
-# The sweep trains with other seeds, so the figures come from weights that it has not seen.
-FIRST_SEED = 1
 # The rest is for the controllers, the tenants and the emulated links.
 WORKERS_SHARE_OF_CORES = 0.75
-CONTENDER = re.compile(rf"peers|{'|'.join(PEERS)}|(joint|fixed:[\d.]+(:\d+){{1,2}})(@.+)?")
 DEFAULT_CONTENDERS = ("peers", "joint", "fixed:0.25:1")
-OUT_OF_REACH = 1.5
+# The longest go first, so that few cores are idle at the end.
+LONGEST_FIRST = ("scarce", "four-pods", "annealed", "own-share", "mid-curve", "step-time")
+DEFAULT_RACES = LONGEST_FIRST[2:]
 
 
-def take_part(arena, race, contender):
-    entry = {"model": arena.model, "seed": arena.seed, "race": race, "contender": contender}
+def take(part):
+    entry = {key: getattr(part, key) for key in ("model", "seed", "race", "contender")}
     label = " ".join(map(str, entry.values()))
-    entry |= arena.speed | {"spine_mbit_s": arena.congested_rate * 8e-6}
+    entry |= part.speed | {"spine_mbit_s": part.congested_rate * 8e-6}
     try:
-        entry |= (
-            step_time(arena, contender) if race == "step-time" else enter(arena, race, contender)
-        )
+        entry |= part.take()
     except RunFailed as error:
         say(f"{label} failed: {error}")
         return entry | {"error": str(error)}
-    if race in RACES:
-        entry["owners_compute_s"] = stored(arena.model, "goals")[race]["batches"] * entry["step_s"]
     say(f"{label}: {entry['seconds']:.3g} s{'' if entry['reached'] else ', and missed'}")
     return entry
 
 
-def contending_peers(model, race):
-    """Those that a figure needs, or to which the sweep left a chance of being the best."""
-    found = {peer: stored(model, peer)[race] for peer in PEERS}
-    times = {p: own["trials"][0]["estimated_s"] / own["micro_batch_s"] for p, own in found.items()}
-    close = [peer for peer in PEERS if times[peer] <= OUT_OF_REACH * min(times.values())]
-    return close if race == "annealed" else ["ddp", *close]
-
-
-def entrants(model, race, contenders):
-    stored(model, "goals")
-    if race == "step-time":
-        ours = [name for name in contenders if name.startswith("joint")]
-        return ["ddp", *ours] if ours else []
-    peers = contending_peers(model, race) if "peers" in contenders else []
-    names = dict.fromkeys([*peers, *(name for name in contenders if name != "peers")])
-    for peer in names.keys() & PEERS:
-        stored(model, peer)
+def entrants(model, race, wanted):
+    if race not in RACES:
+        ours = [name for name in dict.fromkeys(wanted) if name.startswith("joint")]
+        return ours and [*(REFERENCES if race == "own-share" else ["ddp"]), *ours]
+    goal_of(model, race)
+    names = contenders.with_peers(wanted, [model], race)
+    if "peers" in wanted and (left_out := contenders.unswept([model], race)):
+        say(f"{model} {race}: not swept, and so left out: {', '.join(left_out)}")
     return names
 
 
 def measure(options):
-    # The longest go first, so that few cores are idle at the end.
+    # Contenders take turns, so that a machine's changing speed favours none.
     parts = [
-        (model, race, contender)
-        for race in ("annealed", "mid-curve", "step-time")
+        (model, seed, race, contender)
+        for race in LONGEST_FIRST
         if race in options.races
-        for model in options.models
-        for contender in entrants(model, race, options.contenders)
+        for model in named(options.models)
+        for names in [entrants(model, race, options.contenders)]
+        for seed in options.seeds * options.repeats
+        for contender in names
     ]
-    speeds = {model: speed(model, options.at_once) for model in options.models}
-    parts = [
-        (Arena(model, seed, speeds[model], options.out), race, contender)
-        for model, race, contender in parts
-        for seed in options.seeds
-    ]
-    with ThreadPoolExecutor(options.at_once) as pool:
-        return list(pool.map(lambda part: take_part(*part), parts))
-
-
-def contender(text):
-    if not CONTENDER.fullmatch(text):
-        raise argparse.ArgumentTypeError(f"{text} is not a contender; see --help")
-    if (checkout := text.partition("@")[2]) and not Path(checkout, "src/cotune").is_dir():
-        raise argparse.ArgumentTypeError(f"{checkout} is not a checkout of cotune")
-    return text
+    by_pods, entries = {}, []
+    for part in parts:
+        by_pods.setdefault(RACES[part[2]].pods if part[2] in RACES else PODS, []).append(part)
+    for pods, own in by_pods.items():
+        at_once = max(1, options.at_once * PODS // pods)
+        speeds = {model: speed(model, at_once, pods) for model in {part[0] for part in own}}
+        with ThreadPoolExecutor(at_once) as pool:
+            entries += pool.map(take, [Part(*part, speeds[part[0]], options.out) for part in own])
+    return entries
 
 
 def arguments():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    races, cores = (*RACES, "step-time"), len(os.sched_getaffinity(0))
-    parser.add_argument("--json", action="store_true", help="print one JSON object")
-    parser.add_argument("--models", nargs="+", default=SUITE, help=f"default: {' '.join(SUITE)}")
-    parser.add_argument("--races", nargs="+", choices=races, default=races)
-    parser.add_argument(
-        "--contenders",
-        nargs="+",
-        type=contender,
-        default=DEFAULT_CONTENDERS,
-        help=f"{', '.join(PEERS)}; peers, for those of them that can matter; joint; joint@FOLDER,"
-        " for another checkout; fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"
-        f" (default: {' '.join(DEFAULT_CONTENDERS)})",
-    )
-    parser.add_argument("--seeds", nargs="+", type=int, default=[FIRST_SEED])
+    add, cores = parser.add_argument, len(os.sched_getaffinity(0))
+    add("--json", action="store_true", help="print one JSON object")
+    suites = f"names; seen, the default: {' '.join(SUITES['seen'])}; or unseen, for final figures"
+    add("--models", nargs="+", default=["seen"], help=suites)
+    usual = f"default: {' '.join(DEFAULT_RACES)}"
+    add("--races", nargs="+", choices=EVERY_RACE, default=DEFAULT_RACES, help=usual)
+    who = f"{contenders.HELP} (default: {' '.join(DEFAULT_CONTENDERS)})"
+    add("--contenders", nargs="+", type=contenders.checked, default=DEFAULT_CONTENDERS, help=who)
+    add("--seeds", nargs="+", type=int, default=[FIRST_SEED])
+    add("--repeats", type=int, default=1, help="of each seed, with the contenders in turn")
     at_once = max(1, int(cores * WORKERS_SHARE_OF_CORES) // PODS)
-    parser.add_argument("--at-once", type=int, default=at_once, help=f"runs (default: {at_once})")
-    parser.add_argument("--out", type=Path, help="a folder in which to keep cotune's histories")
-    parser.add_argument("--merge", nargs="+", type=Path, help="run nothing: join --json outputs")
+    add("--at-once", type=int, default=at_once, help=f"runs of two pods (default: {at_once})")
+    add("--out", type=Path, help="a folder in which to keep cotune's histories")
+    add("--merge", nargs="+", type=Path, help="run nothing: join --json outputs")
     options = parser.parse_args()
-    if options.at_once < 1:
-        parser.error("--at-once must be at least 1")
+    if min(options.at_once, options.repeats) < 1:
+        parser.error("--at-once and --repeats must be at least 1")
     return options
 
 
@@ -137,7 +120,6 @@ def show(result):
 
 def main():
     options = arguments()
-    torch.set_num_threads(1)
     try:
         parts = [json.loads(path.read_text())["entries"] for path in options.merge or ()]
         entries = [entry for part in parts for entry in part] if parts else measure(options)

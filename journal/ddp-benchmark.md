@@ -18,7 +18,7 @@ SGD took only 1.45 of our time, and Streaming DiLoCo 0.8. The judge also oversho
 
 ## Sweeping the three peers
 
-`python benchmarks/peers_sweep.py MODEL` ran for 9 to 17 minutes on 8 vCPUs for each model and peer, and kept 2,558
+`python -m benchmarks.races.sweep MODEL` ran for 9 to 17 minutes on 8 vCPUs for each model and peer, and kept 2,558
 trials. `lion-lm`'s DDP and post-local SGD got the fewest, about 20 to 35 for a race. Over 54 live runs of each peer, live
 time over the link model's was 1.13 for DDP, 1.10 for post-local SGD and 1.11 for DiLoCo. Four runs in five lay between
 0.88 and 1.54, on machines where the same step's compute varied by 2 times.
@@ -126,10 +126,10 @@ show when the target was first met.
 | `diloco` | Streaming DiLoCo in 4 bits with error feedback: period, steps in flight, fragments, outer rate and momentum, how arriving weights are merged, and whether its own or the shared weights are judged |
 
 **The sweep** really trains, at seeds that the races do not use, and takes times from a model of the link.
-`benchmarks/peers_found/` holds each goal and every trial, the winner first. cotune's learning rate is not swept.
+`benchmarks/races/found/` holds each goal and every trial, the winner first. cotune's learning rate is not swept.
 
 - Each job has its own share of a spine. On a shared one, a peer that sends in bursts (`ddp`, `post-local`) could borrow
   the others' idle time. `diloco`, which sends all the time, could not.
 - `gru-waves` gets about 10 Mb/s, where a queue holds few packets and TCP suffers. That flatters `ddp_over_joint`.
 - With one worker in a pod, nobody gains from adding inside a pod first.
-- The goals were found with Python 3.11.7, whose standard library is some models' data. To find them anew, delete a model's files in `benchmarks/peers_found/` and sweep it.
+- The goals were found with Python 3.11.7, whose standard library is some models' data. To find them anew, delete a model's files in `benchmarks/races/found/` and sweep it.

@@ -6,10 +6,8 @@ from contextlib import nullcontext
 from copy import deepcopy
 from math import inf
 
-import peers_diloco
 import torch
 import torch.distributed as dist
-from peers_suite import sample_order, trained
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
 from torch.nn.parallel import DistributedDataParallel
@@ -17,6 +15,11 @@ from torch.optim import SGD, Adam, AdamW, NAdam
 
 from cotune.lab.workloads.judge import Judge
 
+from . import diloco
+from .suite import sample_order, trained
+
+# Stock DDP: the reference for every loss.
+EXACT = {"hook": "fp32"}
 # PowerSGD fails on gloo with several buckets, whose callbacks start collectives in any order.
 ONE_BUCKET_MB = 1024
 # PowerSGD sends this many steps in fp32, while DDP lays out its buckets.
@@ -52,8 +55,9 @@ class Peer:
             self.optimizer, self._rate = with_nesterov(self.optimizer)
         self.accumulation = options.get("accumulation", 1)
         self.steps = workload.budget // self.accumulation
-        order = sample_order(workload, seed).reshape(-1, workload.batch_size)
-        self._own = iter(order[:, dist.get_rank() :: dist.get_world_size()])
+        # The very micro-batches that a `Job` deals, which matters where samples meet in one.
+        order = sample_order(workload, seed).reshape(workload.budget, dist.get_world_size(), -1)
+        self._own = iter(order[:, dist.get_rank()])
         # CPU time in forward passes, by which the sweep knows how fast its machine was.
         self.forward_s = 0.0
 
@@ -143,10 +147,10 @@ class PostLocal(Peer):
 class Diloco(Peer):
     def __init__(self, workload, options, seed):
         super().__init__(workload, options, seed)
-        self._streams = peers_diloco.Streams(trained(self.model), options)
+        self._streams = diloco.Streams(trained(self.model), options)
         if options["judged"] == "shared":
             self.judged = deepcopy(self.model, {id(b): b for b in self.model.buffers()})
-            peers_diloco.lay_over(self._streams.shared, trained(self.judged))
+            diloco.lay_over(self._streams.shared, trained(self.judged))
 
     def step(self, step):
         super().step(step)
@@ -156,10 +160,16 @@ class Diloco(Peer):
 METHODS = {"alone": Peer, "ddp": Ddp, "post-local": PostLocal, "diloco": Diloco}
 
 
-def train(method, workload, options, seed, to_target):
+def end_loss(workload, model):
+    loss = workload.held_out_loss(model)
+    return loss if loss < inf else inf
+
+
+def train(method, workload, options, seed, to_target, wait_for_start=lambda: None):
     """Returns as soon as rank 0 has its outcome. The other ranks may then fail, or be ended."""
     peer, judge = METHODS[method](workload, options, seed), Judge(workload)
     judging = to_target and dist.get_rank() == 0
+    wait_for_start()
     dist.barrier()
     cpu_s = peer.forward_s = 0.0
     for step in range(1, peer.steps + 1):
@@ -174,6 +184,5 @@ def train(method, workload, options, seed, to_target):
             break
     outcome = judge.outcome() | {"forwards_per_step": cpu_s * judge.batches / peer.forward_s / step}
     if not to_target:
-        loss = workload.held_out_loss(peer.judged)
-        outcome["held_out_loss"] = loss if loss < inf else inf
+        outcome["held_out_loss"] = end_loss(workload, peer.judged)
     return outcome

@@ -1,13 +1,11 @@
-"""Runs a scenario's one job as an outside peer, on the links and tenants of `cotune run`.
-
-`python benchmarks/peers_fleet.py SCENARIO` prints what rank 0 does.
-"""
+"""Runs a scenario's jobs as outside peers, on the links and tenants of `cotune run`."""
 
 import os
 import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 from cotune.lab.scenario.loading import load
@@ -40,9 +38,17 @@ def launch(job, hosts):
             # There is no name service here, which c10d would warn of at every connection.
             "TORCH_CPP_LOG_LEVEL": "ERROR",
         }
-        command = host.command(sys.executable, "-m", "peers_rank", job.options["entry"])
+        command = host.command(sys.executable, "-m", "races.rank", job.options["told"])
         ranks.append(subprocess.Popen(command, env=environment, stdin=subprocess.PIPE))
     return ranks
+
+
+def finish(ranks):
+    """Rank 0's exit code. The others are ended with it, so that they leave the spine."""
+    code = ranks[0].wait()
+    for rank in ranks[1:]:
+        rank.kill()
+    return code
 
 
 def main():
@@ -50,14 +56,16 @@ def main():
     sandbox.enter()
     links = scenario.network
     network = Network(links.pods, LinkShape(links.spine, links.buffer, links.protect_tenants))
-    (job,) = scenario.jobs
-    hosts = {pod: network.add_host(pod) for pod in job.pods}
+    hosts = [{pod: network.add_host(pod) for pod in job.pods} for job in scenario.jobs]
     tenants = [Tenant(network, b.transport, b.pods, b.flows) for b in scenario.backgrounds]
     for played in zip(scenario.backgrounds, tenants, strict=True):
         threading.Thread(target=play, args=played, daemon=True).start()
-    # The sandbox ends the other ranks.
-    ranks = launch(job, hosts)
-    sys.exit(ranks[0].wait())
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        jobs = list(map(launch, scenario.jobs, hosts))
+        for code in as_completed(pool.submit(finish, ranks) for ranks in jobs):
+            if code.result():
+                # The sandbox ends the other jobs.
+                os._exit(1)
 
 
 if __name__ == "__main__":

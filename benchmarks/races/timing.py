@@ -6,12 +6,14 @@ from functools import cache
 from math import prod
 from statistics import fmean, median
 
-import peers_diloco
-from peers_pairs import run_all
-from peers_suite import FASTEST_SPINE, LOAD_S, LOADS, MICRO_BATCHES_PER_CROSSING, PODS, trained
 from torch.nn.utils import clip_grad_norm_
 
+from cotune.core.errors import CotuneError
 from cotune.lab.workloads.catalogue import find
+
+from . import diloco
+from .groups import run_all
+from .suite import FASTEST_SPINE, LOAD_S, LOADS, MICRO_BATCHES_PER_CROSSING, PODS, RACES, trained
 
 TIMING_S = 4
 # What TCP delivers of a link's free rate, after headers and the other direction's acknowledgements.
@@ -28,9 +30,9 @@ def gradient_bytes(model):
     return 4 * sum(map(prod, shapes(model)))
 
 
-def _time_parts(name):
+def _time_parts(name, pods):
     workload, times = find(name), []
-    model, samples = workload.seeded_model(0), range(workload.batch_size // PODS)
+    model, samples = workload.seeded_model(0), range(workload.batch_size // pods)
     optimizer = workload.optimizer(model.parameters())
     end = time.perf_counter() + TIMING_S
     while (began := time.perf_counter()) < end or len(times) < 5:
@@ -46,19 +48,25 @@ def _time_parts(name):
     return [median(column) for column in zip(*times, strict=True)]
 
 
-def speed(model, at_once):
+def speed(model, at_once, pods=PODS):
     """Timed with `at_once` jobs computing, as the races share the machine so."""
     find(model).held_out()
-    times = run_all(dict.fromkeys(range(at_once), (_time_parts, model)), at_once).values()
+    calls = dict.fromkeys(range(at_once), (_time_parts, model, pods))
+    times = run_all(calls, at_once, pods).values()
     if None in times:
-        raise SystemExit(f"{model} failed to train")
+        raise CotuneError(f"{model} failed to train")
     parts = map(median, zip(*times, strict=True))
     return dict(zip(("forward_s", "micro_batch_s", "step_s"), parts, strict=True))
 
 
-def spine_rate(model, micro_batch_s):
-    """One job's share, in bytes a second."""
-    return min(FASTEST_SPINE, gradient_bytes(model) / micro_batch_s / MICRO_BATCHES_PER_CROSSING)
+def spine_rate(jobs):
+    """In bytes a second, for jobs that are each a model and its micro-batch's time."""
+    flood = sum(gradient_bytes(model) / micro_batch_s for model, micro_batch_s in jobs)
+    return min(FASTEST_SPINE, flood / MICRO_BATCHES_PER_CROSSING)
+
+
+def own_share(model, race, micro_batch_s):
+    return RACES[race].share * spine_rate([(model, micro_batch_s)])
 
 
 def _hook_bytes(model, hook):
@@ -78,9 +86,9 @@ def _sending(model, peer, options):
     if peer == "post-local":
         return lambda step: whole * (step % period == 0), 0
     fragments = options["fragments"]
-    size = whole * (4 + 16 / peers_diloco.BLOCK) / 32 / fragments
-    flight = peers_diloco.flight_steps(options)
-    return lambda step: size * len(peers_diloco.due(step, period, fragments)), flight
+    size = whole * (4 + 16 / diloco.BLOCK) / 32 / fragments
+    flight = diloco.flight_steps(options)
+    return lambda step: size * len(diloco.due(step, period, fragments)), flight
 
 
 def _crossed(at, size, rate):
@@ -92,9 +100,11 @@ def _crossed(at, size, rate):
         at, size = at + left_s, size - free * left_s
 
 
-def predicted_s(model, peer, options, steps, step_s, micro_batch_s):
+def predicted_s(model, race, peer, options, steps, step_s, micro_batch_s):
     """A mean over where in the load's cycle the run begins."""
-    (sent, flight), rate = _sending(model, peer, options), spine_rate(model, micro_batch_s)
+    (sent, flight), pods = _sending(model, peer, options), RACES[race].pods
+    # An all-reduce sends 2 (pods - 1) / pods of its size from each pod.
+    rate = own_share(model, race, micro_batch_s) * pods / (2 * (pods - 1))
 
     def from_time(began):
         now, link_free, arrivals = began, began, deque()

@@ -1,4 +1,4 @@
-"""Runs functions on pairs of forked processes, each pair a gloo group with no link between."""
+"""Runs functions on gloo groups of forked processes, with no link between their ranks."""
 
 import multiprocessing
 import os
@@ -7,15 +7,16 @@ from multiprocessing.connection import wait
 
 import torch
 import torch.distributed as dist
-from peers_suite import PODS
+
+from .suite import PODS
 
 FORK = multiprocessing.get_context("fork")
 
 
-def _rank(rank, folder, answer, function, arguments):
+def _rank(rank, size, folder, answer, function, arguments):
     torch.set_num_threads(1)
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=PODS)
+    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=size)
     result = function(*arguments)
     if rank == 0:
         answer.send(result)
@@ -23,9 +24,9 @@ def _rank(rank, folder, answer, function, arguments):
     wait([multiprocessing.parent_process().sentinel])
 
 
-class Pairs:
-    def __init__(self):
-        self._running = {}
+class Groups:
+    def __init__(self, size):
+        self._size, self._running = size, {}
 
     def __len__(self):
         return len(self._running)
@@ -33,8 +34,10 @@ class Pairs:
     def start(self, label, function, *arguments):
         folder, (result, answer) = tempfile.TemporaryDirectory(), FORK.Pipe(duplex=False)
         ranks = [
-            FORK.Process(target=_rank, args=(n, folder.name, answer, function, arguments))
-            for n in range(PODS)
+            FORK.Process(
+                target=_rank, args=(n, self._size, folder.name, answer, function, arguments)
+            )
+            for n in range(self._size)
         ]
         for rank in ranks:
             rank.daemon = True
@@ -57,12 +60,12 @@ class Pairs:
         return label, value
 
 
-def run_all(calls, at_once):
+def run_all(calls, at_once, size=PODS):
     """`calls` holds a function and its arguments under each label; so do the results."""
-    pairs, waiting, results = Pairs(), list(calls.items()), {}
-    while waiting or pairs:
-        while waiting and len(pairs) < at_once:
+    groups, waiting, results = Groups(size), list(calls.items()), {}
+    while waiting or groups:
+        while waiting and len(groups) < at_once:
             label, call = waiting.pop(0)
-            pairs.start(label, *call)
-        label, results[label] = pairs.next_result()
+            groups.start(label, *call)
+        label, results[label] = groups.next_result()
     return results

@@ -1,9 +1,13 @@
-"""Finds each race's goal and each peer's best options for a model, and stores them for `peers.py`.
+"""Finds each race's goal and each peer's best options for a model, and stores them in `found`.
+
+    python -m benchmarks.races.sweep resnet --peer diloco --race annealed --race scarce
 
 Batches do not depend on the link, so the peers really train with none between them, and their
 times come from a model of it. The search moves one or two options at a time from the best so far.
 It goes on from the stored trials, and ends with a final among the leaders on two more seeds.
 """
+
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
 
 import json
 import os
@@ -11,19 +15,19 @@ import random
 import sys
 import time
 from math import inf, isfinite
-from pathlib import Path
 from statistics import geometric_mean
 from typing import Annotated
 
 import torch
 import typer
-from peers_goals import SEEDS, goals
-from peers_methods import train, with_nesterov
-from peers_pairs import Pairs, run_all
-from peers_suite import FOUND, PATIENCE, PEERS, PODS, RACES, recipe, stored
-from peers_timing import predicted_s, speed
 
 from cotune.lab.workloads.catalogue import find
+
+from .goals import GOALS, SEEDS
+from .groups import Groups, run_all
+from .methods import train, with_nesterov
+from .suite import FOUND, PATIENCE, PEERS, PODS, RACES, goal_of, named, recipe, stored
+from .timing import predicted_s, speed
 
 SEED, *FINAL_SEEDS = SEEDS
 FINALISTS = {"ddp": 4, "post-local": 4, "diloco": 8}
@@ -35,7 +39,7 @@ CHOICES = {
     "post-local": INNER | {"period": (8, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 1024)},
     "diloco": INNER
     | {
-        "period": (4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128),
+        "period": (4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512),
         "flight": (0.0, 0.0625, 0.125, 0.25, 0.5, 0.75, 1.0),
         "outer_rate": (0.4, 0.55, 0.7, 0.85, 1.0, 1.2, 1.5, 2.0),
         "momentum": (0.0, 0.3, 0.5, 0.6, 0.7, 0.8, 0.9),
@@ -44,8 +48,8 @@ CHOICES = {
         "fragments": (4, 8, 16),
     },
 }
-_DILOCO = {"period": 16, "flight": 0.5, "outer_rate": 1.0, "momentum": 0.0, "merge": "keep"}
-_DILOCO |= {"judged": "own", "fragments": 4, "bits": 4}
+_DILOCO = {"period": 24, "flight": 0.25, "outer_rate": 1.0, "momentum": 0.0, "merge": "keep"}
+_DILOCO |= {"judged": "own", "fragments": 8, "bits": 4}
 STARTS = {
     "ddp": [
         {"hook": "powersgd:4", "accumulation": 2},
@@ -54,9 +58,12 @@ STARTS = {
     "post-local": [{"period": 64}, {"period": 128, "nesterov": True}],
     "diloco": [
         _DILOCO,
-        _DILOCO | {"outer_rate": 0.7, "momentum": 0.6, "period": 24, "nesterov": True},
+        _DILOCO | {"outer_rate": 0.7, "momentum": 0.6, "nesterov": True},
+        _DILOCO | {"outer_rate": 0.85, "momentum": 0.3, "nesterov": True, "judged": "shared"},
     ],
 }
+# The first trials get this many times the batches of exact training.
+FIRST_STRETCH = {"mid-curve": 1.5, "annealed": 1.2, "scarce": 1.5, "four-pods": 1.5}
 # A trial gets a little more time than the best so far needs.
 SLACK = {"mid-curve": 1.1, "annealed": 1.0}
 FINAL_SLACK = {"mid-curve": 1.5, "annealed": 1.05}
@@ -68,13 +75,16 @@ LEAST_SLOPE = 0.02
 class Search:
     def __init__(self, model, peer, race, machine):
         self._model, self._peer, self.race, self._machine = model, peer, race, machine
-        self._goal, self._random = stored(model, "goals")[race], random.Random(SEED)
+        self._goal, self._random = goal_of(model, race), random.Random(SEED)
+        self._kind = RACES[race].goal
         workload = find(model)
         self._most = PATIENCE * workload.budget
         self._choices = dict(CHOICES[peer])
         if not with_nesterov(workload.optimizer(workload.model().parameters())):
             self._choices["nesterov"] = (False,)
-        self._starts = [self._allowed({"rate": 1.0, "nesterov": False} | s) for s in STARTS[peer]]
+        starts = [{"rate": 1.0, "nesterov": False} | start for start in STARTS[peer]]
+        starts = [self._allowed(start) for start in (*self._annealed_winner(), *starts)]
+        self._starts = [start for n, start in enumerate(starts) if start not in starts[:n]]
         self._begun, self.trials = [], []
 
     def go_on_from(self, found):
@@ -82,9 +92,22 @@ class Search:
         for trial in self.trials:
             trial.pop("each_seed_s", None)
         self._begun = [(trial["options"], trial["budget"]) for trial in self.trials]
-        self._starts = []
+        tried = [trial["options"] for trial in self.trials]
+        self._starts = [start for start in self._starts if start not in tried]
+
+    def _annealed_winner(self):
+        """Another race begins with it, if there is one."""
+        trials = stored(self._model, self._peer).get("annealed", {}).get("trials", [])
+        return [trial["options"] for trial in trials[:1]]
 
     def _allowed(self, options):
+        """A start, with exchanges as much rarer as the race's link is poorer."""
+        _, pods, share = RACES[self.race]
+        if "period" in options:
+            period = options["period"] * 2 * (pods - 1) / pods / share
+            options = options | {
+                "period": min(self._choices["period"], key=lambda p: abs(p - period))
+            }
         return options | {"nesterov": options["nesterov"] and True in self._choices["nesterov"]}
 
     def propose(self):
@@ -92,7 +115,7 @@ class Search:
         ranked = sorted(self.trials, key=lambda trial: trial["estimated_s"])
         if self._starts or not ranked:
             first = self._starts.pop(0) if self._starts else self._near(self._begun[0][0])
-            trial = first, round(1.5 * self._goal["batches"])
+            trial = first, round(FIRST_STRETCH[self.race] * self._goal["batches"])
         elif not self._was_begun(ranked[0]["options"], ranked[0]["batches"]):
             trial = ranked[0]["options"], ranked[0]["batches"]
         else:
@@ -105,7 +128,7 @@ class Search:
     def _was_begun(self, options, batches):
         """An estimate from a run that ended far from it is first tried for itself."""
         budgets = [budget for begun, budget in self._begun if begun == options]
-        if self.race == "mid-curve":
+        if self._kind == "mid-curve":
             return max(budgets) >= batches
         return any(abs(budget / batches - 1) < 0.15 for budget in budgets)
 
@@ -127,7 +150,7 @@ class Search:
         added = accumulation - parent["options"].get("accumulation", 1)
         step_s = self._step_s(parent) + added * self._machine["micro_batch_s"]
         batch_s = self._seconds(options, parent["batches"], step_s) / parent["batches"]
-        batches = min(self._most, SLACK[self.race] * seconds / batch_s)
+        batches = min(self._most, SLACK[self._kind] * seconds / batch_s)
         return max(2 * accumulation, round(batches))
 
     def _step_s(self, trial):
@@ -136,11 +159,13 @@ class Search:
     def _seconds(self, options, batches, step_s):
         steps = max(1, batches // options.get("accumulation", 1))
         micro_batch_s = self._machine["micro_batch_s"]
-        return predicted_s(self._model, self._peer, options, steps, step_s, micro_batch_s)
+        return predicted_s(
+            self._model, self.race, self._peer, options, steps, step_s, micro_batch_s
+        )
 
     def call(self, options, batches, seed):
         workload = recipe(self._model, self.race, batches)
-        return train, self._peer, workload, options, seed, self.race == "mid-curve"
+        return train, self._peer, workload, options, seed, self._kind == "mid-curve"
 
     def note(self, options, budget, outcome):
         if trial := self._trial(options, budget, outcome):
@@ -155,18 +180,17 @@ class Search:
         trial["forwards_per_step"] = round(outcome["forwards_per_step"], 2)
         return self._scored(trial)
 
-    def after_final(self, at_once):
+    def after_final(self, at_once, count):
         """The best of many on one seed is partly lucky, and may be unstable on others."""
         result = self.result()
-        count = FINALISTS[self._peer]
         leaders, rest = result["trials"][:count], result["trials"][count:]
-        budgets = [round(FINAL_SLACK[self.race] * trial["batches"]) for trial in leaders]
+        budgets = [round(FINAL_SLACK[self._kind] * trial["batches"]) for trial in leaders]
         calls = {
             (place, seed): self.call(trial["options"], budgets[place], seed)
             for place, trial in enumerate(leaders)
             for seed in FINAL_SEEDS
         }
-        outcomes, finalists = run_all(calls, at_once), []
+        outcomes, finalists = run_all(calls, at_once, RACES[self.race].pods), []
         for place, first in enumerate(leaders):
             given = first["options"], budgets[place]
             runs = [first, *(self._trial(*given, outcomes[place, seed]) for seed in FINAL_SEEDS)]
@@ -178,9 +202,9 @@ class Search:
         return result | {"trials": sorted(finalists, key=lambda t: t["estimated_s"]) + rest}
 
     def _scored(self, trial):
-        slope = max(LEAST_SLOPE, stored(self._model, "goals")["annealed"]["slope"])
+        slope = max(LEAST_SLOPE, goal_of(self._model, "annealed")["slope"])
         stretch = min(100, trial["loss"] / self._goal["loss"]) ** (1 / slope)
-        stretch = max(stretch, 1 / MOST_CREDIT if self.race == "annealed" else 1.0)
+        stretch = max(stretch, 1 / MOST_CREDIT if self._kind == "annealed" else 1.0)
         batches = min(self._most, round(trial["ran"] * stretch))
         seconds = self._seconds(trial["options"], batches, self._step_s(trial))
         seconds *= max(1.0, trial["ran"] * stretch / self._most)
@@ -191,58 +215,52 @@ class Search:
         return {"micro_batch_s": round(self._machine["micro_batch_s"], 5), "trials": ranked}
 
 
-def sweep(model, peer, races, at_once, seconds, out):
-    machine, pairs, end = speed(model, at_once), Pairs(), time.monotonic() + seconds
-    searches = [Search(model, peer, race, machine) for race in races]
-    found = stored(model, peer) if (FOUND / f"{model}.{peer}.json").exists() else {}
-    for search in searches:
-        if search.race in found:
-            search.go_on_from(found[search.race])
-    turn = 0
-    while time.monotonic() < end or pairs:
-        while time.monotonic() < end and len(pairs) < at_once:
-            search, turn = searches[turn % len(searches)], turn + 1
-            options, batches = search.propose()
-            pairs.start((search, options, batches), *search.call(options, batches, SEED))
-        (search, options, batches), outcome = pairs.next_result()
-        search.note(options, batches, outcome)
-        found[search.race] = search.result()
-        save(out / f"{model}.{peer}.json", found)
+def sweep(model, peer, race, cores, seconds, finalists):
+    pods = RACES[race].pods
+    at_once, groups = max(1, cores // pods), Groups(pods)
+    search = Search(model, peer, race, speed(model, at_once, pods))
+    search.go_on_from(stored(model, peer).get(race, {"trials": []}))
+    end = time.monotonic() + seconds
+    while time.monotonic() < end or groups:
+        while time.monotonic() < end and len(groups) < at_once:
+            trial = search.propose()
+            groups.start(trial, *search.call(*trial, SEED))
+        trial, outcome = groups.next_result()
+        search.note(*trial, outcome)
+        save(model, peer, race, search.result())
         best_s = min((trial["estimated_s"] for trial in search.trials), default=inf)
-        print(model, peer, search.race, len(search.trials), best_s, file=sys.stderr, flush=True)
-    for search in searches:
-        found[search.race] = search.after_final(at_once)
-        save(out / f"{model}.{peer}.json", found)
+        print(model, peer, race, len(search.trials), best_s, file=sys.stderr, flush=True)
+    save(model, peer, race, search.after_final(at_once, finalists))
 
 
-def save(path, found):
+def save(model, part, key, value):
     """A trial on each line."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    path, found = FOUND / f"{model}.{part}.json", stored(model, part) | {key: value}
     partial = path.with_suffix(".partial")
     partial.write_text(json.dumps(found).replace('{"options"', '\n{"options"') + "\n")
     partial.replace(path)
 
 
 def main(
-    models: list[str],
+    models: Annotated[list[str], typer.Argument(help="Names, or `seen` or `unseen`.")],
     peer: Annotated[list[str] | None, typer.Option(help="Default: all three.")] = None,
-    race: Annotated[list[str] | None, typer.Option(help="Default: both.")] = None,
-    minutes: Annotated[float, typer.Option(help="For each model and peer.")] = 10,
-    at_once: Annotated[int | None, typer.Option(help="Default: one for two cores.")] = None,
+    race: Annotated[list[str] | None, typer.Option(help="Default: annealed, mid-curve.")] = None,
+    minutes: Annotated[float, typer.Option(help="For each model, peer and race.")] = 5,
+    cores: Annotated[int | None, typer.Option(help="Default: all.", min=1)] = None,
+    finalists: Annotated[int | None, typer.Option(help="Default: 4, or diloco's 8.", min=0)] = None,
     only_goals: bool = False,
-    out: Path = FOUND,
 ) -> None:
     if unknown := {*(peer or ())} - {*PEERS} | {*(race or ())} - {*RACES}:
-        raise typer.BadParameter(f"{min(unknown)} is none of {', '.join(PEERS + RACES)}")
-    at_once = at_once or max(1, len(os.sched_getaffinity(0)) // PODS)
-    for model in models:
-        if not (FOUND / f"{model}.goals.json").exists():
-            find(model).held_out()
-            found = goals(model, at_once)
-            for folder in {FOUND, out}:
-                save(folder / f"{model}.goals.json", found)
+        raise typer.BadParameter(f"{min(unknown)} is none of {', '.join([*PEERS, *RACES])}")
+    cores, races = cores or len(os.sched_getaffinity(0)), race or ["annealed", "mid-curve"]
+    for model in named(models):
+        find(model).held_out()
+        for goal in {"annealed", *(RACES[each].goal for each in races)} - {*stored(model, "goals")}:
+            save(model, "goals", goal, GOALS[goal](model, max(1, cores // PODS)))
         for each in () if only_goals else peer or PEERS:
-            sweep(model, each, race or RACES, at_once, 60 * minutes, out)
+            for one in races:
+                count = FINALISTS[each] if finalists is None else finalists
+                sweep(model, each, one, cores, 60 * minutes, count)
 
 
 if __name__ == "__main__":

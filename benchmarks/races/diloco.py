@@ -3,10 +3,12 @@
 Every `period` steps, and in turn, each fragment's change since the shared weights is sent in 4
 bits. Training goes on for `flight` steps, and then an outer Nesterov step moves the shared weights.
 Beyond the paper, rounding errors are carried forward, and `merge = "keep"` loses none of the
-progress made in flight.
+progress made in flight. With over two pods, each pod averages a part of the fragment for all, which
+sends fewer bytes than telling everyone everything.
 """
 
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 
 import torch
 import torch.distributed as dist
@@ -39,27 +41,79 @@ def lay_over(flat, weights):
         weight.data = part.view_as(weight)
 
 
+class Coder:
+    """Carries each rounding error into the next payload. At 32 bits there is none."""
+
+    def __init__(self, length, bits):
+        self._error, self._exact = torch.zeros(length), bits == 32
+
+    def encode(self, values):
+        if self._exact:
+            return values
+        payload = encode(self._error.add_(values))
+        self._error -= self.decode(payload)
+        return payload
+
+    def decode(self, payload):
+        return payload if self._exact else decode(payload, len(self._error))
+
+
+def _to_all(payload):
+    payloads = [torch.empty_like(payload) for _ in range(dist.get_world_size())]
+    return payloads, dist.all_gather(payloads, payload, async_op=True)
+
+
+class Gathered:
+    """Every pod sends its change to every other. `start` gives a way to wait for their mean."""
+
+    def __init__(self, length, bits):
+        self._coder = Coder(length, bits)
+
+    def start(self, change):
+        payloads, transfer = _to_all(self._coder.encode(change))
+
+        def mean():
+            transfer.wait()
+            return sum(map(self._coder.decode, payloads)) / len(payloads)
+
+        return mean
+
+
+class Scattered:
+    """The same in two trips. One thread makes them, so all pods keep to one order."""
+
+    def __init__(self, length, bits, thread):
+        pods, self._thread = dist.get_world_size(), thread
+        self._padding = -length % pods
+        self._mean_coder, *self._coders = (
+            Coder((length + self._padding) // pods, bits) for _ in range(1 + pods)
+        )
+
+    def start(self, change):
+        return self._thread.submit(self._mean, change).result
+
+    def _mean(self, change):
+        parts = pad(change, (0, self._padding)).chunk(len(self._coders))
+        sent = torch.stack(list(map(Coder.encode, self._coders, parts)))
+        dist.all_to_all_single(received := torch.empty_like(sent), sent)
+        coder = self._mean_coder
+        means, transfer = _to_all(coder.encode(sum(map(coder.decode, received)) / len(received)))
+        transfer.wait()
+        return torch.cat(list(map(coder.decode, means)))[: len(change)]
+
+
 class Fragment:
-    def __init__(self, own, shared, options):
+    def __init__(self, own, shared, options, thread):
         self._own, self._shared, self._options = own, shared, options
-        self._velocity, self._error = torch.zeros_like(own), torch.zeros_like(own)
+        self._velocity, size = torch.zeros_like(own), (len(own), options["bits"])
+        self._route = Scattered(*size, thread) if dist.get_world_size() > 2 else Gathered(*size)
 
     def send(self):
         self._when_sent = self._own.clone()
-        payload = self._shared - self._own
-        if self._options["bits"] == 4:
-            self._error += payload
-            payload = encode(self._error)
-        self._payloads = [torch.empty_like(payload) for _ in range(dist.get_world_size())]
-        self._transfer = dist.all_gather(self._payloads, payload, async_op=True)
+        self._mean_change = self._route.start(self._shared - self._own)
 
     def receive(self):
-        self._transfer.wait()
-        changes = self._payloads
-        if self._options["bits"] == 4:
-            changes = [decode(payload, len(self._own)) for payload in changes]
-            self._error -= changes[dist.get_rank()]
-        change, momentum = sum(changes) / len(changes), self._options["momentum"]
+        change, momentum = self._mean_change(), self._options["momentum"]
         self._velocity.mul_(momentum).add_(change)
         change.add_(self._velocity, alpha=momentum)
         self._shared.sub_(change, alpha=self._options["outer_rate"])
@@ -78,7 +132,8 @@ class Streams:
         pieces = zip(
             *(each.chunk(options["fragments"]) for each in (own, self.shared)), strict=True
         )
-        self._fragments = [Fragment(*piece, options) for piece in pieces]
+        thread = ThreadPoolExecutor(1)
+        self._fragments = [Fragment(*piece, options, thread) for piece in pieces]
         self._in_flight = deque()
 
     def after(self, step):

@@ -4,13 +4,12 @@ from dataclasses import replace
 from math import inf, log
 from statistics import fmean
 
-from peers_methods import Ddp, train
-from peers_pairs import run_all
-from peers_suite import WITHIN, annealed, at_constant_rate
-
 from cotune.lab.workloads.catalogue import find
 
-EXACT = {"hook": "fp32"}
+from .groups import run_all
+from .methods import EXACT, Ddp, train
+from .suite import WITHIN, annealed, at_constant_rate
+
 SEEDS = (0, 100, 101)
 # The mid-curve target is the loss at this share of the budget, at the best of these constant rates.
 MID_CURVE = 0.75
@@ -33,23 +32,31 @@ def final_loss(workload, seed):
     return train("ddp", workload, EXACT, seed, to_target=False)["held_out_loss"]
 
 
-def goals(model, at_once):
+def mid_curve_goal(model, at_once):
+    middle = round(MID_CURVE * find(model).budget)
+    calls = {
+        rate: (loss_around_the_end, replace(at_constant_rate(model, rate), budget=middle), 0)
+        for rate in RATES
+    }
+    losses = run_all(calls, at_once)
+    rate = min(RATES, key=losses.get)
+    return {"loss": round(losses[rate], 5), "batches": middle, "rate": rate}
+
+
+def annealed_goal(model, at_once):
     budget = find(model).budget
-    middle, shorter = round(MID_CURVE * budget), round(SHORTER * budget)
+    shorter = round(SHORTER * budget)
     calls = {(budget, seed): (final_loss, annealed(model, budget), seed) for seed in SEEDS}
     calls[shorter, 0] = final_loss, annealed(model, shorter), 0
-    for rate in RATES:
-        calls[rate] = loss_around_the_end, replace(at_constant_rate(model, rate), budget=middle), 0
     losses = run_all(calls, at_once)
-    rate, ends = min(RATES, key=losses.get), [losses[budget, seed] for seed in SEEDS]
-    slope = log(losses[shorter, 0] / ends[0]) / log(budget / shorter)
+    ends = [losses[budget, seed] for seed in SEEDS]
     return {
-        "mid-curve": {"loss": round(losses[rate], 5), "batches": middle, "rate": rate},
-        "annealed": {
-            "loss": round(WITHIN * fmean(ends), 5),
-            "batches": budget,
-            "exact_ends": [round(end, 5) for end in ends],
-            # How the final loss falls with the schedule's length, both in logarithms.
-            "slope": round(slope, 4),
-        },
+        "loss": round(WITHIN * fmean(ends), 5),
+        "batches": budget,
+        "exact_ends": [round(end, 5) for end in ends],
+        # How the final loss falls with the schedule's length, both in logarithms.
+        "slope": round(log(losses[shorter, 0] / ends[0]) / log(budget / shorter), 4),
     }
+
+
+GOALS = {"mid-curve": mid_curve_goal, "annealed": annealed_goal}

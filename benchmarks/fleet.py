@@ -1,0 +1,119 @@
+"""The headline fleet: twelve jobs really train their owners' annealed recipes on one spine.
+
+joint_over_compute    cotune's time with default options, over the same fleet's exchanging nothing
+worst_loss_over_ddp   the worst job's final held-out loss, over stock DDP's at the same seed
+best_peer_over_joint  the best outside peer's time over cotune's. A peer's job that would end over
+                      2% above DDP's loss gets the longer schedule that it needs
+
+Times are geometric means over the jobs, from the first step to the last. It needs two cores a job,
+and about eight more. To measure the rest once, and then only cotune:
+
+    python benchmarks/fleet.py --contenders alone exact peers --json > rest.json
+    python benchmarks/fleet.py --contenders joint --against rest.json
+"""
+
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
+import argparse
+import json
+import os
+import sys
+from pathlib import Path
+
+from races import contenders
+from races.entries import REFERENCES, say
+from races.fleet import FLEETS, Fleet, figures
+from races.suite import FIRST_SEED, PODS, named
+
+from cotune.core.errors import CotuneError, InputError
+
+JOBS = 12
+DEFAULT_CONTENDERS = ("alone", "exact", "peers", "joint")
+
+
+def read(path):
+    try:
+        saved = json.loads(path.read_text())
+        return Fleet(**saved["fleet"]), list(saved["runs"])
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        raise InputError(f"{path} is not the output of fleet.py --json: {error}") from None
+
+
+def measure(options):
+    saved, runs = read(options.against) if options.against else (None, [])
+    if saved:
+        models, seed = saved.models, saved.seed
+    else:
+        kinds, seed = named(options.models or ["seen"], FLEETS), options.seed or FIRST_SEED
+        models = [kinds[number % len(kinds)] for number in range(options.jobs or JOBS)]
+    names = contenders.with_peers(options.contenders, models, "annealed")
+    if (cores := len(os.sched_getaffinity(0))) < PODS * len(models):
+        say(f"{PODS * len(models)} workers share {cores} cores, so these times mean little.")
+    fleet = saved or Fleet.timed(models, seed)
+    runs = [run for run in runs if run["contender"] not in names]
+    # The link does not change a loss, so those are found first, with none.
+    if "exact" in names:
+        runs.append(fleet.exact())
+    entries = {name: fleet.entries(name, runs) for name in names if name != "exact"}
+    for name in [*entries] * options.repeats:
+        runs.append(fleet.run(name, entries[name], options.out))
+    return figures(runs) | fleet.description() | {"runs": runs}
+
+
+def contender(text):
+    return text if text in REFERENCES else contenders.checked(text)
+
+
+def positive(text):
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text} is under 1")
+    return int(text)
+
+
+def arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--json", action="store_true", help="print one JSON object")
+    suites = f"names; seen, the default: {' '.join(FLEETS['seen'])}; or unseen, for final figures"
+    add("--models", nargs="+", help=suites)
+    add("--jobs", type=positive, help=f"they take the models in turn (default: {JOBS})")
+    add("--seed", type=positive, help=f"default: {FIRST_SEED}")
+    who = f"alone, the limit; exact, for DDP's losses; {contenders.HELP}"
+    who += f" (default: {' '.join(DEFAULT_CONTENDERS)})"
+    add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
+    add("--against", type=Path, help="an earlier --json: its fleet, its spine, and its other runs")
+    add("--repeats", type=positive, default=1, help="with the contenders in turn")
+    add("--out", type=Path, help="a folder in which to keep cotune's histories")
+    options = parser.parse_args()
+    if options.against and (options.models or options.jobs or options.seed):
+        parser.error("--against gives the models, the jobs and the seed")
+    return options
+
+
+def show(result):
+    print(f"{len(result['fleet']['models'])} jobs on {result['spine_mbit_s']:.0f} Mb/s")
+    for name, row in result["contenders"].items():
+        cells = (f"{key} {value:.4g}" for key, value in row.items() if isinstance(value, float))
+        print(f"{name}: {', '.join(cells)}{'' if row['finished'] else ', and did not finish'}")
+    for name, value in result.items():
+        if "_over_" in name and value:
+            print(f"{name} {value:.3f}")
+
+
+def main():
+    options = arguments()
+    try:
+        result = measure(options)
+    except CotuneError as error:
+        sys.exit(str(error))
+    if options.json:
+        print(json.dumps(result))
+    else:
+        show(result)
+    sys.exit(any("error" in run for run in result["runs"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,78 @@
+"""Who may enter a race, as a command line names them."""
+
+import json
+import re
+from argparse import ArgumentTypeError
+from pathlib import Path
+from statistics import geometric_mean
+
+from .suite import PEERS, stored, swept
+
+HELP = (
+    f"{', '.join(PEERS)}; peers, for those of them that are swept and can matter; joint, which is"
+    " cotune with default options; fixed:BITS:ACCUMULATION[:LOCAL_STEPS]. To the last two add"
+    " +OPTION=VALUE for each further option of the Job, and then @FOLDER for another checkout"
+)
+_OURS = re.compile(r"joint|fixed:\d+(\.\d+)?(:\d+){1,2}")
+# cotune is stopped at this many times the owner's compute; a pin sooner, as most are poor.
+GIVE_UP = {"joint": 30, "fixed": 6}
+# A peer whose estimated time is more than this many times the best one's is not worth running.
+OUT_OF_REACH = 1.5
+
+
+def checked(text):
+    if text == "peers" or text in PEERS:
+        return text
+    name, *options = text.partition("@")[0].split("+")
+    if not _OURS.fullmatch(name) or not all(re.fullmatch(r"\w+=.+", each) for each in options):
+        raise ArgumentTypeError(f"{text} is not a contender; see --help")
+    # Without its compiled codecs a checkout still runs, but slowly, which would flatter the other.
+    if checkout(text) and not any(Path(checkout(text), "src/cotune/codecs").glob("*.so")):
+        raise ArgumentTypeError(f"{checkout(text)} is no built checkout: run scripts/setup in one")
+    return text
+
+
+def is_ours(contender):
+    return contender.startswith(tuple(GIVE_UP))
+
+
+def checkout(contender):
+    return contender.partition("@")[2] or None
+
+
+def _value(text):
+    try:
+        return json.loads(text)
+    except json.JSONDecodeError:
+        return text
+
+
+def cotune_options(contender, compute_s):
+    """What its `Job` is given beyond an owner's script, and when to give up on it."""
+    name, *given = contender.partition("@")[0].split("+")
+    kind, *pin = name.split(":")
+    job = {key: _value(value) for key, value in (each.split("=", 1) for each in given)}
+    job |= {"pin": [float(pin[0]), *map(int, pin[1:])]} if pin else {}
+    return {"job": job, "give_up_s": round(GIVE_UP[kind] * compute_s, 1)}
+
+
+def unswept(models, race):
+    return [peer for peer in PEERS if any(race not in stored(model, peer) for model in models)]
+
+
+def with_peers(contenders, models, race):
+    """Each once, with `peers` replaced by those that a figure needs or that may be the best."""
+    peers = [name for name in contenders if name in PEERS]
+    if "peers" in contenders:
+        peers += [peer for peer in PEERS if peer not in unswept(models, race)] or ["diloco"]
+    found = {peer: [swept(model, peer, race) for model in models] for peer in peers}
+    times = {
+        peer: geometric_mean(
+            each["trials"][0]["estimated_s"] / each["micro_batch_s"] for each in own
+        )
+        for peer, own in found.items()
+    }
+    close = [peer for peer in times if times[peer] <= OUT_OF_REACH * min(times.values())]
+    close = ["ddp", *close] if race == "mid-curve" and "ddp" in times else close
+    names = (each for name in contenders for each in (close if name == "peers" else [name]))
+    return list(dict.fromkeys(names))

@@ -1,0 +1,158 @@
+"""A fleet on one shared spine: what each contender runs on it, and the figures that follow."""
+
+from dataclasses import asdict, dataclass
+from statistics import geometric_mean
+
+import torch.distributed as dist
+
+from cotune.core.errors import CotuneError, InputError
+from cotune.lab.workloads.catalogue import find
+
+from . import arena
+from .contenders import checkout, cotune_options, is_ours, unswept
+from .entries import REFERENCES, finished, kept, say, shortest_schedule
+from .goals import final_loss
+from .groups import run_all
+from .methods import train
+from .suite import PATIENCE, PEERS, SUITES, WITHIN, annealed, goal_of, swept
+from .timing import speed, spine_rate
+
+RACE = "annealed"
+# By Larkspur's ratio `skip-gram` alone would need more than the fastest spine.
+FLEETS = SUITES | {"seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves", "lstm-lm")}
+SEEDS_A_FLEET = 1000
+
+
+def best_options(model, peer):
+    """The sweep's best, given that no schedule here is shorter than the owner's."""
+    trials, budget = swept(model, peer, RACE)["trials"], find(model).budget
+    finalists = [trial for trial in trials if "each_seed_s" in trial] or trials
+    return min(finalists, key=lambda t: t["estimated_s"] * max(1, budget / t["batches"]))["options"]
+
+
+def needed_batches(model, peer, options, seed, exact_loss):
+    """As one rank of a group. All follow rank 0's loss."""
+    budget, goal = find(model).budget, goal_of(model, RACE) | {"loss": WITHIN * exact_loss}
+
+    def run(batches):
+        outcomes = [train(peer, annealed(model, batches), options, seed, to_target=False)]
+        dist.broadcast_object_list(outcomes)
+        return outcomes[0]
+
+    return shortest_schedule(run, goal, budget, PATIENCE * budget, least=budget)["batches"]
+
+
+@dataclass(frozen=True)
+class Fleet:
+    # Each job's.
+    models: list[str]
+    seed: int
+    # Each model's, on this machine.
+    speeds: dict
+
+    @classmethod
+    def timed(cls, models, seed):
+        return cls(models, seed, {name: speed(name, len(models)) for name in dict.fromkeys(models)})
+
+    @property
+    def rate(self):
+        return spine_rate((model, self.speeds[model]["micro_batch_s"]) for model in self.models)
+
+    @property
+    def jobs(self):
+        """Each one's model, its owner's budget, and its seed."""
+        first = SEEDS_A_FLEET * self.seed
+        return [(name, find(name).budget, first + n) for n, name in enumerate(self.models)]
+
+    def description(self):
+        spine = {"spine_mbit_s": self.rate * 8e-6, "unswept_peers": unswept(self.models, RACE)}
+        return spine | {"kind": "live training", "fleet": asdict(self)}
+
+    def _without_a_link(self, calls):
+        results = run_all(dict(enumerate(calls)), len(calls))
+        if lost := [number for number, result in results.items() if result is None]:
+            raise CotuneError(f"{self.models[lost[0]]} failed to train")
+        return [results[number] for number in range(len(calls))]
+
+    def exact(self):
+        calls = [(final_loss, annealed(model, budget), seed) for model, budget, seed in self.jobs]
+        losses = self._without_a_link(calls)
+        say(f"exact: {', '.join(f'{loss:.4g}' for loss in losses)}")
+        return {"contender": "exact", "jobs": [{"held_out_loss": loss} for loss in losses]}
+
+    def entries(self, contender, runs):
+        if contender in PEERS:
+            return self._lengthened(contender, _exact_losses(runs))
+        entries = []
+        for model, budget, seed in self.jobs:
+            compute_s = budget * self.speeds[model]["step_s"]
+            way = REFERENCES.get(contender) or ("cotune", cotune_options(contender, compute_s))
+            entries.append(arena.Entry(model, RACE, *way, budget, seed))
+        return entries
+
+    def _lengthened(self, peer, exact):
+        if not exact:
+            raise InputError(f"{peer} needs DDP's losses: add the contender exact, or --against")
+        jobs = [(model, peer, best_options(model, peer), seed) for model, _, seed in self.jobs]
+        calls = [(needed_batches, *job, loss) for job, loss in zip(jobs, exact, strict=True)]
+        lengths = self._without_a_link(calls)
+        say(f"{peer} needs {', '.join(map(str, lengths))} batches")
+        return [
+            arena.Entry(model, RACE, peer, options, batches, seed)
+            for (model, _, options, seed), batches in zip(jobs, lengths, strict=True)
+        ]
+
+    def run(self, contender, entries, out):
+        try:
+            outcomes = arena.run(entries, self.rate, checkout(contender), out)
+        except arena.RunFailed as error:
+            say(f"{contender} failed: {error}")
+            return {"contender": contender, "error": str(error)}
+        jobs = [e._asdict() | kept(each) for e, each in zip(entries, outcomes, strict=True)]
+        times = (f"{job['training_s']:.3g}" for job in jobs)
+        say(f"{contender}: {', '.join(times)} s")
+        starts = [outcome["began"] for outcome in outcomes]
+        return {"contender": contender, "started_within_s": max(starts) - min(starts), "jobs": jobs}
+
+
+def _exact_losses(runs):
+    found = (run["jobs"] for run in runs if run["contender"] == "exact")
+    return [job["held_out_loss"] for job in next(found, [])]
+
+
+def _row(runs, exact):
+    """One contender's, over its repeats. The time of one that did not finish is a lower bound."""
+    if any("error" in run for run in runs):
+        return {"finished": False, "geomean_s": None}
+    row = {"finished": all(finished(job) for run in runs for job in run["jobs"])}
+    row["each_run_s"] = [geometric_mean(job["training_s"] for job in run["jobs"]) for run in runs]
+    row["geomean_s"] = geometric_mean(row["each_run_s"])
+    if exact and row["finished"]:
+        pairs = (pair for run in runs for pair in zip(run["jobs"], exact, strict=True))
+        losses = [job["held_out_loss"] / loss for job, loss in pairs]
+        row |= {"worst_loss_over_ddp": max(losses), "mean_loss_over_ddp": geometric_mean(losses)}
+    return row
+
+
+def figures(runs):
+    """A figure is None unless all that it needs has run, and cotune finished every job."""
+    names = dict.fromkeys(run["contender"] for run in runs if run["contender"] != "exact")
+    exact = _exact_losses(runs)
+    rows = {name: _row([run for run in runs if run["contender"] == name], exact) for name in names}
+    times = {name: row["geomean_s"] for name, row in rows.items() if row["geomean_s"]}
+    peers = [name for name in rows if name in PEERS]
+    # A peer whose run failed might have been the best.
+    best = min(peers, key=times.get) if peers and {*peers} <= {*times} else None
+    for name, row in rows.items():
+        if row["finished"] and "alone" in times:
+            row["over_compute"] = times[name] / times["alone"]
+        if row["finished"] and best and is_ours(name):
+            row["best_peer_over"] = times[best] / times[name]
+    joint = rows.get("joint", {})
+    return {
+        "joint_over_compute": joint.get("over_compute"),
+        "worst_loss_over_ddp": joint.get("worst_loss_over_ddp"),
+        "best_peer_over_joint": joint.get("best_peer_over"),
+        "best_peer": best,
+        "contenders": rows,
+    }
