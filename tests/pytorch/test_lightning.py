@@ -286,6 +286,17 @@ def test_a_stream_whose_last_step_is_short_gives_the_stock_weights(tmp_path):
             assert_alike(run(Trainer), stock)
 
 
+def test_it_validates_before_and_after_a_fit_that_has_nothing_left_to_do(tmp_path):
+    stock, module = fit(tmp_path, stock=True, max_steps=5), Module("steps")
+    with hosting.ticket(tmp_path):
+        trainer = Trainer(max_steps=5, logger=False, enable_checkpointing=False)
+        before = trainer.validate(module, points(16))
+        trainer.fit(module, points(96), ckpt_path=tmp_path / "step=5.ckpt")
+        assert trainer.validate(module, points(16)) != before
+    assert (weights(module) == stock["weights"]).all()
+    assert trainer.job.outcome == "finished"
+
+
 class Manual(Module):
     automatic_optimization = False
 

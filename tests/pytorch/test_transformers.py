@@ -41,9 +41,12 @@ ARGUMENTS = {
     "eval_steps": 3,
     "save_steps": 3,
 }
+CHECKPOINTING = "activation_checkpointing"
+if not hasattr(transformers.TrainingArguments, CHECKPOINTING):
+    CHECKPOINTING = "gradient_checkpointing"
 CASES = {
     "tokens": {"include_num_input_tokens_seen": "non_padding"},
-    "lora": {"activation_checkpointing": True, "optim": "adamw_torch", "learning_rate": 0.01},
+    "lora": {CHECKPOINTING: True, "optim": "adamw_torch", "learning_rate": 0.01},
     "bf16": {"bf16": True, "dataloader_drop_last": True, "num_train_epochs": 1.5},
     "classes": {"eval_strategy": "epoch", "lr_scheduler_type": "reduce_lr_on_plateau"}
     | {"lr_scheduler_kwargs": {"patience": 0, "threshold": 0.9}, "num_train_epochs": 3},

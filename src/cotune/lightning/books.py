@@ -57,9 +57,10 @@ class Books:
         return self._latest or {}
 
     def load_state_dict(self, saved: Any) -> None:
-        if self._latest and snapshots.pack(saved) == snapshots.pack(self._latest):
+        if not saved or (self._latest and snapshots.pack(saved) == snapshots.pack(self._latest)):
             return  # Nothing has happened since, so there is no resume for hooks to hear of.
         if not self.has_begun and saved.get("step", -1) == self._own_step:
+            self._latest = saved
             return  # The script's own checkpoint is as new, and has been loaded.
         trainer, loop = self._trainer, self._trainer.fit_loop
         if "format" in saved:

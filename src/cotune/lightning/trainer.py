@@ -76,11 +76,12 @@ class _Checkpoints(_CheckpointConnector):
     def restore_training_state(self) -> None:
         """The cluster's checkpoint outranks the script's, unless they are of the same step."""
         loop: Any = self.trainer.fit_loop
-        loop.restore_options()
-        if self.trainer.state.fn == TrainerFn.FITTING and loop.books.was_restored:
-            loop.books.restore_counters()
-        else:
-            super().restore_training_state()
+        if self.trainer.state.fn == TrainerFn.FITTING:
+            loop.restore_options()
+            if loop.books.was_restored:
+                loop.books.restore_counters()
+                return
+        super().restore_training_state()
 
 
 def _set_up(strategy: Any, trainer: Any) -> None:
