@@ -290,3 +290,12 @@ def test_a_joiner_follows_the_match_and_a_bad_step_teaches_it_nothing():
     for state in b"", b"\x01", Match(10).state():
         with pytest.raises(ValueError):
             joiner.load(state)
+
+
+def test_a_coordinate_whose_gradient_has_long_been_zero_no_longer_counts():
+    match, shares = Match(2), {0: 0.5, 1: 0.5}
+    match.observe({0: np.float32([1, 1]), 1: np.float32([1, -1])}, shares)
+    assert match.rate(0) > 1
+    for _ in range(2500):
+        match.observe(dict.fromkeys(shares, np.float32([1, 0])), shares)
+    assert match.rate(0) == 1

@@ -14,6 +14,8 @@ from cotune.codecs.streaming.blocks import mixed
 from cotune.core.gradients import Floats
 
 SAMPLES, SAMPLE_EVERY, GAIN = 512, 4, 0.1
+# Under any fp32 value's square. A running mean would otherwise stall just above zero.
+FORGOTTEN = 1e-100
 FORMAT = 1
 
 
@@ -46,6 +48,7 @@ class Match:
         mean = sum(share * sample for share, sample in exact)
         noise = sum(share * np.square(sample - mean) for share, sample in exact) / (len(pods) - 1)
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
+        self._squares[self._squares < FORGOTTEN] = 0
         mean, noise = self._squares[:, self._squares.any(axis=0)]
         for pod in pods if len(mean) else ():
             own, least = mean + noise * (1 / shares[pod] - 1), shares[pod]
