@@ -9,7 +9,7 @@ from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, StoreAccess, Ticket
-from cotune.torch import Job
+from cotune.torch import Job, hosts
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.core.round_messages import Source, Start
@@ -114,11 +114,14 @@ def test_no_pod_is_assumed_where_traffic_might_cross_the_spine(tmp_path, variabl
         assert launch.placement(600).pod == pod
 
 
-def test_a_job_with_pods_and_no_ticket_is_refused_unless_it_is_switched_off():
+def test_a_job_with_pods_and_no_ticket_is_refused_unless_it_is_switched_off(monkeypatch):
     variables = TWO_NODES | {"COTUNE_POD": "1"}
     with pytest.raises(InputError, match="COTUNE_TICKET is not"):
         Launch.read(variables).placement(600)
     assert Launch.read(variables | {"COTUNE_DISABLE": "1"}).placement(600) is None
+    monkeypatch.setattr(os, "environ", variables)
+    with pytest.raises(InputError, match="COTUNE_TICKET is not"):
+        hosts.is_asked_for()
 
 
 def sum_in_the_loop(own_group):

@@ -72,15 +72,18 @@ class Launch:
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
 
-    def placement(self, checkpoint_every: float, quorum: float = QUORUM) -> Placement | None:
+    def ticket_file(self) -> Path | None:
         """None if the job has no ticket, or is switched off."""
-        path = ticket_path(self.environment)
-        if path is None:
-            if "COTUNE_POD" in self.environment and not (self.disabled or self._is_surely_local):
-                raise InputError(
-                    "COTUNE_POD is set, but COTUNE_TICKET is not: set it, or set COTUNE_DISABLE=1 "
-                    "to cross the spine on plain DDP, unpaced and unencrypted"
-                )
+        path, has_pod = ticket_path(self.environment), "COTUNE_POD" in self.environment
+        if has_pod and not (path or self.disabled or self._is_surely_local):
+            raise InputError(
+                "COTUNE_POD is set, but COTUNE_TICKET is not: set it, or set COTUNE_DISABLE=1 to "
+                "cross the spine on plain DDP, unpaced and unencrypted"
+            )
+        return path
+
+    def placement(self, checkpoint_every: float, quorum: float = QUORUM) -> Placement | None:
+        if (path := self.ticket_file()) is None:
             return None
         ticket = read_ticket(path)
         port, *spare_ports = self._lead_ports(ticket)
