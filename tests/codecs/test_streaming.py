@@ -92,8 +92,7 @@ def test_pods_agree_keep_their_mean_and_their_zeros_and_stay_within_their_bits(s
         assert len({row.tobytes() for row in pods.agreed}) == 1
         assert (pods.own[:, still] == pods.start[still]).all()
         assert (pods.agreed[:, still] == pods.start[still]).all()
-    pods.cross(0)
-    np.testing.assert_allclose(pods.mean(), mean, atol=1e-5)
+        np.testing.assert_allclose(pods.mean(), mean, atol=1e-5)
     pods.cross(32)
     np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-3)
 
@@ -115,7 +114,6 @@ def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
                 odd = pods.random.choice(pods.live, 4)
                 pods.own[0, odd] = gradients[0, :4] = np.nan, -np.inf, 1e25, 1e17
             seen += pods.cross(*rates, gradients if step != 3 else None)
-        pods.streams[0].recall()
         weights = np.stack([pods.own, pods.agreed])
         return seen, np.where(np.isnan(weights), np.nan, weights).tobytes()
 
@@ -142,16 +140,17 @@ def test_a_late_piece_codes_only_what_is_neither_on_time_nor_in_flight():
     assert pods.energy() < 0.4**4 * before
 
 
-def test_a_late_piece_gives_up_half_of_the_others_share_at_once_and_recall_takes_it_back():
+def test_a_late_piece_moves_nothing_until_it_is_due_and_is_coded_again_after_a_recall():
     pods = Pods(shares=(0.2, 0.8))
     pods.train()
-    own, distance = pods.own.copy(), pods.own - pods.agreed
+    own, mean = pods.own.copy(), pods.mean()
     pods.cross(0, 16)
-    assert (pods.agreed == pods.start).all()
-    np.testing.assert_allclose(own - pods.own, [[0.4], [0.1]] * distance, atol=1e-4)
-    for each in pods.streams * 2:
+    assert (pods.own == own).all() and (pods.agreed == pods.start).all()
+    pods.flying = []
+    for each in pods.streams:
         each.recall()
-    np.testing.assert_allclose(pods.own, own, atol=1e-6)
+    pods.cross(16)
+    np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-4)
 
 
 def test_steep_blocks_go_first():
@@ -197,7 +196,6 @@ def test_coding_changes_no_weight_and_adopting_makes_them_equal():
     pods.cross(1, 1)
     for each in pods.streams:
         each.adopt_agreed()
-        each.recall()
     assert (pods.own == pods.agreed).all()
 
 

@@ -276,7 +276,7 @@ INLINE void move(float *values, const Floats by[ROWS]) {
 FOR_EACH_PROCESSOR
 static void land_blocks(const Shard *shard, Term *terms, Term *end) {
     for (const Tensor *tensor = shard->first;;) {
-        int32_t block = INT32_MAX, is_agreed = 0;
+        int32_t block = INT32_MAX;
         for (Term *term = terms; term < end; term++) block = least(block, position(term));
         if (block == INT32_MAX) return;
         float spare[3][BLOCK];
@@ -287,15 +287,12 @@ static void land_blocks(const Shard *shard, Term *terms, Term *end) {
                 float own = term->to_own, agreed = term->to_agreed;
                 fetch_ahead(shard, term);
                 decode(term, values);
-                EACH_ROW to_own[i] += own * values[i];
-                if (agreed == 0) continue;
-                EACH_ROW to_agreed[i] += agreed * values[i];
-                is_agreed = 1;
+                EACH_ROW to_own[i] += own * values[i], to_agreed[i] += agreed * values[i];
             }
         }
         Place place = open_block(shard, &tensor, block, NULL, spare);
         move(place.own, to_own);
-        if (is_agreed) move(place.agreed, to_agreed);
+        move(place.agreed, to_agreed);
         if (place.own == spare[0])
             copy_parts(shard, tensor, seek(shard, &tensor, block), NULL, spare, 1);
     }

@@ -108,8 +108,7 @@ def land(shard: Shard, terms: list[Term], /) -> None:
     for term in terms:
         for blocks, values in _decoded(term.entries):
             to_own[blocks] += np.float32(term.to_own) * values
-            if term.to_agreed:
-                to_agreed[blocks] += np.float32(term.to_agreed) * values
+            to_agreed[blocks] += np.float32(term.to_agreed) * values
     for tensors, moves in (shard.own, to_own), (shard.agreed, to_agreed):
         whole = _whole(shard)
         whole[_numbers(shard)] = moves

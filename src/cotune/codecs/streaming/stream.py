@@ -18,9 +18,6 @@ from cotune.core.gradients import Floats
 LEAST_BYTES = 128
 # They leave less of a block's distance than fp32 can tell.
 MOST_PASSES = 32
-# Of the other pods' share of a late piece, what is given up as it leaves. It damps the swing that
-# a delay causes.
-EAGER = 0.5
 
 
 class Piece(NamedTuple):
@@ -49,8 +46,8 @@ class Stream:
         self.shards = len(self._shards)
         # Each block's mean squared gradient. Only the worker that codes a shard keeps it up.
         self._steepness = [np.zeros(shard.blocks, np.float32) for shard in self._shards]
-        # By shard, oldest first: this pod's late pieces, with the share given up of each.
-        self._flying: list[list[Term]] = [[] for _ in self._shards]
+        # By shard, oldest first: this pod's late pieces that have not landed.
+        self._flying: list[list[Entries]] = [[] for _ in self._shards]
 
     def code(
         self, shard: int, gradient: Floats | None, on_time_bits: float, late_bits: float, seed: int
@@ -65,7 +62,7 @@ class Stream:
         if not (0 <= on_time_bits < math.inf and 0 <= late_bits < math.inf):
             raise ValueError("bits must be finite, and not negative")
         part, steepness = self._shards[shard], self._steepness[shard]
-        ahead = [Term(each.entries, each.to_own - 1) for each in self._flying[shard]]
+        ahead = [Term(entries, -1) for entries in self._flying[shard]]
         needs, mask_bytes = np.empty(part.blocks, np.int32), np.empty(part.blocks, np.uint8)
         floor = _floor(kernels.measure(part, ahead, gradient, steepness, needs, mask_bytes))
         pieces = []
@@ -89,43 +86,42 @@ class Stream:
     ) -> None:
         """Moves the agreed weights by the mean of `due`, and own by that less what this pod sent.
 
-        `leaving` are this pod's late pieces of this step, and `shares` each pod's weight in the
-        mean. `each` may map over shards on several cores. After a ValueError nothing has changed.
+        `leaving` are this pod's late pieces of this step, which `code` allows for until they are
+        due. `shares` has each pod's weight in the mean, and `each` may map over shards on several
+        cores. After a ValueError nothing has changed.
         """
         arriving, departing = self._by_shard(due, shares), self._by_shard(leaving, shares)
         if any(piece.pod != self._pod or not piece.late for piece in leaving):
             raise ValueError("only this pod's late pieces can leave")
 
-        def plan(part: Shard) -> tuple[list[Term], list[Term]]:
-            terms, flying = [], self._flying[part.number].copy()
+        def plan(part: Shard) -> tuple[list[Term], list[Entries]]:
+            terms, flying = [], self._flying[part.number]
             for piece in arriving[part.number]:
-                share, sent = shares[piece.pod], float(piece.pod == self._pod)
-                if sent and piece.late and flying:
-                    sent -= flying.pop(0).to_own
-                terms.append(Term(payload.unpack(piece.payload, part.blocks), share - sent, share))
-            for piece in departing[part.number]:
-                # A copy, as the caller's buffer may not last.
-                entries = payload.unpack(bytes(piece.payload), part.blocks)
-                eager = EAGER * (1 - shares[self._pod])
-                terms.append(Term(entries, -eager))
-                flying.append(Term(entries, eager))
-            return terms, flying
+                share, is_own = shares[piece.pod], piece.pod == self._pod
+                flying = flying[1:] if is_own and piece.late else flying
+                terms.append(
+                    Term(payload.unpack(piece.payload, part.blocks), share - is_own, share)
+                )
+            # Copies, as the caller's buffers may not last.
+            left = [
+                payload.unpack(bytes(piece.payload), part.blocks)
+                for piece in departing[part.number]
+            ]
+            return terms, flying + left
 
         plans = list(each(plan, self._shards))
         list(each(lambda part: kernels.land(part, plans[part.number][0]), self._shards))
         self._flying = [flying for _, flying in plans]
 
     def recall(self) -> None:
-        """The late pieces in flight will never land, so this takes back what they were given."""
-        for part, flying in zip(self._shards, self._flying, strict=True):
-            kernels.land(part, flying)
-            flying.clear()
+        """The late pieces in flight will never land, so what they hold is to be sent again."""
+        self._flying = [[] for _ in self._shards]
 
     def adopt_agreed(self) -> None:
         """After a settling, drops what is left of the distance, in flight or not."""
         for own, agreed in zip(self._shards[0].own, self._shards[0].agreed, strict=True):
             np.copyto(own, agreed)
-        self._flying = [[] for _ in self._shards]
+        self.recall()
 
     def _by_shard(self, pieces: Sequence[Piece], shares: Mapping[int, float]) -> list[list[Piece]]:
         """In an order that is the same in every pod."""
