@@ -149,7 +149,7 @@ def test_a_late_piece_moves_nothing_until_it_is_due_and_is_coded_again_after_a_r
     pods.flying = []
     for each in pods.streams:
         each.recall()
-    pods.cross(16)
+    pods.cross(32)
     np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-4)
 
 
