@@ -63,6 +63,9 @@ class Worker:
     def on_message(self, peer, message):
         pass
 
+    def on_break(self, peer):
+        pass
+
     def on_link(self, peer):
         pass
 

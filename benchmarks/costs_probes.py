@@ -149,7 +149,7 @@ class Quiet:
     def on_link(self, peer):
         pass
 
-    def on_break(self, peer, why):
+    def on_break(self, peer, why=""):
         pass
 
     def on_trouble(self, stamp, peer, why):

@@ -55,6 +55,9 @@ class Gateway:
     def on_message(self, peer, message):
         pass
 
+    def on_break(self, peer):
+        pass
+
     def on_link(self, peer):
         pass
 

@@ -31,6 +31,9 @@ class Member:
     def on_message(self, peer, message):
         self.messages.append((peer, message))
 
+    def on_break(self, peer):
+        pass
+
     def on_link(self, peer):
         self.links.append(peer)
 

@@ -112,9 +112,9 @@ SPOILED = {
         ("merged", edit(ev.RoundApplied, rank_1_at(4), foreign_stamps=(Stamp(1, 4, 0, 1),))),
         ("in the same pod", in_pods(ev.InPod(0, 4, 1), ev.InPod(1, 4, 2), ev.InPod(1, 4, 3))),
         ("in the same pod", in_pods(ev.InPod(0, 4, 1), ev.InPod(0, 3, 1))),
-        ("took 5 local steps", in_pods(ev.InPod(0, 5, 1))),
-        ("took 1 local steps", in_pods(ev.InPod(0, 1, 1), setting=SETTINGS[1])),
-        ("a round of local steps", in_pods(ev.InPod(0, 4, 1), None)),
+        ("made 5 updates by itself", in_pods(ev.InPod(0, 5, 1))),
+        ("made 1 updates by itself", in_pods(ev.InPod(0, 1, 1), setting=SETTINGS[1])),
+        ("streamed it", in_pods(ev.InPod(0, 4, 1), None)),
         ("straight after", without(ev.RoundApplied, rank_1_at(2))),
     ],
     "saved-first": [

@@ -86,7 +86,7 @@ def test_overlap_hides_no_coding_that_needs_the_cores_which_compute():
 def test_local_steps_sum_gradients_at_their_own_rung_and_send_no_partial_changes():
     stand_in, setting = StandIn(400 << 20, CODEC, MEGABYTE), Setting(0.25, 1, 8)
     cost = step_cost(stand_in, setting, [4, 4])
-    assert cost.pod_s == round_cost(stand_in, setting.gradient_bits, [4]).least_s > 0
+    assert cost.pod_s == round_cost(stand_in, 16.0, [4]).least_s > 0
     assert cost.exchange.codec_s == pytest.approx(2.5 * (400 << 20) / 1e9)
 
 

@@ -21,7 +21,12 @@ from cotune.controller.requests import FindCheckpoint
 from cotune.core.entries import Manifest
 from cotune.core.tickets import read_ticket
 from cotune.history.check import check
-from cotune.history.events import GenerationEntered, RoundAborted, StepMeasured
+from cotune.history.events import (
+    CheckpointAcknowledged,
+    GenerationEntered,
+    RoundAborted,
+    StepMeasured,
+)
 from cotune.history.files import read_history
 from cotune.storage.checkpoints.failures import StoreError
 from cotune.storage.checkpoints.store import Store
@@ -223,7 +228,7 @@ class Counts(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.counts = torch.nn.Parameter(torch.zeros(SAMPLES))
-        # Its optimizer has state, which local steps make differ by pod.
+        # Its optimizer has state, which streaming makes differ by pod.
         self.other = torch.nn.Parameter(torch.zeros(SAMPLES))
 
     def forward(self, numbers):
@@ -235,7 +240,7 @@ def count_samples(folder):
     model = Counts()
     groups = [{"params": [model.counts]}, {"params": [model.other], "momentum": 0.9, "lr": 0.1}]
     loader = DataLoader(range(SAMPLES), 2, shuffle=True, collate_fn=list)
-    options = {"mode": "rate-only", "max_local_steps": 8, "checkpoint_every": 0.3}
+    options = {"mode": "rate-only", "checkpoint_every": 0.3}
     job = Job(model, torch.optim.SGD(groups, lr=8), loader, **options)
     for step in job.steps():
         for batch in step:
@@ -246,14 +251,26 @@ def count_samples(folder):
     return -model.counts.detach().numpy(), weights(model), job.progress
 
 
-def test_each_sample_counts_once_through_local_steps_switches_and_lost_workers(cotune, tmp_path):
+def await_checkpoint(folder, after):
+    def is_saved():
+        events = read_history(folder / "history")
+        return any(isinstance(e, CheckpointAcknowledged) and e.step > after for e in events)
+
+    deadline = time.monotonic() + 90
+    while not is_saved():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def test_each_sample_counts_once_through_streaming_switches_and_lost_workers(cotune, tmp_path):
     four = launcher(cotune, tmp_path, "local", workers=4)
     workers = [four.start(rank, count_samples, tmp_path) for rank in range(4)]
 
-    def run_at(local_steps):
-        cotune("pin", "local", "--bits", 32, "--accumulation", 1, "--local-steps", local_steps)
+    def run_at(landing):
+        options = ["--landing", landing] if landing else []
+        cotune("pin", "local", "--bits", 32, "--accumulation", 1, *options)
         since = max(m.step for m in measurements(tmp_path))
-        await_steps(tmp_path, lambda m: m.step > since and m.setting.local_steps == local_steps)
+        await_steps(tmp_path, lambda m: m.step > since and m.setting.landing == landing)
 
     def lose(*ranks):
         generation = max(m.generation for m in measurements(tmp_path))
@@ -268,14 +285,16 @@ def test_each_sample_counts_once_through_local_steps_switches_and_lost_workers(c
 
     try:
         await_steps(tmp_path, lambda m: True)
-        run_at(4)
+        run_at("split")
         lose(3)
-        run_at(1)
-        run_at(8)
+        run_at("")
+        run_at("late")
+        run_at("on-time")  # A checkpoint, and a pod that lost its gateway, keep what has landed.
         lose(0)
-        run_at(2)
+        since = max(m.step for m in measurements(tmp_path))
+        await_checkpoint(tmp_path, since)
         lose(0, 1, 2, 3)
-        run_at(1)
+        run_at("")
         (tmp_path / "stop").touch()
         ends = [worker.result() for worker in workers]
     finally:

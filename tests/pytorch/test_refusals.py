@@ -103,7 +103,7 @@ def test_a_scheduler_that_the_script_steps_too():
 
 def test_the_owners_limits_bound_what_is_offered():
     limits = Limits(3, None, 8, None, max_global_batch=256, global_micro_batch=48)
-    counts = [(1,), (2,), (3,), (4,), *((3, steps) for steps in (2, 4, 8, 16, 32))]
+    counts = [(1,), (2,), (3,), (4,)]
     assert set(limits.offered()) == {Setting(b, *each) for b in (32, 16, 8) for each in counts}
 
 

@@ -89,7 +89,7 @@ def test_a_worker_whose_source_is_gone_goes_to_the_store():
 
 
 def test_across_the_spine_only_one_worker_of_a_pod_ever_goes_to_the_store():
-    with pytest.raises(CotuneError, match="did not hand on"):
+    with pytest.raises(CotuneError, match="was out of reach"):
         restore_all(gone=[1], store_pod=1)
 
 

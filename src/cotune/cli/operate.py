@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -63,7 +63,12 @@ def pin(
     accumulation: Annotated[
         int | None, typer.Option(min=1, max=_MAX_STEP, show_default="as now")
     ] = None,
-    local_steps: Annotated[int, typer.Option(min=1, max=_MAX_STEP)] = 1,
+    landing: Annotated[
+        Literal["on-time", "split", "late"] | None, typer.Option(help="Stream, and land so.")
+    ] = None,
+    local_steps: Annotated[
+        int, typer.Option(min=1, max=_MAX_STEP, help="Stream the bits over so many steps, late.")
+    ] = 1,
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
@@ -72,9 +77,11 @@ def pin(
 
     from cotune.cluster import find_cluster, jobs
 
-    setting = asyncio.run(jobs.pin(find_cluster(folder), job, bits, accumulation, local_steps))
-    pinned = {"bits": setting.bits, "accumulation": setting.accumulation}
-    pinned |= {"local_steps": local_steps} if local_steps > 1 else {}
+    setting = asyncio.run(
+        jobs.pin(find_cluster(folder), job, bits, accumulation, landing or local_steps)
+    )
+    pinned: dict[str, object] = {"bits": setting.bits, "accumulation": setting.accumulation}
+    pinned |= {"landing": setting.landing} if setting.landing else {}
     _tell({"job": job, "pinned": pinned}, f"Pinned {job} at {setting}.", json)
 
 

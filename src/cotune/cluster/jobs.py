@@ -19,7 +19,7 @@ from cotune.controller.core.findings import Located
 from cotune.controller.core.status import Explanation, FleetStatus
 from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
@@ -66,9 +66,9 @@ async def pin(
     job: str,
     bits: float | None,
     accumulation: int | None,
-    local_steps: int = 1,
+    way: int | Landing = 1,
 ) -> Setting:
-    """Bits and accumulation stay as they are unless given. Local steps can hurt, so they end."""
+    """Bits and accumulation stay as they are unless given. With no `way`, streaming ends."""
     if bits is None or accumulation is None:
         status = (await operator(cluster).ask(Explain(job, 0, 0), Explanation)).job
         newest = status.pending or status.current
@@ -77,7 +77,7 @@ async def pin(
         held = status.pinned or newest.setting
         bits = held.bits if bits is None else bits
         accumulation = accumulation or held.accumulation
-    setting = Setting(bits, accumulation, local_steps)
+    setting = Setting.of(bits, accumulation, way)
     await operator(cluster).command(Pin(job, setting))
     return setting
 

@@ -29,6 +29,7 @@ class Arrivals:
         values = max((chunk.stop - chunk.start for chunk in self._chunks.values()), default=0)
         # No payload is much larger than its chunk in fp32.
         self._largest_frame = values * seat.buffers.result.itemsize + SPARE_FRAME_BYTES
+        self._largest_piece = 2 * seat.plan.gradient_bytes // seat.plan.shards + SPARE_FRAME_BYTES
 
     def begin(self, attempt: TreeAttempt) -> None:
         self.attempt = attempt
@@ -41,10 +42,13 @@ class Arrivals:
         return attempt
 
     def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
-        if size > self._largest_frame:
-            raise BadFrame(f"a frame has {size} bytes; the limit is {self._largest_frame}")
+        largest = self._largest_piece if label.kind.is_streamed else self._largest_frame
+        if size > largest:
+            raise BadFrame(f"a frame has {size} bytes; the limit is {largest}")
         if not self._is_planned(label):
             raise BadFrame(f"{label} is not in this job's plan")
+        if label.kind.is_streamed:
+            return self.memory.take(size)
         ruling = self._inbox.rule(stamp, label)
         if ruling is Ruling.DROP:
             return None
@@ -57,6 +61,8 @@ class Arrivals:
 
     def _is_planned(self, label: Label) -> bool:
         rank, plan = self._seat.rank, self._seat.plan
+        if label.kind.is_streamed:
+            return label.origin in plan.pods and label.chunk < plan.shards
         if label.kind is not Kind.FILLER and label.chunk not in self._chunks:
             return False
         if label.kind is Kind.RESULT:
@@ -67,13 +73,19 @@ class Arrivals:
         return in_job and plan.next_hop(rank, label.target, label.chunk) in self._seat.mesh.links
 
     def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        if label.kind.is_streamed:
+            return self._events.on_parcel(stamp, label, payload)
         ruling = self._inbox.offer(stamp, label, (peer, payload))
         if ruling is Ruling.ACCEPT and self.attempt is not None:
             self.attempt.post.accept(stamp, label, payload)
         elif ruling is Ruling.CONFLICT:
-            self.on_break(peer, f"rank {label.origin} sent data under version {stamp.version}")
+            self._object(peer, f"rank {label.origin} sent data under version {stamp.version}")
 
     def on_break(self, peer: int, why: str) -> None:
+        self._events.on_break(peer)
+        self._object(peer, why)
+
+    def _object(self, peer: int, why: str) -> None:
         if self.attempt is not None:
             # On a later turn, as this may be inside the very call that begins the attempt.
             report = self._events.on_trouble

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from functools import partial
 
 import numpy as np
 
@@ -16,7 +15,6 @@ from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
-from cotune.core.measurements import Transfer
 
 
 class TreeAttempt:
@@ -25,9 +23,9 @@ class TreeAttempt:
     Each chunk has a task of its own, so chunks pass through the stages independently.
     """
 
-    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, alike: bool) -> None:
+    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine) -> None:
         self.stamp, self.post = stamp, Post(seat, stamp, Work(spine.is_exact))
-        self._seat, self._spine, self._alike = seat, spine, alike
+        self._seat, self._spine = seat, spine
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
         self.is_plain = spine.is_plain
         self._loop = asyncio.get_running_loop()
@@ -50,7 +48,7 @@ class TreeAttempt:
                     await link.drained.wait()
         foreign_stamps = tuple(sorted(self.post.foreign_stamps))
         codec_s, spine_s = self.post.work.waited_s.values()
-        return Report(codec_s, self._transfer(), foreign_stamps, self._finite, spine_s)
+        return Report(codec_s, self._seat.transfer(), foreign_stamps, self._finite, spine_s)
 
     def end(self) -> None:
         self._ended = True
@@ -87,8 +85,7 @@ class TreeAttempt:
         if duty.parent is None:
             payloads = await spine.sum(post, duty, await self._gather(duty, out), out)
         else:
-            if not self._alike:
-                await self._send_up(duty, duty.parent, await self._gather(duty, out))
+            await self._send_up(duty, duty.parent, await self._gather(duty, out))
             await spine.assist(post, duty)
             payloads = [await post.receive(_result(duty, index)) for index in range(spine.payloads)]
         for index, payload in enumerate(payloads):
@@ -108,9 +105,6 @@ class TreeAttempt:
         if self._spine.is_exact and duty.parent is None and len(seat.plan.pods) > 1:
             # This sum is its own payload, and may still be leaving when the result is written.
             out = np.frombuffer(seat.memory.take(out.nbytes), np.float32)
-        if self._alike:
-            workers = len(seat.plan.pod(seat.rank).ranks)
-            return partial(_multiply, own, workers, out)
         labels = (Label(Kind.PARTIAL, child, seat.rank, duty.number) for child in duty.children)
         partials = [await post.receive(label) for label in labels]
         return lambda: stages.add(own, _taken(partials), out)
@@ -119,13 +113,6 @@ class TreeAttempt:
         encode, step = self._spine.stages[duty.number].partial, self.stamp.step
         payload = await self.post.work.code(duty.chunk, lambda: encode(add_up(), step))
         self.post.send(Label(Kind.PARTIAL, self._seat.rank, parent, duty.number), payload)
-
-    def _transfer(self) -> Transfer | None:
-        if self._seat.pacer is None or len(self._seat.plan.pods) == 1:
-            return None
-        usage, pod = self._seat.pacer.usage, self._seat.plan.pod_of[self._seat.rank]
-        capped_s = min(usage.capped.seconds, usage.busy.seconds)
-        return Transfer(pod, usage.sent_bytes, usage.busy.seconds, capped_s)
 
 
 def _result(duty: Duty, index: int) -> Label:
@@ -136,12 +123,6 @@ def _taken(payloads: list[memoryview]) -> list[memoryview]:
     """So that their memory is free again while the chunk waits for the spine."""
     taken, payloads[:] = payloads[:], []
     return taken
-
-
-@np.errstate(invalid="ignore", over="ignore")
-def _multiply(values: Floats, factor: int, out: Floats) -> Floats:
-    np.multiply(values, factor, out=out)
-    return out
 
 
 def _finish_and_check(stages: Stages, payloads: Sequence[Payload], out: Floats) -> bool:

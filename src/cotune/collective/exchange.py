@@ -13,7 +13,10 @@ from cotune.collective.post import Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.errors import CotuneError
+from cotune.core.labels import Label
+from cotune.core.measurements import Transfer
 from cotune.core.tickets import Address, Ticket
+from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 from cotune.transport.pacing import RoundBytes
@@ -70,9 +73,21 @@ class TreeExchange:
     def send(self, peer: int, message: bytes) -> None:
         self._mesh.links[peer].send_message(message)
 
-    def begin(
-        self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False
-    ) -> TreeAttempt:
+    def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
+        if (link := self._mesh.links[peer]).connection:
+            link.send_frame(Frame(stamp, label, memoryview(payload), self._mesh.seed))
+
+    def take_transfer(self) -> Transfer | None:
+        transfer = self._seat.transfer()
+        if self.pacer:
+            self.pacer.begin(self.pacer.usage.progress.again())
+        return transfer
+
+    async def drained(self) -> None:
+        for link in self._mesh.links.values():
+            await link.drained.wait()
+
+    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> TreeAttempt:
         self.abort()
         if self._spine is None or (bits, plain) != (self._spine.bits, self._plain):
             self._plain = plain
@@ -82,7 +97,7 @@ class TreeExchange:
             self._expected = RoundBytes(int(self._spine.payload_bytes * share))
         if self.pacer:
             self.pacer.begin(self._expected)
-        attempt = TreeAttempt(self._seat, stamp, self._spine, alike)
+        attempt = TreeAttempt(self._seat, stamp, self._spine)
         self._arrivals.begin(attempt)
         return attempt
 

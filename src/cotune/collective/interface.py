@@ -8,6 +8,7 @@ from msgspec import Struct
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import Floats, Shapes
+from cotune.core.labels import Label
 from cotune.core.measurements import Transfer
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.pacer import Pacer
@@ -55,6 +56,12 @@ class Events(Protocol):
 
     def on_message(self, peer: int, message: bytes) -> None: ...
 
+    def on_parcel(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        """What a peer has posted."""
+
+    def on_break(self, peer: int) -> None:
+        """A connection has ended."""
+
     def on_link(self, peer: int) -> None:
         """A connection is up, for the first time or again; earlier messages may have been lost."""
 
@@ -90,10 +97,18 @@ class Exchange(Protocol):
     def send(self, peer: int, message: bytes) -> None:
         """Send a small message ahead of all data. It is dropped if the link is down."""
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False) -> Attempt:
+    def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
+        """Between attempts: send a streamed frame. It is dropped if the link is down."""
+
+    def take_transfer(self) -> Transfer | None:
+        """On a gateway, what was posted since the last call."""
+
+    async def drained(self) -> None:
+        """Returns once all that was posted has left."""
+
+    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> Attempt:
         """Call it before the gradient is ready, as this worker may have to relay.
 
-        `alike` says that all workers of a pod hold the same gradient, so they need not send it.
         `plain`, which all workers must say together, has pods move fp32 whatever the rung.
         """
 

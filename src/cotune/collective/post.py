@@ -14,6 +14,7 @@ from cotune.collective.memory import Pool
 from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
+from cotune.core.measurements import Transfer
 from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
@@ -29,6 +30,14 @@ class Seat(Struct, frozen=True):
     mesh: Mesh
     pacer: Pacer | None
     memory: Pool
+
+    def transfer(self) -> Transfer | None:
+        """What this worker has sent over the spine since its pacer last began to count."""
+        if self.pacer is None or len(self.plan.pods) == 1:
+            return None
+        usage, pod = self.pacer.usage, self.plan.pod_of[self.rank]
+        capped_s = min(usage.capped.seconds, usage.busy.seconds)
+        return Transfer(pod, usage.sent_bytes, usage.busy.seconds, capped_s)
 
 
 class Post:

@@ -9,7 +9,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 
 FULL_BITS = 32.0
-# The lowest rung for the sum of a local step inside its pod.
+# The rung of a streaming pod's own sum.
 IN_POD_BITS = 16.0
 
 # A generation and a step in it. A job's measurements, and its states, are in this order.
@@ -25,7 +25,9 @@ Warrant = Literal["evidence", "rival", "pin", "pending"]
 # When what a streaming pod sends after a step is taken up: before the next step, or a step later.
 # It is empty where all workers hold one model.
 Landing = Literal["", "on-time", "split", "late"]
-_LATE_SHARES: dict[Landing, float] = {"": 0.0, "on-time": 0.0, "split": 0.75, "late": 1.0}
+LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
+# What a split landing sends on time, unless that is over half: journal/streaming-research.md.
+SPLIT_ON_TIME_BITS = 0.06
 
 
 class Setting(
@@ -35,17 +37,30 @@ class Setting(
 
     bits: float
     accumulation: int
-    # Updates that each pod makes by itself in a round.
+    # Only 0.2.0 stored more than 1. It runs as its bits over so many steps, landing late.
     local_steps: int = 1
     landing: Landing = ""
 
+    @classmethod
+    def of(cls, bits: float, accumulation: int, way: int | Landing = 1) -> "Setting":
+        """As people give it: with a landing, or with the local steps that came before those."""
+        if isinstance(way, str):
+            return cls(bits, accumulation, landing=way)
+        return cls(bits / way, accumulation, landing="late") if way > 1 else cls(bits, accumulation)
+
+    @property
+    def streams(self) -> bool:
+        return bool(self.landing) or self.local_steps > 1
+
     @property
     def on_time_bits(self) -> float:
-        return self.bits - self.late_bits
+        if self.landing == "split":
+            return min(SPLIT_ON_TIME_BITS, self.bits / 2)
+        return self.bits if self.landing == "on-time" else 0.0
 
     @property
     def late_bits(self) -> float:
-        return self.bits * _LATE_SHARES[self.landing]
+        return self.bits / self.local_steps - self.on_time_bits if self.streams else 0.0
 
     @property
     def batches(self) -> int:
@@ -54,8 +69,8 @@ class Setting(
 
     @property
     def gradient_bits(self) -> float:
-        """Under local steps the rung is for changes of the weights, and gradients get no lower."""
-        return max(self.bits, IN_POD_BITS) if self.local_steps > 1 else self.bits
+        """The rung whose error an update must allow for. A streaming job's bits are for weights."""
+        return FULL_BITS if self.streams else self.bits
 
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""

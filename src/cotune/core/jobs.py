@@ -1,5 +1,7 @@
 """What a job and the network tell the controller about themselves."""
 
+from collections.abc import Callable
+from math import inf
 from typing import Literal
 
 from msgspec import Struct
@@ -73,6 +75,19 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """Not even a lost or slow worker may shrink its batch."""
         return self.fixed_batch or self.finite or self.mode != "full" or len(self.offered) == 1
 
+    @property
+    def may_stream(self) -> bool:
+        return any(setting.streams for setting in self.offered)
+
+    def allows(self, setting: Setting | None) -> bool:
+        """An operator may pin a job to stream at any bits, down to the fewest on offer."""
+        if setting is None or not setting.streams:
+            return setting in self.offered
+        alike = (
+            it for it in self.offered if it.streams and it.accumulation == setting.accumulation
+        )
+        return min((it.bits for it in alike), default=inf) <= setting.bits <= FULL_BITS
+
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
 
@@ -85,28 +100,28 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             each
             for each in self.offered
             if each.bits >= least
-            and each.local_steps <= max(local_steps, own.local_steps)
+            and (not each.streams or local_steps > 1)
             and (each.accumulation == own.accumulation or frees_batch)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
-        """The job on these pods. One pod has no use for local steps, nor one worker for a codec."""
+        """The job on these pods. One pod has no use for streaming, nor one worker for a codec."""
+        spec = replace(self, pod_sizes=pod_sizes)
         if len(pod_sizes) > 1:
-            return replace(self, pod_sizes=pod_sizes)
-        alone = sum(pod_sizes.values()) == 1
+            return spec
+        return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
 
-        def in_one_pod(*settings: Setting) -> tuple[Setting, ...]:
-            kept = (Setting(FULL_BITS if alone else it.bits, it.accumulation) for it in settings)
+    def as_one_model(self) -> "JobSpec":
+        return self._at_full_bits(lambda setting: setting.streams)
+
+    def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
+        def changed(*settings: Setting) -> tuple[Setting, ...]:
+            kept = (Setting(FULL_BITS, it.accumulation) if applies(it) else it for it in settings)
             return tuple(dict.fromkeys(kept))
 
-        return replace(
-            self,
-            pod_sizes=pod_sizes,
-            offered=in_one_pod(*self.offered),
-            harmless=in_one_pod(*self.harmless),
-            default=in_one_pod(self.default)[0],
-        )
+        offered, harmless = changed(*self.offered), changed(*self.harmless)
+        return replace(self, offered=offered, harmless=harmless, default=changed(self.default)[0])
 
 
 class LinkSpec(Struct, frozen=True):

@@ -14,6 +14,15 @@ class Kind(IntEnum):
     # A stand-in's bytes over the spine, and the word that starts and ends their crossing.
     FILLER = 4
     SIGNAL = 5
+    # From a streaming pod to every worker: its vote on a step, and the pieces of its distance.
+    BALLOT = 6
+    ON_TIME = 7
+    LATE = 8
+    SETTLING = 9
+
+    @property
+    def is_streamed(self) -> bool:
+        return self >= Kind.BALLOT
 
 
 class Label(NamedTuple):

@@ -75,8 +75,7 @@ class Measurement(Struct, frozen=True, array_like=True):
     attempts: int = 1
     # They add up to `step_s`.
     parts: Parts | None = None
-    # Given for a round that says little about its setting: the updates that it made, maybe none.
-    # Under local steps, such rounds open and close an epoch, and lead back to ordinary steps.
+    # Only 0.2.0 gave this: the updates of a round of local steps that was cut short.
     updates: int | None = None
 
     @property

@@ -101,11 +101,11 @@ class GenerationEntered(Event, frozen=True):
 
 
 class InPod(Struct, frozen=True, array_like=True):
-    """What a worker did in a round of local steps."""
+    """What a worker's pod did by itself in a round."""
 
     pod: int
     updates: int
-    # Of its own weights after them.
+    # Of its own weights after them. It may be 0 where the worker is alone in its pod.
     digest: int
 
 
@@ -119,8 +119,18 @@ class RoundApplied(Event, frozen=True):
     foreign_stamps: tuple[Stamp, ...] = ()
     skipped: bool = False
     warrant: Warrant | None = None
-    # After local steps, `digest` is of the weights that the pods last agreed on.
+    # While pods stream, `digest` is of the weights that they agree on.
     local: InPod | None = None
+
+
+class PodWeightsHeld(Event, frozen=True):
+    """A streaming pod's own weights after a step, from which the job may start again."""
+
+    job: str
+    rank: int
+    generation: int
+    step: int
+    digest: int
 
 
 class RoundAborted(Event, frozen=True):
@@ -216,6 +226,7 @@ AnyEvent = (
     | EntrySaved
     | GenerationEntered
     | RoundApplied
+    | PodWeightsHeld
     | RoundAborted
     | GrantHeard
     | RecipeDeclared

@@ -14,7 +14,7 @@ from msgspec import Struct
 from cotune.codecs.ladder import partial_bits
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.collective.core.plan import BYTES_PER_GATEWAY, MAX_GATEWAYS, Plan, Pod, spine_bytes
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Setting
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
@@ -218,7 +218,7 @@ def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -
     update_s = stand_in.passes_s(UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES)
     if steps == 1:
         return StepCost(exchange, 0.0, 0.0, 0.0, update_s)
-    in_pod = round_cost(stand_in, setting.gradient_bits, [max(pod_sizes)])
+    in_pod = round_cost(stand_in, IN_POD_BITS, [max(pod_sizes)])
     pod_s = max(in_pod.least_s - stand_in.overlap_s, 0.0)
     merge_s = stand_in.passes_s(MERGE_PASSES)
     return StepCost(exchange, exchange.taken_s / steps, pod_s, update_s, merge_s)

@@ -114,9 +114,9 @@ class Batches(Generic[Batch]):
         """How far a step moves the position."""
         return round(accumulation * self._workers) * (self._layout.batch_size or 1)
 
-    def assign(self, quotas: Sequence[int]) -> None:
+    def assign(self, quotas: Sequence[int], pods: Sequence[int] = ()) -> None:
         """Micro-batches a step, by rank; empty if all take as many. Call it before `seek`."""
-        rows = dealing.rows_of(quotas, self._workers)
+        rows = dealing.rows_of(quotas, self._workers, pods)
         if rows != self._rows and self._epoch is not None:
             self.rewind()
         self._rows = rows

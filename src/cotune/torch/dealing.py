@@ -1,7 +1,8 @@
 """Shares an epoch's order among workers that may each take another number of micro-batches.
 
-A step's micro-batches are dealt in rows, each with one for every rank that has not yet had its
-quota. Whatever the quotas, the steps done are a prefix of the order, so each sample comes once.
+A step's micro-batches are dealt in rows, each with a place for every rank. Whatever the quotas, the
+steps done are a prefix of the order, so each sample comes once. A place that its rank cannot fill
+goes to another of the same pod if it can, so a streaming pod keeps its samples through a fault.
 """
 
 from collections.abc import Iterator, Sequence
@@ -14,12 +15,18 @@ from torch.utils.data import BatchSampler, DistributedSampler
 Rows: TypeAlias = tuple[tuple[int, ...], ...]
 
 
-def rows_of(quotas: Sequence[int], workers: int) -> Rows:
+def rows_of(quotas: Sequence[int], workers: int, pods: Sequence[int] = ()) -> Rows:
     if len(set(quotas)) <= 1:
         return (tuple(range(workers)),)
+    depth = -(-sum(quotas) // workers)
+    by_pod = sorted(range(workers), key=pods.__getitem__ if pods else None)
+    takers = {(row, rank): rank for rank in by_pod for row in range(min(quotas[rank], depth))}
+    vacant = [(row, rank) for rank in by_pod for row in range(quotas[rank], depth)]
+    spare = [rank for rank in by_pod for _ in range(depth, quotas[rank])]
+    takers.update(zip(vacant, spare, strict=False))
     return tuple(
-        tuple(rank for rank, quota in enumerate(quotas) if quota > row)
-        for row in range(max(quotas))
+        tuple(takers[row, rank] for rank in range(workers) if (row, rank) in takers)
+        for row in range(depth)
     )
 
 
@@ -48,12 +55,10 @@ def strides(batching: Any, done: int, rows: Rows, rank: int) -> Iterator[list[An
     whole.num_replicas, whole.rank, whole.num_samples = 1, 0, own.total_size
     end = own.num_samples // size * size * own.num_replicas if batching.drop_last else None
     for row, hand in hands(islice(whole, done, end), rows, size):
-        if rank not in row:
-            continue
-        place = row.index(rank)
-        if batching.drop_last and len(hand) < size * len(row):  # Fewer batches, and still whole.
-            batch = hand[place * size : (place + 1) * size]
-        else:
-            batch = hand[place :: len(row)]
-        if batch:
-            yield batch
+        for place in (place for place, taker in enumerate(row) if taker == rank):
+            if batching.drop_last and len(hand) < size * len(row):  # Fewer, and still whole.
+                batch = hand[place * size : (place + 1) * size]
+            else:
+                batch = hand[place :: len(row)]
+            if batch:
+                yield batch

@@ -33,6 +33,8 @@ class Gradients:
         self._total_memory = Scratch(size)
         self.local, self.total = np.zeros(size, np.float32), self._total_memory.values
         self._local_views, self._total_views = map(self._views, (self.local, self.total))
+        # Where the exchange writes its sum.
+        self.summed, self._summed_views = self.total, self._total_views
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
@@ -56,6 +58,7 @@ class Gradients:
             parameter.grad = None
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         self._total_memory.release()
+        self.total, self._total_views = self.summed, self._summed_views
         self.used[:] = 0
         self._in_step = True
 
@@ -82,6 +85,10 @@ class Gradients:
             elif not self.used[index]:
                 self._local_views[index].zero_()
 
+    def take_own_for_total(self) -> None:
+        """For this step, as there is nobody to add to it."""
+        self.total, self._total_views = self.local, self._local_views
+
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
         """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
         for parameter, view, used in zip(
@@ -106,7 +113,7 @@ class Gradients:
 
     @torch.no_grad()
     def adopt_weights(self) -> None:
-        for parameter, view in zip(self.parameters, self._total_views, strict=True):
+        for parameter, view in zip(self.parameters, self._summed_views, strict=True):
             parameter.copy_(view)
 
     def _on_gradient(self, index: int, _: Tensor) -> None:
@@ -143,10 +150,6 @@ class Gradients:
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups
         return {p for group in groups for p in group["params"] if p.requires_grad}
-
-    def allocate(self) -> tuple[Floats, list[Tensor]]:
-        flat = np.zeros(len(self.local), np.float32)
-        return flat, self._views(flat)
 
     def _views(self, flat: Floats) -> list[Tensor]:
         parts = torch.split(torch.from_numpy(flat), [each.numel() for each in self.parameters])

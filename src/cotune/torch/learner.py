@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Generic
+from typing import Any, Generic
 
 import msgspec
 import numpy as np
@@ -69,8 +69,6 @@ class Learner(Generic[Batch]):
     target_claimed: bool = False
     # The budget is spent, and an empty round is to carry the script's word on the last step.
     _awaits_word: bool = False
-    # Under local steps: this pod has stopped, and takes no more data.
-    resting: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
     counts_skipped: bool = False
     _statistics: Statistics = field(init=False)
@@ -96,8 +94,9 @@ class Learner(Generic[Batch]):
     def leads(self) -> bool:
         return self.rank == self.shift.crew[0]
 
-    def restore(self, shards: Sequence[bytes]) -> None:
-        self.state.load(shards)
+    def restore(self, shards: Sequence[bytes]) -> Any:
+        """Returns what the shards hold for a streaming pod, if anything."""
+        stream = self.state.load(shards)
         progress = self.state.progress
         progress.finished = self.goal.met(progress)
         if self.leads and progress.step:
@@ -108,6 +107,7 @@ class Learner(Generic[Batch]):
         self.claims_target, progress.stopping = progress.stopping == "reached", ""
         self._step_is_open = False
         self.forget()
+        return stream
 
     def resume(self) -> None:
         """Drops the step under way, and stands as a worker that has restored this state."""
@@ -178,11 +178,47 @@ class Learner(Generic[Batch]):
         )
 
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
-        progress = self.state.progress
-        tally = Tally.unpack(commit.tally, setting.bits)
+        """Moves the model by the sum of all workers' gradients, or skips the step."""
+        tally, offer = Tally.unpack(commit.tally, setting.bits), Offer.unpack(commit.offer)
+        self.check_agreement(tally, offer, len(self.shift.crew))
+        result = self.skipped_step(setting, commit.non_finite_ranks)
+        if tally.count > 0 and not commit.non_finite_ranks:
+            self.estimate_noise(tally)
+            self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
+            result = self.updater.update(self.state.progress, tally, result)
+        return self.conclude(result, tally, offer)
+
+    def check_agreement(self, tally: Tally, offer: Offer, workers: int) -> None:
+        """Of the workers in this tally, on what they must hold alike but cannot send."""
+        if not digits_agree(tally.fingerprint, workers):
+            unsent = [name for name, value in offer.buffers.items() if value.data is None]
+            names = unsent or self.buffers.too_large()
+            if self._large_state and not names:
+                raise refuse_differing_state(self._large_state)
+            raise refuse_differing(names) if names else InputError(OTHER_DATA)
+
+    def skipped_step(self, setting: Setting, non_finite_ranks: tuple[int, ...]) -> StepResult:
+        """The result of the step under way, unless an update is made."""
+        at = self.state.progress
+        counts = at.step + 1, setting, at.epoch, at.samples_seen
+        return StepResult("skipped", *counts, non_finite_ranks=non_finite_ranks)
+
+    def conclude(
+        self, result: StepResult, tally: Tally, offer: Offer
+    ) -> tuple[StepResult, Signals]:
+        """Moves all but the weights past the step, by the whole job's tally."""
+        progress, setting = self.state.progress, result.setting
         if not tally.micro_batches and progress.position == 0 and not progress.finished:
             raise InputError(NO_BATCH)
-        result = self.update(commit, tally, setting, len(self.shift.crew))
+        self._step_is_open = False
+        self.batches.step_done()
+        progress.step += 1
+        if result.applied:
+            self.buffers.adopt(offer.buffers)
+        else:
+            self.buffers.undo()
+        if tally.count > 0:
+            self.loss_scale.update(overflowed=bool(result.non_finite_ranks))
         accumulation = setting.accumulation * self.updater.share
         if result.applied or (self.counts_skipped and tally.micro_batches):
             self.updater.count(progress, tally, accumulation)
@@ -190,65 +226,34 @@ class Learner(Generic[Batch]):
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
-            self.batches.adopt(Offer.unpack(commit.offer).next_opening)
+            self.batches.adopt(offer.next_opening)
             progress.pass_data(self.batches.span(accumulation), epoch_ends=not tally.more)
         was_finished = progress.finished
         self.target_claimed = bool(tally.reached) or (was_finished and self.target_claimed)
         progress.target_claimed = self.target_claimed
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
-        return result, self.signals(result, tally)
+        return result, self._signals(result, tally)
 
-    def update(self, commit: Commit, tally: Tally, setting: Setting, workers: int) -> StepResult:
-        """Moves the model by a sum over so many workers, or skips the step."""
-        progress, offer = self.state.progress, Offer.unpack(commit.offer)
-        if not digits_agree(tally.fingerprint, workers):
-            unsent = [name for name, value in offer.buffers.items() if value.data is None]
-            names = unsent or self.buffers.too_large()
-            if self._large_state and not names:
-                raise refuse_differing_state(self._large_state)
-            raise refuse_differing(names) if names else InputError(OTHER_DATA)
-        self._step_is_open = False
-        self.batches.step_done()
-        progress.step += 1
-        result = StepResult(
-            "skipped",
-            progress.step,
-            setting,
-            progress.epoch,
-            progress.samples_seen,
-            non_finite_ranks=commit.non_finite_ranks,
-        )
-        if tally.count > 0 and not commit.non_finite_ranks:
-            self._estimate_noise(tally)
-            self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
-            result = self.updater.update(progress, tally, result)
-        if result.applied:
-            self.buffers.adopt(offer.buffers)
-        else:
-            self.buffers.undo()
-        if tally.count > 0:
-            self.loss_scale.update(overflowed=bool(commit.non_finite_ranks))
-        return result
-
-    def _estimate_noise(self, tally: Tally) -> None:
+    def estimate_noise(self, tally: Tally) -> None:
         in_counts = self._statistics.noise_scale(tally.sketch)
         if in_counts is not None:
             one_micro_batch_each = tally.count / tally.micro_batches * self.workers
             self.state.progress.noise_scale = in_counts / one_micro_batch_each
 
-    def signals(self, result: StepResult, tally: Tally) -> Signals:
+    def _signals(self, result: StepResult, tally: Tally) -> Signals:
         own_steps = self.state.progress.batches_seen
         if math.isinf(result.grad_norm):
             return Signals(math.nan, own_steps=own_steps)
-        if not result.applied:
+        if result.non_finite_ranks or not result.applied:
             # A loss tells the step loop that this skip is no sign of divergence.
             routine = self.loss_scale.can_shrink and tally.count > 0 and math.isfinite(tally.loss)
             return Signals(tally.loss / tally.count if routine else None, own_steps=own_steps)
+        probes = self.leads and not result.setting.streams
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
-            codec_errors=self._statistics.codec_errors(result.step) if self.leads else (),
+            codec_errors=self._statistics.codec_errors(result.step) if probes else (),
             learning_rate=None if math.isnan(result.lr) else result.lr,
             slowdown=self.meter.read(result),
             own_steps=own_steps,
@@ -272,7 +277,7 @@ class Learner(Generic[Batch]):
         self.seek()
 
     def seek(self, shift: Shift | None = None) -> None:
-        self.batches.assign((shift or self.shift).quotas)
+        self.batches.assign((shift or self.shift).quotas, self.shift.pods)
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 

@@ -4,19 +4,21 @@ import math
 from dataclasses import dataclass
 from typing import Any, get_args
 
+from msgspec.structs import replace
+
 from cotune.codecs.ladder import RUNGS
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
-DEFAULT_MAX_LOCAL_STEPS = 32
-MOST_LOCAL_STEPS = 4096
+STREAMED_BITS = (1.0, 0.5, 0.25, 0.125, 0.0625)
+Pin = tuple[float, int] | tuple[float, int, int | Landing]
 
 
 @dataclass(frozen=True)
 class Limits:
     accumulation: int
-    pin: tuple[float, int] | tuple[float, int, int] | None
+    pin: Pin | None
     min_bits: float | None
     max_accumulation: int | None
     max_global_batch: int | None
@@ -28,26 +30,28 @@ class Limits:
     def default(self) -> Setting:
         pin: Any = self.pin or (FULL_BITS, self.accumulation)
         try:
-            bits, accumulation, local_steps = (*pin, 1) if len(pin) == 2 else pin
-            return Setting(float(bits), accumulation, local_steps)
+            bits, accumulation, way = (*pin, 1) if len(pin) == 2 else pin
+            if way in LANDINGS or (isinstance(way, int) and way > 0):
+                return Setting.of(float(bits), accumulation, way)
         except (TypeError, ValueError):
-            words = "pin must be (bits, accumulation) or (bits, accumulation, local_steps)"
-            raise InputError(f"{words}, not {pin!r}") from None
+            pass
+        words = "pin must be (bits, accumulation), or to stream (bits, accumulation, landing)"
+        raise InputError(f"{words} with a landing of {', '.join(map(repr, LANDINGS))}; not {pin!r}")
 
     def offered(self) -> tuple[Setting, ...]:
         default, largest = self.default, self._largest_accumulation()
         least = 0.0 if self.min_bits is None else self.min_bits
         if not (isinstance(least, int | float) and least >= 0):
             raise InputError(f"min_bits must be a number, 0 or more, not {least!r}")
-        if default.bits not in RUNGS:
+        if default.streams and not 0 < default.bits <= FULL_BITS:
+            raise InputError(f"a pin streams at above 0 and up to 32 bits, not {default.bits:g}")
+        if not default.streams and default.bits not in RUNGS:
             rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
             raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
         require_positive(int, pin=default.accumulation, max_local_steps=self.max_local_steps)
-        require_positive(int, pin=default.local_steps)
-        most = self.max_local_steps or max(DEFAULT_MAX_LOCAL_STEPS, default.local_steps)
-        if not default.local_steps <= most <= MOST_LOCAL_STEPS:
-            raise InputError(f"local steps are at most {min(most, MOST_LOCAL_STEPS):,}")
-        if default.bits < least or default.accumulation > largest:
+        if default.streams and self.max_local_steps == 1:
+            raise InputError("the job is pinned to stream, but max_local_steps=1 forbids that")
+        if (self.pin or (FULL_BITS,))[0] < least or default.accumulation > largest:
             raise InputError(
                 f"the job's own setting, {default}, is outside its limits: at least "
                 f"{least:g} bits, and accumulation of at most {largest}"
@@ -55,10 +59,11 @@ class Limits:
         if self.pin:
             return (default,)
         accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
-        rungs_allowed = [bits for bits in RUNGS if bits >= least]
-        counts = [(each, 1) for each in sorted(accumulations)]
-        counts += [(self.accumulation, 2**power) for power in range(1, most.bit_length())]
-        return tuple(Setting(bits, *each) for bits in rungs_allowed for each in counts)
+        ways = [Setting(bits, 1) for bits in RUNGS]
+        if self.max_local_steps != 1:
+            ways += [Setting(bits, 1, landing="split") for bits in STREAMED_BITS]
+        allowed = (way for way in ways if way.bits >= least)
+        return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
     def vouch(self, spec: JobSpec) -> JobSpec:
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None

@@ -98,10 +98,11 @@ class Schedule:
         return math.sqrt(ratio)
 
     @contextmanager
-    def applied(self, samples_seen: int, factor: float) -> Iterator[float]:
+    def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
         """Scales the rates for one update, and gives the first group's base rate.
 
         They are put back afterwards, as most schedulers compute each rate from the last.
+        `match` is a further factor, which must not raise the decay.
         """
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
@@ -113,14 +114,20 @@ class Schedule:
         bases = [group["lr"] for group in groups]
         before, self._used = self._used, tuple(map(float, bases))
         self.has_fallen = any(map(lt, self._used, before))
-        scaled = list(zip(groups, bases, strict=True)) if factor != 1 else []
-        for group, base in scaled:
-            group["lr"] = base * factor
+        factors = {"lr": factor * match, "weight_decay": 1 / match}
+        scaled = [
+            (group, key, group[key])
+            for group in groups
+            for key in factors
+            if factors[key] != 1 and group.get(key)
+        ]
+        for group, key, base in scaled:
+            group[key] = base * factors[key]
         try:
             yield float(bases[0]) if bases else math.nan
         finally:
-            for group, base in scaled:
-                group["lr"] = base
+            for group, key, base in scaled:
+                group[key] = base
             self._leave_rates()
 
     def advance(self, before: float, after: float, may_overrun: bool = False) -> None:

@@ -33,11 +33,11 @@ class SlowdownMeter:
         return summed[:COORDINATES] if len(summed) else self._decoded
 
     def read(self, result: StepResult) -> float | None:
-        """As `Signals.slowdown`. What local steps cost does not show in any one gradient."""
+        """As `Signals.slowdown`. What streaming costs does not show in any one gradient."""
         setting, self.causes = result.setting, None
         if setting != self._setting:
             self._setting, self._shadow = setting, Shadow()
-        if setting.local_steps > 1:
+        if setting.streams:
             return None
         if setting.bits >= FULL_BITS:
             return 0.0

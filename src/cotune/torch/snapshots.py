@@ -29,7 +29,7 @@ FORMAT = 2
 HEADER = "header"
 OWN = "own/"
 # Ranks that make different shards agree on these tensors. All others go with the header.
-SPREAD = (MODEL_PREFIX, "parts.optimizer.")
+SPREAD = (MODEL_PREFIX, "parts.optimizer.", "stream.weights.")
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:

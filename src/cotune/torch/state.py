@@ -2,11 +2,9 @@
 
 import logging
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
-from copy import copy, deepcopy
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, Protocol
+from typing import Any, Literal, Protocol
 
 import msgspec
 from torch import Tensor
@@ -20,7 +18,6 @@ from cotune.torch.recipe import Recipe
 from cotune.worker.trainer import ANY_STEP
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
-_SCHEDULE = {"scheduler", "scaler"}
 # Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
 
@@ -34,7 +31,7 @@ class Stateful(Protocol):
 
 
 class Progress(msgspec.Struct):
-    """The same on every worker. Under local steps, a pod's counts are its best guess."""
+    """The same on every worker."""
 
     step: int = 0
     epoch: int = 0
@@ -54,9 +51,9 @@ class Progress(msgspec.Struct):
     finished: bool = False
     # A script has said that the target is reached.
     target_claimed: bool = False
-    # The job has taken local steps, so what its script keeps of the weights may differ by pod.
+    # Only 0.2.0 set these, under local steps. What its script kept may differ by pod;
+    # and the script had called `stop`, in steps that a restart would not repeat.
     parted: bool = False
-    # Under local steps: the script has called `stop`, in steps that a restart would not repeat.
     stopping: Literal["", "stopped", "reached"] = ""
     # As in `Signals`.
     rate_has_fallen: bool = False
@@ -72,21 +69,6 @@ class Progress(msgspec.Struct):
             self.epoch, self.position = self.epoch + 1, 0
         else:
             self.position += span
-
-
-class Agreed(NamedTuple):
-    """Under local steps, the job as it stood when the changes that were merged last were sent.
-
-    Optimizer state and buffers are not held back: a pod's present ones stand in for them.
-    """
-
-    progress: Progress
-    parts: dict[str, Any]
-    # Of the optimizer's parameter groups.
-    options: list[dict[str, Any]]
-    own_part: bytes
-    # In here the model has the agreed weights.
-    weights: Callable[[], AbstractContextManager[None]]
 
 
 class TrainingState:
@@ -106,58 +88,15 @@ class TrainingState:
                 f"state cannot use the name {min(clash)!r}, which the job saves already"
             )
         self.progress = Progress()
-        # While there is one, checkpoints, exports and digests are of it.
-        self.agreed: Agreed | None = None
-        self.optimizer = parts["optimizer"]
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
-    @property
-    def saved_step(self) -> int:
-        return (self.agreed or self).progress.step
-
-    def hold(self, weights: Callable[[], AbstractContextManager[None]]) -> Agreed:
-        parts = {**self._parts, **self._extra}
-        small = {name: parts[name].state_dict() for name in parts.keys() - {"model", "optimizer"}}
-        return Agreed(
-            copy(self.progress), deepcopy(small), self._options(), self._own_part(), weights
-        )
-
-    def pack_schedule(self) -> bytes:
-        parts = {name: self._parts[name].state_dict() for name in self._parts.keys() & _SCHEDULE}
-        progress = msgspec.to_builtins(self.progress)
-        return snapshots.pack({"progress": progress, "parts": parts, "options": self._options()})
-
-    def load_schedule(self, packed: bytes) -> None:
-        tree, schedule = snapshots.unpack([packed])[0], self._recipe.schedule
-        self.progress = msgspec.convert(tree["progress"], Progress)
-        for name, saved in tree["parts"].items():
-            self._parts[name].load_state_dict(saved)
-        for group, options in zip(schedule.optimizer.param_groups, tree["options"], strict=True):
-            group.update(options)
-        schedule.note_position()
-
-    def pack_script_parts(self) -> dict[str, bytes]:
-        """Each of the script's own parts, or nothing in place of one that is large."""
-        parts = {**self._parts, **self._extra}
-        names = sorted(parts.keys() - RESERVED)
-        packed = {name: snapshots.pack({"copy": parts[name].state_dict()}) for name in names}
-        return {name: its if len(its) <= OWN_EXTRA_BYTES else b"" for name, its in packed.items()}
-
-    def adopt_script_parts(self, packed: Mapping[str, bytes]) -> None:
-        parts, own = {**self._parts, **self._extra}, self.pack_script_parts()
-        for name, its in packed.items():
-            if its and its != own[name]:
-                parts[name].load_state_dict(snapshots.unpack([its])[0]["copy"])
-
-    def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
-        return snapshots.pack(self._tree(), shard, shards)
-
-    def own_part(self) -> bytes:
-        return self.agreed.own_part if self.agreed else self._own_part()
+    def shared_shard(self, shard: int = 0, shards: int = 1, stream: object = None) -> bytes:
+        """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
+        return snapshots.pack(self._tree() | ({"stream": stream} if stream else {}), shard, shards)
 
     def too_large(self) -> dict[str, int]:
         """The hashes of the parts of `extra` that are saved only once, and so must not differ."""
@@ -173,15 +112,15 @@ class TrainingState:
                 copies[name], room = packed, room - len(packed)
         return {"digests": digests, "copies": copies}
 
-    def _own_part(self, room: float = OWN_EXTRA_BYTES) -> bytes:
+    def own_part(self, room: float = OWN_EXTRA_BYTES) -> bytes:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         return snapshots.pack({"own": own, **self._own_extra(room)})
 
     def pack(self) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
-        own = self.own_part() if self.agreed else self._own_part(room=math.inf)
-        return self.shared_shard(), snapshots.bundle(self.saved_step, {self._rank: own})
+        own = self.own_part(room=math.inf)
+        return self.shared_shard(), snapshots.bundle(self.progress.step, {self._rank: own})
 
     def check_resumable(self, own_parts: Iterable[bytes]) -> None:
         if self._extra and not self.progress.parted:
@@ -191,9 +130,9 @@ class TrainingState:
                 raise refuse_differing_state(names)
 
     def export(self, folder: Path) -> None:
-        snapshots.write_folder(folder, *self.pack(), self.saved_step, self._rank)
+        snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
 
-    def load(self, shards: Sequence[bytes]) -> None:
+    def load(self, shards: Sequence[bytes]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
         saved = tree["parts"]
         progress = msgspec.convert(tree["progress"], Progress)
@@ -220,32 +159,17 @@ class TrainingState:
                 progress.batches_seen = progress.samples / schedule.own_batch
             progress.schedule_batch = schedule.own_batch
             schedule.replay(progress.batches_seen)
-        self.progress, self.agreed = progress, None
+        self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
+        return tree.get("stream")
 
     def digest(self) -> int:
-        with self._saved_weights():
-            return self.own_digest()
-
-    def own_digest(self) -> int:
         return cores.digest(map(raw, self._weights))
 
-    def _saved_weights(self) -> AbstractContextManager[None]:
-        return self.agreed.weights() if self.agreed else nullcontext()
-
-    def _options(self) -> list[dict[str, Any]]:
-        groups = self._recipe.schedule.optimizer.param_groups
-        return deepcopy([{k: v for k, v in group.items() if k != "params"} for group in groups])
-
     def _tree(self) -> dict[str, Any]:
-        with self._saved_weights():
-            parts = {name: p.state_dict() for name, p in {**self._parts, **self._extra}.items()}
-        if self.agreed:
-            parts |= self.agreed.parts
-            groups = zip(parts["optimizer"]["param_groups"], self.agreed.options, strict=True)
-            parts["optimizer"] = {**parts["optimizer"], "param_groups": [a | b for a, b in groups]}
-        progress = msgspec.to_builtins((self.agreed or self).progress)
+        parts = {name: part.state_dict() for name, part in {**self._parts, **self._extra}.items()}
+        progress = msgspec.to_builtins(self.progress)
         return {"progress": progress, "parts": parts, "buffers": self._buffers.state_dict()}
 
     def _take_own_part(

@@ -94,7 +94,7 @@ class Step(Generic[Batch]):
 
     @property
     def _can_load(self) -> bool:
-        if self.committed or self._learner.state.progress.finished or self._learner.resting:
+        if self.committed or self._learner.state.progress.finished:
             return False
         return self._taken < self._quota and self._learner.batches.more
 

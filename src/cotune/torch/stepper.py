@@ -34,8 +34,9 @@ from cotune.torch.generators import Generator
 from cotune.torch.gradients import Gradients
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.limits import Limits, require_mode, require_positive
+from cotune.torch.limits import Limits, Pin, require_mode, require_positive
 from cotune.torch.loss_scale import LossScale
+from cotune.torch.methods.weights import share_memory
 from cotune.torch.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.plain import Alone, OnDDP
 from cotune.torch.recipe import Recipe
@@ -77,7 +78,7 @@ class Stepper(Generic[Batch]):
         scaler: GradScaler | None = None,
         # What the tuner may do.
         mode: Mode = "full",
-        pin: tuple[float, int] | tuple[float, int, int] | None = None,
+        pin: Pin | None = None,
         min_bits: float | None = None,
         max_accumulation: int | None = None,
         max_global_batch: int | None = None,
@@ -115,7 +116,7 @@ class Stepper(Generic[Batch]):
         batch_limits = max_accumulation, max_global_batch, global_micro_batch
         limits = Limits(accumulation, pin, min_bits, *batch_limits, max_local_steps)
         offered = limits.offered()
-        rungs = sorted({setting.bits for setting in offered}, reverse=True)
+        rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
 
         gradients = Gradients(model, optimizer)
         own_batch = accumulation * (global_micro_batch or self.workers)
@@ -168,6 +169,8 @@ class Stepper(Generic[Batch]):
             mode=mode,
         )
         self._spec = limits.vouch(spec)
+        if share_memory(gradients.parameters):
+            self._spec = self._spec.as_one_model()
         self._started = False
         self._running: Engine | None = None
         self._step: Step[Batch] | None = None
@@ -245,8 +248,6 @@ class Stepper(Generic[Batch]):
             if not self.progress.finished:
                 return self._step
             self._step.commit()  # An empty round ends it.
-        if self._step and self._step.setting.local_steps > 1:
-            self._note_if_at_target()
         return None
 
     def stop(self, *, reached_target: bool = False) -> None:
@@ -273,11 +274,8 @@ class Stepper(Generic[Batch]):
         return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 
     def _on_commit(self, result: StepResult) -> None:
-        if result.applied and result.setting.local_steps == 1:
-            self._note_if_at_target()
-
-    def _note_if_at_target(self) -> None:
-        if self._learner.leads and self._learner.goal.reached_target(self.progress):
+        learner = self._learner
+        if result.applied and learner.leads and learner.goal.reached_target(self.progress):
             self._note_target_reached()
 
     def _note_target_reached(self) -> None:

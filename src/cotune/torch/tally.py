@@ -13,6 +13,7 @@ SCALARS = 7
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
+COUNTS = SCALARS + 2 * DIGITS
 
 
 @dataclass(frozen=True)
@@ -34,11 +35,15 @@ class Tally:
     # For each parameter, how many workers used it.
     used: Floats
 
-    def pack(self) -> Floats:
+    def counts(self) -> Floats:
+        """All that is not about the gradient."""
         sums = self.count, self.loss, self.micro_batches, self.samples
         votes = self.more, self.stop, self.reached
-        vectors = self.fingerprint, self.sketch, self.norm_sketch, self.sample, self.used
-        return np.concatenate([sums, votes, *vectors], dtype=np.float32)
+        return np.concatenate([sums, votes, self.fingerprint], dtype=np.float32)
+
+    def pack(self) -> Floats:
+        vectors = self.sketch, self.norm_sketch, self.sample, self.used
+        return np.concatenate([self.counts(), *vectors], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, bits: float) -> "Tally":

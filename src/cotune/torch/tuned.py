@@ -7,25 +7,27 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any, TypeVar
 
 from torch import Tensor
 
+from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.gradients import Floats
 from cotune.core.jobs import JobSpec
 from cotune.torch import snapshots
 from cotune.torch.learner import Learner
-from cotune.torch.local import LocalSteps
+from cotune.torch.methods.streamed import Streamed
+from cotune.torch.methods.summed import apply_sum
 from cotune.torch.preemption import Preemption
 from cotune.torch.updates import StepResult
 from cotune.worker import run_worker
 from cotune.worker.core.handover import shard_count
 from cotune.worker.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import ANY_STEP, Applied, Commit, Contribution, PodSeat, Sending, Shift
+from cotune.worker.trainer import ANY_STEP, Applied, Arrivals, Commit, Contribution, Sending, Shift
 
 T = TypeVar("T")
 
@@ -47,8 +49,9 @@ class _Compute:
 
 @dataclass(frozen=True)
 class _Apply:
-    commit: Commit
-    # `Applied`, or under local steps what `apply_in_pod` gives.
+    """Part of the script's `commit`. The last part also gives the step's result."""
+
+    work: Callable[[Setting], tuple[StepResult | None, Any]]
     answer: Future[Any]
 
 
@@ -74,12 +77,12 @@ _Request = _Compute | _Apply | _Call | _Ended
 class _Trainer:
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
 
-    def __init__(self, learner: Learner[Any]) -> None:
+    def __init__(self, learner: Learner[Any], pod: int) -> None:
         self.requests: SimpleQueue[_Request | _Released] = SimpleQueue()
         self._learner = learner
         self.shapes = learner.gradients.shapes
-        self.local = LocalSteps(learner)
-        self.in_pod = self.local.in_pod
+        self.gradient, self.result = learner.gradients.local, learner.gradients.summed
+        self.streamed = Streamed(learner, pod)
         self._own_step = 0
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
@@ -93,14 +96,6 @@ class _Trainer:
         self._start = self._start or snapshots.Spilled(self._learner.state.pack())
         return self._start
 
-    @property
-    def gradient(self) -> Floats:
-        return self.local.arrays.gradient
-
-    @property
-    def result(self) -> Floats:
-        return self.local.arrays.result
-
     def assign(self, shift: Shift) -> None:
         self._shift = shift
 
@@ -111,26 +106,35 @@ class _Trainer:
         self.requests.put(request)
         return await asyncio.wrap_future(request.answer)
 
-    async def apply(self, commit: Commit) -> Any:
-        request = _Apply(commit, Future())
-        self.requests.put(request)
-        return await asyncio.wrap_future(request.answer)
+    async def apply(self, commit: Commit) -> Applied:
+        return await self._in_commit(partial(apply_sum, self._learner, commit))
 
-    apply_in_pod = apply
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        return await self._in_commit(lambda at: (None, self.streamed.update(commit, at, sending)))
 
-    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
-        return await self._call(lambda: self.local.send(configuration.setting, seat))
+    async def land(self, arrivals: Arrivals) -> Applied:
+        return await self._in_commit(partial(self.streamed.land, arrivals))
 
-    async def merge(self, commit: Commit) -> Applied:
-        return await self._call(lambda: self.local.merge(commit))
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        return await self._call(lambda: self.streamed.send_rest(sending))
+
+    async def settle(self, arrivals: Arrivals) -> int:
+        return await self._call(lambda: self.streamed.settle(arrivals))
 
     async def snapshot(self, shard: int) -> bytes:
-        state = self._learner.state
-        return await self._call(lambda: state.shared_shard(shard, self._shared_shards))
+        pack = self._learner.state.shared_shard
+        return await self._of_pod(lambda: pack(shard, self._shared_shards))
+
+    async def pod_snapshot(self, shard: int) -> bytes:
+        pack = self._learner.state.shared_shard
+        return await self._call(lambda: pack(shard, self._shared_shards, self.streamed.state()))
+
+    async def pod_digest(self) -> int:
+        return await self._of_pod(self._learner.state.digest)
 
     async def own_part(self) -> bytes:
         state = self._learner.state
-        self._own_step, part = await self._call(lambda: (state.saved_step, state.own_part()))
+        self._own_step, part = await self._call(lambda: (state.progress.step, state.own_part()))
         return part
 
     def keepsake(self) -> bytes | None:
@@ -155,13 +159,13 @@ class _Trainer:
         return await self._call(self._learner.state.digest)
 
     def _resume(self) -> None:
-        if self.local.apart:
-            self._load(self._learner.state.pack())
+        self.streamed.drop_step()
         self._learner.resume()
 
     def _load(self, shards: Sequence[bytes]) -> None:
-        self._learner.restore(shards)
-        self.local.reset()
+        self.streamed.reset()
+        if stream := self._learner.restore(shards):
+            self.streamed.load(stream)
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         if fetch is None:
@@ -185,6 +189,18 @@ class _Trainer:
         await self._call(lambda: self.note_order(anew=True))
         return await self._call(self._learner.state.digest)
 
+    async def _in_commit(self, work: Callable[[Setting], tuple[StepResult | None, T]]) -> T:
+        answer: Future[T] = Future()
+        self.requests.put(_Apply(work, answer))
+        return await asyncio.wrap_future(answer)
+
+    async def _of_pod(self, work: Callable[[], T]) -> T:
+        def with_its_weights() -> T:
+            with self.streamed.pod_weights():
+                return work()
+
+        return await self._call(with_its_weights)
+
     async def _call(self, work: Callable[[], T]) -> T:
         answer: Future[T] = Future()
         self.requests.put(_Call(work, self._shift, answer))
@@ -196,9 +212,9 @@ class Tuned:
         self, learner: Learner[Any], placement: Placement, spec: JobSpec, grace_s: float
     ) -> None:
         self._learner = learner
-        self._trainer = trainer = _Trainer(learner)
+        self._trainer = trainer = _Trainer(learner, placement.pod)
         learner.batches.keeps_marks = True
-        self._requests, self._local = trainer.requests, trainer.local
+        self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: _Request | None = None
         self._computing: _Compute | None = None
         self._digest: int | None = None
@@ -245,6 +261,9 @@ class Tuned:
                 elif request.answer.set_running_or_notify_cancel():
                     assert isinstance(request, _Compute)
                     self._computing, self._learner.shift = request, request.shift
+                    if request.setting.streams:
+                        self._digest = None
+                        self._streamed.begin()
                     return request.setting
 
     def backward(self, loss: Tensor, last: bool) -> None:
@@ -261,29 +280,27 @@ class Tuned:
         with self._serving():
             self._trainer.note_order()
             self._computing.answer.set_result(contribution)
-            request = self._next_request()
-            if not isinstance(request, _Apply):
+            result = None
+            while not result and isinstance(request := self._next_request(), _Apply):
+                if request.answer.set_running_or_notify_cancel():
+                    result = self._apply(request, setting)
+            if not result:
                 self._unserved = request
-                return None
-            if not request.answer.set_running_or_notify_cancel():
-                return None
-            self._over = True  # If the update fails halfway, there is nothing to save.
-            result, answer = self._apply(request.commit, setting)
-            self._over = False
-            request.answer.set_result(answer)
+                self._streamed.drop_step()
+            # A script that saves its model after the last step must get the mean of the pods'.
+            while self._streamed.owes_settling and not self._unserved:
+                if isinstance(request := self._next_request(), _Call):
+                    self._serve(request)
+                else:
+                    self._unserved = request
             return result
 
-    def _apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Applied | int | None]:
-        state, self._digest = self._learner.state, None
-        if setting.local_steps > 1:
-            result = self._local.apply(commit, setting)
-            return result, None if self._local.stepping else state.own_digest()
-        result, signals = self._learner.apply(commit, setting)
-        self._digest = state.digest()
-        share = self._learner.updater.clipping.take_residual_share()
-        finished, reached = self._learner.has_ended, self._learner.reached_target
-        applied = Applied(signals, self._digest, finished, reached=reached, residual_share=share)
-        return result, applied
+    def _apply(self, request: _Apply, setting: Setting) -> StepResult | None:
+        self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.
+        result, answer = request.work(setting)
+        self._over, self._digest = False, answer.digest if result else None
+        request.answer.set_result(answer)
+        return result
 
     def close(self) -> None:
         error, preemption = sys.exception(), self._preemption

@@ -22,7 +22,7 @@ SETTLED_LOSS_WEIGHT = 0.25
 
 @dataclass(frozen=True)
 class StepResult:
-    """What became of a step. It is the same on every worker, or under local steps in a pod.
+    """What became of a step. It is the same on every worker.
 
     applied: the weights moved.
     skipped: they did not, as a gradient was not finite or nothing counted; the data is passed.
@@ -36,7 +36,7 @@ class StepResult:
     samples_seen: int
     # The mean over all workers; NaN unless the step was applied.
     loss: float = math.nan
-    # Of the mean gradient, before clipping. At 2 bits and below it is an estimate, to about 2%.
+    # Of the mean gradient, before clipping. At 2 bits and below, or streaming, an estimate.
     grad_norm: float = math.nan
     # The schedule's rate for the first parameter group, and the batch size's factor on it.
     lr: float = math.nan
@@ -72,10 +72,17 @@ class Updater:
         self.lookahead = Lookahead(self.schedule.optimizer)
         self.schedule.note_position()
 
-    def update(self, progress: Progress, tally: Tally, skipped: StepResult) -> StepResult:
-        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
+    def update(
+        self, progress: Progress, tally: Tally, skipped: StepResult, match: float = 1.0
+    ) -> StepResult:
+        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
+
+        A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
+        down and the rate up, which cancels unless the optimizer divides by the gradient's size.
+        """
         total, bits = self.gradients.total, skipped.setting.gradient_bits
-        grad_norm = self.clipping.apply(total, tally.count, tally.norm_sketch, bits, skipped.step)
+        count = tally.count * match
+        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, bits, skipped.step)
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
@@ -85,8 +92,8 @@ class Updater:
         accumulation = skipped.setting.accumulation * self.share
         factor = self.schedule.factor(accumulation / own, noise_scale)
         progress.counts_steps |= self.script_may_count and self.schedule.is_set_by_script
-        with self.schedule.applied(progress.samples_seen, factor) as lr:
-            self.lookahead.step(skipped.setting.bits)
+        with self.schedule.applied(progress.samples_seen, factor, match) as lr:
+            self.lookahead.step(bits)
         progress.rate_has_fallen |= self.schedule.has_fallen
         self.gradients.take_back()
         return replace(
@@ -111,15 +118,14 @@ class Updater:
         scale = self.schedule.own_batch / progress.schedule_batch
         batches = accumulation / self.own_accumulation * scale
         # After smaller batches, an epoch's rest may come as several short micro-batches.
-        ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1 and not progress.parted
+        ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1
         if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
             batches = tally.samples / progress.schedule_batch
         before = progress.batches_seen
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
-        # Under local steps, a pod may go on for a while after another has ended the job.
-        self.schedule.advance(before, progress.batches_seen, scale != 1 or progress.parted)
+        self.schedule.advance(before, progress.batches_seen, scale != 1)
 
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""

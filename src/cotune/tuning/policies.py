@@ -2,7 +2,7 @@
 
 from importlib.metadata import entry_points
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.fixed import FixedPolicy
@@ -47,10 +47,12 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
 def _fixed_setting(name: str) -> Setting:
     try:
         _, bits, *counts = name.split(":")
-        setting = Setting(float(bits), *map(int, counts))
+        landing = next((each for each in LANDINGS if counts[1:] == [each]), None)
+        numbers = [int(count) for count in (counts[:1] if landing else counts)]
+        setting = Setting(float(bits), *numbers, landing=landing or "")  # type: ignore[arg-type, misc]
     except (ValueError, TypeError):
         setting = None
-    if setting is None or not 0 < setting.bits <= FULL_BITS or min(map(int, counts)) < 1:
+    if setting is None or not 0 < setting.bits <= FULL_BITS or min(numbers) < 1:
         raise InputError(
             f"policy {name!r} should be {_FIXED}, such as fixed:2:4, "
             "with bits above 0 and at most 32, and whole numbers from 1 after them"

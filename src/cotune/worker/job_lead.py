@@ -40,7 +40,6 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.gathering import Gathering
-from cotune.worker.local import Stepped
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, HasOwnPart
 
@@ -96,7 +95,7 @@ class JobLead:
     ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._uploads = Uploads(generation, self._trainer.shards)
-        self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch)
+        self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch, self._pods)
         self._pod_choice = PodChoice(self._spec, [self._pods[rank] for rank in crew])
         self._vote: Ready | None = None
         self._setback = Setback(())
@@ -108,6 +107,8 @@ class JobLead:
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
+        # The step that is to be decided next is streamed.
+        self._streams = False
 
     @property
     def running(self) -> int:
@@ -159,29 +160,38 @@ class JobLead:
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
-            sequel = Sequel(self._lead.announce(step + 1), unsaved, Orders(last=self._saving))
+            orders = Orders(last=self._saving, settle=True)
+            sequel = Sequel(self._lead.announce(step + 1), unsaved, orders)
+        elif self._regroup and self._stopping:  # Every worker has applied the last step.
+            self._end_generation(*self._regroup)
+            return None
         elif self._trained:
             self._all_trained = True
             self._review_uploads()
             return Sequel(self._lead.announce(step), snapshot=False)
         else:
             self._vote, self._roster.committed = vote, (self._generation, step)
-            self._stopping = bool(self._regroup) and not opening
-            saves = self._placement.keeps_checkpoints and not (opening or self._stopping)
+            saves = self._placement.keeps_checkpoints and not (opening or self._regroup)
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
-            sequel = sequel._replace(orders=self._orders(now, sequel))
+            sequel = sequel._replace(orders=self._orders(now, sequel, opening))
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
 
-    def _orders(self, now: float, sequel: Sequel) -> Orders:
-        plain = self._pod_choice.order(sequel.configuration.setting)
-        orders = replace(sequel.orders, last=self._stopping, plain=plain)
+    def _orders(self, now: float, sequel: Sequel, opening: bool) -> Orders:
+        setting = sequel.configuration.setting
+        streamed, self._streams = self._streams, setting.streams
+        if unites := streamed and not (setting.streams and self._spec.may_stream):
+            self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
+        self._stopping = bool(self._regroup) and not opening
+        orders = replace(
+            sequel.orders, last=self._stopping, plain=self._pod_choice.order(setting), settle=unites
+        )
         if not self._trainer.elastic:
             return orders
-        quotas = self._quotas.of(sequel.configuration.setting.accumulation)
+        quotas = self._quotas.of(setting.accumulation, setting.streams)
         timed = self._spec.mode != "observe" and self._quotas.wants_timing(now)
         return replace(orders, quotas=quotas, timed=timed)
 
@@ -191,19 +201,20 @@ class JobLead:
         step_s: float,
         update_s: float,
         applied: Applied,
-        stepped: Stepped | None,
+        vote: Ready | None,
     ) -> None:
-        """The lead has applied the step that was decided last."""
+        """The lead has applied the step that was decided last. A streamed one brings a `vote`."""
+        self._vote = vote or self._vote
         assert self._vote
+        if applied.needs_one_model:
+            self._spec = self._spec.as_one_model()
         self._trained, self._reached = applied.finished, applied.reached
         parts = parts_of(self._vote, len(self._crew), step_s, update_s)
         measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied.signals)
-        if stepped:
-            measurement = stepped.measured(measurement, applied)
         self._recorder.measured(measurement)
         self._pod_choice.observe(setting, parts)
         self._perform(self._lead.committed(self._clock(), measurement))
-        self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.batches / 10)
+        self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.accumulation / 10)
         if not self._roster.running:
             return
         self._share_setback(measurement)
@@ -212,9 +223,7 @@ class JobLead:
             self._on_divergence(why)
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
             self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
-        elif self._regroup and self._stopping:
-            self._end_generation(*self._regroup)
-        elif applied.finished and self._placement.keeps_checkpoints:
+        elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
 
@@ -298,7 +307,7 @@ class JobLead:
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if muster.saving and step <= self._lead.checkpoint_step:
             return self._release(step)
-        self._pods, carried = muster.pods, muster.carried(begin)
+        self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         self._enter(generation, step, muster.crew, muster.saving)
         if muster.saving:
             self._lead.hurry()

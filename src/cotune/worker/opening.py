@@ -2,19 +2,20 @@
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
+from cotune.history.events import PodWeightsHeld
 from cotune.storage.checkpoints import Pacer
 from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
 from cotune.worker.core.round_messages import Start
 from cotune.worker.relay import Relay
 from cotune.worker.shards import Shards
-from cotune.worker.trainer import ANY_STEP, HasOwnPart
+from cotune.worker.trainer import ANY_STEP, HasOwnPart, Streams
 
 
 class Opening:
     def __init__(self, context: Context) -> None:
         self._placement, self._trainer = context.placement, context.trainer
-        self._holdings = context.holdings
+        self._holdings, self._recorder = context.holdings, context.recorder
         self.relay = Relay(context)
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
@@ -26,16 +27,21 @@ class Opening:
         is_live = carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
         digest = await self._trainer.resume() if holds_it else 0
+        # Pods that were apart either each stream on, or all take one pod's own weights.
+        stays_apart = bool(carried and is_live and carried.apart)
+        unites = bool(holds_it and live and live.apart and not stays_apart)
+        if carried and unites and not any(start.sources):
+            await self.record_pod_weights(carried.position)
 
         async def read(index: int) -> bytes:
             if carried is None:
                 return await shards.download(stored[index])
             if holds_it:
-                return await self._make(index, carried.position)
+                return await self._make(index, carried.position, stays_apart)
             return self._holdings.read_copy(index)
 
         self.relay.start(start.sources, read, stored, pacer)
-        if holds_it and not any(start.sources):
+        if holds_it and not (unites or any(start.sources)):
             return digest
         self._restoring, self._start = True, start
         count = len(start.sources) + (self._placement.rank in start.keepsakes)
@@ -66,10 +72,19 @@ class Opening:
             shard = await self._make(index, live.position)
             holdings.add_to_copy(live.position, live.apart, index, shard)
 
-    async def _make(self, index: int, position: Position) -> bytes:
+    async def record_pod_weights(self, position: Position) -> None:
+        """So that `cotune check` knows them again, should a generation start from them."""
+        assert isinstance(self._trainer, Streams)
+        if self._placement.history:
+            digest = await self._trainer.pod_digest()
+            self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
+
+    async def _make(self, index: int, position: Position, of_pod: bool = False) -> bytes:
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
             return trainer.bundle(position[1], {self._placement.rank: await trainer.own_part()})
+        if of_pod and isinstance(trainer, Streams):
+            return await trainer.pod_snapshot(index)
         return await trainer.snapshot(index)
 
     async def _fetch(self, index: int) -> bytes:

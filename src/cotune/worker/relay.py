@@ -84,7 +84,8 @@ class Relay:
             if self._stored and not self._placement.is_far_from_store:
                 break
             if self._loop.time() > deadline:
-                raise CotuneError(f"the worker at {source.relay} did not hand on shard {index}")
+                who, patience = f"the worker at {source.relay}", self._placement.patience
+                raise CotuneError(f"{who}, with shard {index}, was out of reach for {patience:g} s")
             await asyncio.sleep(_RETRY_S)
         async with self._turn:
             return await self._read(index)

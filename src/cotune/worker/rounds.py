@@ -8,11 +8,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cotune.collective import Report
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Stamp
+from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.worker.context import Context
+from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.own_parts import OwnParts
 from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Round, Send, Work
 from cotune.worker.core.round_messages import (
@@ -25,6 +27,7 @@ from cotune.worker.core.round_messages import (
     TreeMessage,
     Worry,
 )
+from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -44,6 +47,23 @@ def as_commit(verdict: Committed, ranks: Iterable[int]) -> Commit:
     return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame, verdict.offer)
 
 
+def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Report) -> Ready:
+    return Ready(
+        stamp,
+        digest,
+        own.tally.astype(TALLY_TYPE, copy=False).tobytes(),
+        () if own.finite else (rank,),
+        report.finite,
+        own.compute_s,
+        report.codec_s,
+        tuple(each for each in (report.transfer, own.transfer) if each),
+        None if own.offer is None else (rank, own.offer),
+        all_compute_s=own.compute_s,
+        compute_and_spine_s=own.compute_s + report.spine_s,
+        paces=((rank, own.pace),) if own.pace else (),
+    )
+
+
 class Rounds:
     """Lasts one generation. It listens from the start, and `join` names its peers.
 
@@ -56,18 +76,19 @@ class Rounds:
         context: Context,
         on_worry: Callable[[], None],
         on_part: Callable[[OwnPart], None] = lambda _: None,
-        buffers: Buffers | None = None,
     ) -> None:
         self._on_worry, self._on_part = on_worry, on_part
         # Some link has failed since the last commit.
         self.troubled = False
+        self._broken: set[int] = set()
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
         self.exchange = context.open_exchange(
-            place.ticket, place.rank, place.host, buffers or context.trainer, self
+            place.ticket, place.rank, place.host, context.trainer, self
         )
         self._loop = asyncio.get_running_loop()
+        self.clock = self._loop.time
         self._closed = False
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
         self._bits: float | None = None
@@ -83,6 +104,7 @@ class Rounds:
         parent, children = plan.vote_parent(rank), plan.vote_children(rank)
         self._round = Round(start.configuration, parent, children, decide)
         self._parts = OwnParts(rank, parent, children)
+        self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
         self._neighbours = children if parent is None else (parent, *children)
         self.exchange.join(start.configuration.generation, plan, start.addresses)
         self._obey(self._round.obeyed)
@@ -96,18 +118,18 @@ class Rounds:
     def stamp(self) -> Stamp:
         return self._round.stamp
 
-    async def compare(
-        self, digest: int, offer: bytes | None = None, tally: bytes = b""
-    ) -> Committed | None:
+    async def compare(self, digest: int, offer: bytes | None = None) -> Committed | None:
         """A round with no data. None: not all hold these weights, and the round is still open."""
         self._verdict = self._loop.create_future()
-        vote = Ready(self.stamp, digest, tally, offer=self._signed(offer))
+        vote = Ready(
+            self.stamp, digest, offer=None if offer is None else (self._placement.rank, offer)
+        )
         self._perform(self._round.ready(vote))
         return await self._verdict
 
-    def begin(self, bits: float, alike: bool = False, plain: bool = False) -> None:
-        self._bits, self._way, self._final_tensors = bits, (alike, plain), 0
-        self._attempt = self.exchange.begin(self.stamp, bits, alike, plain)
+    def begin(self, bits: float, plain: bool = False) -> None:
+        self._bits, self._plain, self._final_tensors = bits, plain, 0
+        self._attempt = self.exchange.begin(self.stamp, bits, plain)
 
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
@@ -123,6 +145,10 @@ class Rounds:
         commit = await verdict
         assert commit
         return Settled(commit, self._foreign_stamps)
+
+    def take(self, commit: Committed) -> None:
+        """The commit of a streamed step, which needs neither `begin` nor `settle`."""
+        self._perform(self._round.take(commit))
 
     def hand_up(self, part: OwnPart, sender: int) -> None:
         self._on_part(part)
@@ -148,7 +174,18 @@ class Rounds:
         except Exception as error:  # The event loop would only log it, and the job would hang.
             self._tasks.settle(error)
 
+    def on_parcel(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        self.parcels.add(Parcel(stamp, label, payload))
+
+    def on_break(self, peer: int) -> None:
+        """A streamed step has no attempt for this to spoil, but the peer may be lost."""
+        self._broken.add(peer)
+        if self.parcels.in_use and not self._closed:
+            self.worry()
+
     def on_link(self, peer: int) -> None:
+        self._broken.discard(peer)
+        self.parcels.relink(peer)
         self._perform([*self._parts.relink(peer), *self._round.relink(peer)])
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
@@ -177,24 +214,8 @@ class Rounds:
         report = await self._attempt.finished()
         self._voter = None
         self._foreign_stamps = report.foreign_stamps
-        vote = Ready(
-            stamp,
-            digest,
-            contribution.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-            () if contribution.finite else (self._placement.rank,),
-            report.finite,
-            contribution.compute_s,
-            report.codec_s,
-            (report.transfer,) if report.transfer else (),
-            self._signed(contribution.offer),
-            all_compute_s=contribution.compute_s,
-            compute_and_spine_s=contribution.compute_s + report.spine_s,
-            paces=((self._placement.rank, contribution.pace),) if contribution.pace else (),
-        )
+        vote = vote_of(stamp, self._placement.rank, contribution, digest, report)
         self._perform(self._round.ready(vote))
-
-    def _signed(self, offer: bytes | None) -> tuple[int, bytes] | None:
-        return None if offer is None else (self._placement.rank, offer)
 
     def _perform(self, work: Work) -> None:
         for item in work:
@@ -228,6 +249,9 @@ class Rounds:
             self.exchange.abort()
         self._bits = self._ballot = None
         self.troubled = False
+        self.parcels.move_to(commit.stamp.step + 1)
+        if self._broken and self.parcels.in_use:
+            self.worry()
         self._announce(commit)
 
     def _redo(self, abort: Aborted) -> None:
@@ -240,7 +264,7 @@ class Rounds:
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()
-        self._attempt = self.exchange.begin(self.stamp, self._bits, *self._way)
+        self._attempt = self.exchange.begin(self.stamp, self._bits, self._plain)
         self._attempt.ready(self._final_tensors)
         if self._ballot:
             self._start_voter()

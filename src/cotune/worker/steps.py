@@ -25,11 +25,12 @@ from cotune.worker.core.round_messages import (
     Uploaded,
 )
 from cotune.worker.job_lead import JobLead
-from cotune.worker.local import LocalRounds
 from cotune.worker.opening import Opening
-from cotune.worker.rounds import Rounds, Settled, as_commit
+from cotune.worker.rounds import Rounds
 from cotune.worker.shards import Shards
-from cotune.worker.trainer import Contribution, HasOwnPart, SharesWeights, Shift, TakesLocalSteps
+from cotune.worker.streaming import Streaming
+from cotune.worker.summing import hand_up_keepsake, summed_step
+from cotune.worker.trainer import Contribution, HasOwnPart, SharesWeights, Shift, Streams
 
 # A roll call may overtake the last commit. Waiting for that is cheaper than fetching the state.
 _LAST_COMMIT_S = 1.0
@@ -46,25 +47,24 @@ class Generation:
         self._shards: Shards | None = None
         self._lead: JobLead | None = None
         self._clock = asyncio.get_running_loop().time
-        self._digest = 0
-        self._local: LocalRounds | None = None
-        if any(setting.local_steps > 1 for setting in context.spec.offered):
-            assert isinstance(self._trainer, TakesLocalSteps)
-            self._local = LocalRounds(context, self._trainer, self._rounds)
+        self._digest = self._pod_digest = 0
         self._stepping = self._apart = False
         self._applying, self._applied = asyncio.Lock(), asyncio.Event()
+        self._streaming: Streaming | None = None
+        if isinstance(self._trainer, Streams):
+            self._streaming = Streaming(context, self._trainer, self._rounds, self._applying)
         # It ends when training has. The last uploads go on until `close`.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
 
     @property
     def doubt(self) -> Doubt:
-        if self._rounds.troubled or (self._local and self._local.troubled):
+        if self._rounds.troubled or (self._streaming and self._streaming.in_pod.troubled):
             return Doubt.TROUBLE
         return Doubt.NONE if self._stepping else Doubt.IDLE
 
     def listen(self, door: Address) -> Ports:
-        in_pod = self._local.address if self._local else None
+        in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
         return Ports(self._rounds.exchange.address, self._opening.relay.listen(), door, in_pod)
 
     def start(self, start: Start, lead: JobLead | None, report: Callable[[Uploaded], None]) -> None:
@@ -73,8 +73,8 @@ class Generation:
         self._lead, rank = lead, self._placement.rank
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
-        if self._local:
-            self._local.join(start, plan)
+        if self._streaming:
+            self._streaming.join(start, plan, lead.decide if lead else None)
         self._shards = Shards(self._context, plan, start, self._rounds.exchange.pacer, report)
         if lead:
             lead.relay_cuts(self._rounds.cut)
@@ -84,20 +84,31 @@ class Generation:
         """Stops training, but never in the middle of an update."""
         if not self.training:
             return
-        live, stamp = self._holdings.live, self._rounds.stamp
-        if live and live.position == (stamp.generation, committed[1] - 1) < committed:
-            self._applied.clear()
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._applied.wait(), _LAST_COMMIT_S)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LAST_COMMIT_S):
+                await self._finish_step(committed)
         async with self._applying:
             self._opening.interrupted()
             self.training.cancel()
         await asyncio.wait([self.training])
 
+    async def _finish_step(self, committed: Position) -> None:
+        live, rounds, generation = self._holdings.live, self._rounds, self._rounds.stamp.generation
+        if rounds.configuration.setting.streams:
+            # Every pod has taken the step, so another may have landed it.
+            is_due = rounds.parcels.has_ballots(rounds.stamp)
+        else:
+            is_due = bool(live and live.position == (generation, committed[1] - 1) < committed)
+        if is_due:
+            self._applied.clear()
+            await self._applied.wait()
+        if rounds.parcels.in_use:
+            await rounds.exchange.drained()
+
     def close(self) -> None:
         self._rounds.close()
-        if self._local:
-            self._local.close()
+        if self._streaming:
+            self._streaming.in_pod.close()
         self._opening.relay.close()
         if self._shards:
             self._shards.cancel()
@@ -105,17 +116,24 @@ class Generation:
     async def _train(self, start: Start, shards: Shards) -> None:
         verdict = await self._open(start, shards)
         await self._obey(verdict, shards)
-        self._stepping = True
+        self._stepping, only_saves = True, verdict.orders.last
         while not (self.finished or verdict.orders.last):
             verdict = await self._step(verdict.orders)
             await self._obey(replace(verdict, snapshot=verdict.snapshot or self.finished), shards)
         self._stepping = False
         self._on_doubt()
-        if not verdict.orders.last:
+        if not only_saves:
             await self._rounds.compare(self._digest)
 
     async def _obey(self, verdict: Committed, shards: Shards) -> None:
         generation, step, rank = verdict.stamp.generation, verdict.stamp.step, self._placement.rank
+        if self._apart:
+            assert self._streaming
+            settles = self.finished or verdict.orders.settle
+            if settles:
+                self._digest = await self._streaming.settle(self._shift)
+            if self._streaming.heads and (settles or verdict.snapshot or verdict.orders.copy):
+                await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
             await shards.snapshot(generation, step, self._apart)
             if isinstance(self._trainer, HasOwnPart):
@@ -126,62 +144,46 @@ class Generation:
 
     async def _step(self, orders: Orders) -> Committed:
         rounds, began = self._rounds, self._clock()
-        step, configuration = rounds.stamp.step, rounds.configuration
-        self._trainer.assign(shift := Shift(self._plan.ranks, orders.quotas))
-        stepped, busy_s, apply = None, 0.0, self._trainer.apply
-        if self._local and (configuration.setting.local_steps > 1 or self._apart):
-            assert self._holdings.live
-            self._holdings.live = replace(self._holdings.live, apart=True)
-            (verdict, foreign_stamps), stepped = await self._local.run(
-                self._digest, shift, orders.timed
-            )
-            self._hand_up_keepsake()
-            apply = self._local.trainer.merge
+        configuration, streams = rounds.configuration, rounds.configuration.setting.streams
+        shift = self._assign(orders)
+        if streams:
+            assert self._streaming
+            step = await self._streaming.step(shift, orders, self._digest, self._pod_digest)
         else:
-            (verdict, foreign_stamps), busy_s = await self._sum_gradients(shift, orders)
-
-        commit = as_commit(verdict, sorted(self._plan.ranks))
+            assert not self._apart, "pods with different optimizers cannot sum their gradients"
+            step = await summed_step(self._context, rounds, self._plan, shift, orders, self._digest)
         async with self._applying:
-            applied = await apply(commit)
-        position = configuration.generation, step
-        self._holdings.live = Held(position, applied.apart, None, applied.finished, applied.reached)
+            applied = await step.apply()
+        verdict = step.verdict
+        position = configuration.generation, verdict.stamp.step
+        self._holdings.live = Held(position, streams, None, applied.finished, applied.reached)
         self._holdings.forget_keepsakes(before=configuration.generation)
         self._applied.set()
         rounds.exchange.scale_residuals(applied.residual_share)
-        self._digest, self.finished, self._apart = applied.digest, applied.finished, applied.apart
+        self._digest, self._pod_digest = applied.digest, applied.pod_digest
+        self.finished, self._apart = applied.finished, streams
         self._context.recorder.record(
             RoundApplied,
             self._placement.rank,
             verdict.stamp,
             configuration.setting,
             applied.digest,
-            foreign_stamps,
-            skipped=bool(commit.non_finite_ranks),
+            step.foreign_stamps,
+            skipped=bool(verdict.non_finite_ranks or not verdict.result_finite),
             warrant=configuration.warrant,
-            local=InPod(self._placement.pod, stepped.updates, stepped.digest) if stepped else None,
+            local=InPod(self._placement.pod, 1, applied.pod_digest) if streams else None,
         )
         if self._lead:
             step_s = self._clock() - began
-            self._lead.applied(configuration.setting, step_s, step_s - busy_s, applied, stepped)
+            self._lead.applied(
+                configuration.setting, step_s, step_s - step.busy_s, applied, step.vote
+            )
         return verdict
 
-    async def _sum_gradients(self, shift: Shift, orders: Orders) -> tuple[Settled, float]:
-        """Also returns the time spent on micro-batches and on waiting for the verdict."""
-        rounds, configuration = self._rounds, self._rounds.configuration
-        rounds.begin(configuration.setting.bits, plain=orders.plain)
-        own = await self._trainer.accumulate(rounds.stamp.step, configuration, rounds.ready)
-        contributed = self._clock()
-        quota = shift.quota(self._placement.rank, configuration.setting.accumulation)
-        if orders.timed and quota:
-            own = replace(own, pace=own.compute_s / quota)
-        self._hand_up_keepsake()
-        settled = await rounds.settle(own, self._digest)
-        return settled, own.compute_s + self._clock() - contributed
-
-    def _hand_up_keepsake(self) -> None:
-        if isinstance(self._trainer, HasOwnPart) and (content := self._trainer.keepsake()):
-            stamp, rank = self._rounds.stamp, self._placement.rank
-            self._rounds.hand_up(OwnPart(stamp.generation, stamp.step, rank, content, True), rank)
+    def _assign(self, orders: Orders) -> Shift:
+        self._shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of)
+        self._trainer.assign(self._shift)
+        return self._shift
 
     def _on_part(self, part: OwnPart) -> None:
         if part.keepsake:
@@ -191,7 +193,7 @@ class Generation:
 
     async def _open(self, start: Start, shards: Shards) -> Committed:
         stamp, carried = self._rounds.stamp, start.carried
-        self._trainer.assign(Shift(self._plan.ranks))
+        self._assign(Orders())
         self._digest = await self._opening.take_up(start, shards, self._rounds.exchange.pacer)
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
         offer = await sharing.offer_start() if sharing else None
@@ -204,13 +206,15 @@ class Generation:
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:
             self._holdings.forget_keepsakes(before=stamp.generation)
-        self.finished = bool(goes_on and goes_on.finished)
-        reached, position = bool(goes_on and goes_on.reached), (stamp.generation, stamp.step)
-        self._holdings.live = Held(position, finished=self.finished, reached=reached)
+        position = stamp.generation, stamp.step
+        live = self._holdings.live = replace(
+            goes_on or Held(position), position=position, revised=0
+        )
+        self.finished, self._apart = live.finished, live.apart
         if sharing and not (verdict.orders.last or self.finished):
-            self._trainer.assign(Shift(self._plan.ranks, verdict.orders.quotas))
+            self._assign(verdict.orders)
             self._digest = await sharing.adopt_start(verdict.offer)
-            self._hand_up_keepsake()
+            hand_up_keepsake(self._context, self._rounds)
         self._context.recorder.record(
             GenerationEntered,
             self._placement.rank,

@@ -1,14 +1,15 @@
 """What the step loop asks of whatever trains."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
+from cotune.codecs.streaming import Piece
 from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration
 from cotune.core.gradients import Floats
-from cotune.core.measurements import Signals
+from cotune.core.measurements import Signals, Transfer
 
 # In place of the step of a bundle that holds a keepsake.
 ANY_STEP = -1
@@ -26,6 +27,8 @@ class Contribution(Struct, frozen=True):
     offer: bytes | None = None
     # Seconds for one micro-batch. The step loop fills it in, in a timed step.
     pace: float = 0.0
+    # It also fills in what a streaming gateway has sent since its last contribution.
+    transfer: Transfer | None = None
 
 
 class Shift(Struct, frozen=True):
@@ -35,6 +38,8 @@ class Shift(Struct, frozen=True):
     crew: tuple[int, ...]
     # Micro-batches an update, by rank. Empty: each rank does the setting's accumulation.
     quotas: tuple[int, ...] = ()
+    # By rank, where that is known.
+    pods: tuple[int, ...] = ()
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
@@ -56,8 +61,6 @@ class Commit(Struct, frozen=True):
     # Ranks whose gradient was not finite. If there are any, the weights stay as they are.
     non_finite_ranks: tuple[int, ...] = ()
     offer: bytes = b""
-    # Of a local step: the job's round has been committed, and the whole pod holds its `result`.
-    crossed: bool = False
 
 
 class Applied(Struct, frozen=True):
@@ -71,34 +74,37 @@ class Applied(Struct, frozen=True):
     reached: bool = False
     # Clipping cut a spike, so the codecs are to keep only this share of their residuals.
     residual_share: float = 1.0
-    # Local steps have left the pods with different optimizers, and maybe weights. `digest` and
-    # snapshots are of the weights that they last agreed on.
-    apart: bool = False
-    # Some pod could apply none of the local steps whose changes were sent.
-    spoiled: bool = False
-
-
-class PodSeat(Struct, frozen=True):
-    """A worker's place for local steps."""
-
-    ranks: tuple[int, ...]
-    # In all pods together.
-    workers: int
-    # It speaks for its pod; and for the job.
-    heads: bool
-    leads: bool
+    # Of a streamed step: a hash of the pod's own weights, unless this worker is alone there.
+    # `digest` is then of the agreed ones.
+    pod_digest: int = 0
+    # The script has done something that only one model can serve, so the job must stream no more.
+    needs_one_model: bool = False
 
 
 class Sending(Struct, frozen=True):
-    """What crosses the spine while a round's local steps are taken."""
+    """What one worker is to code for its streaming pod."""
 
-    contribution: Contribution
-    # The rung for `gradient`, or None if only the contribution is sent. The same on every worker.
-    bits: float | None
-    # Whether this pod takes a step meanwhile.
-    stepping: bool
-    # All workers of a pod hold the same `gradient`.
-    alike: bool = False
+    pod: int
+    # The pod's workers. One that is alone has no `result`, as its gradient is the pod's.
+    ranks: tuple[int, ...]
+    shards: tuple[int, ...]
+    on_time_bits: float
+    late_bits: float
+
+
+class Arrivals(Struct, frozen=True):
+    """What all pods have sent for a streamed step, or to settle."""
+
+    due: Sequence[Piece]
+    # Each pod's weight in the mean.
+    shares: Mapping[int, float]
+    # This pod's late pieces, which are due at the next step.
+    leaving: Sequence[Piece] = ()
+    # By pod, the tally that `update` gave there.
+    tallies: Mapping[int, Floats] = {}
+    # Only their own pods have skipped the step.
+    non_finite_ranks: tuple[int, ...] = ()
+    offer: bytes = b""
 
 
 class Trainer(Buffers, Protocol):
@@ -107,8 +113,8 @@ class Trainer(Buffers, Protocol):
     `gradient` is this worker's sum over its micro-batches. The exchange only reads it, so an
     aborted round is redone from it without computing again.
 
-    Any call but `apply` and `merge` may be cancelled when the generation ends; `resume` or
-    `restore` is then the next.
+    Any call but `apply`, `update`, `land` and `settle` may be cancelled when the generation ends;
+    `resume` or `restore` is then the next.
     """
 
     # How many objects a checkpoint has.
@@ -145,24 +151,32 @@ class Trainer(Buffers, Protocol):
 
 
 @runtime_checkable
-class TakesLocalSteps(Protocol):
-    """A trainer that can run a setting with local steps.
+class Streams(Protocol):
+    """A trainer that can run a streaming setting, whose step is `accumulate`, `update` and `land`.
 
-    Such a round is `send`; then `accumulate` and `apply_in_pod` for each step; then `merge`. So is
-    any round after one that left the pods `apart`, whatever its setting.
+    From its first `update` on, the pods are *apart*: each has its own weights and optimizer.
+    Digests are then of the agreed weights, and snapshots of the pod's own. Restoring one ends that.
     """
 
-    # `accumulate` fills this gradient instead, and gets the sum over its pod.
-    in_pod: Buffers
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        """Update the pod's weights from its sum, unless a step that was aborted has, and code them.
 
-    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
-        """Fill `gradient`, and leave it be until `merge`."""
+        The contribution is the pod's, and the same on all its workers.
+        """
 
-    async def apply_in_pod(self, commit: Commit) -> int | None:
-        """After the round's last step, a hash of the pod's own weights; else None."""
+    async def land(self, arrivals: Arrivals) -> Applied: ...
 
-    async def merge(self, commit: Commit) -> Applied:
-        """Take up `result`."""
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        """Code what is left of the pod's distance."""
+
+    async def settle(self, arrivals: Arrivals) -> int:
+        """Land those, and take the agreed weights for the pod's own; return the digest."""
+
+    async def pod_snapshot(self, shard: int) -> bytes:
+        """As `snapshot`, with all that a worker needs to stream on in this one's place."""
+
+    async def pod_digest(self) -> int:
+        """Of the weights in a `snapshot`."""
 
 
 @runtime_checkable

@@ -15,9 +15,11 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
-    assert all(seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "local steps"))
+    assert all(
+        seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "streamed steps")
+    )
     causes = "lost-worker", "rejoined", "pre-empted", "undone", "short of workers", "from a copy"
-    assert all(seen[f"generations: {cause}"] >= 10 for cause in causes)
+    assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
 
 
 def test_a_seed_gives_the_same_run_again():

@@ -64,6 +64,45 @@ def test_emulation_gives_the_weights_of_a_real_job_on_two_pods(tmp_path):
         torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
 
 
+STREAMS = [(0.5, 1, "on-time"), (0.3, 1, "split"), (0.25, 1, "late")]
+
+
+def stream_for_real(pin):
+    script = Script(WORKLOAD, seed=3, pin=pin, max_steps=STEPS)
+    for step in script.job.steps():
+        script.feed(step)
+        script.note(result := step.commit())
+    return state(script.model), result
+
+
+@pytest.mark.parametrize("pin", STREAMS)
+def test_emulated_streaming_gives_the_weights_of_real_streaming(tmp_path, pin):
+    (weights, last), (others, _) = Launcher(tmp_path, "cotune").run(stream_for_real, pin)
+    job = EmulatedJob(WORKLOAD, Setting.of(*pin), seed=3, max_steps=STEPS)
+    assert [job.step() for _ in range(last.step)][-1] == last
+    job.pods[0].learner.has_ended or job.step()  # An empty one carries the script's last word.
+    job.finish()
+    torch.testing.assert_close(state(job.model), weights, rtol=0, atol=0)
+    torch.testing.assert_close(others, weights, rtol=0, atol=0)
+
+
+def pod_digests(job):
+    digests = set()
+    for pod in job.pods:
+        with pod.streamed.pod_weights():
+            digests.add(pod.learner.state.digest())
+    return digests
+
+
+def test_scripts_see_one_model_and_pods_unite_however_the_setting_changes():
+    job = EmulatedJob(WORKLOAD, Setting(32.0, 1), seed=0, pods=4)
+    for job.setting in [*(Setting.of(*pin) for pin in STREAMS), Setting(4.0, 1)] * 2:
+        for _ in range(9):
+            job.step()
+            assert len({pod.learner.state.digest() for pod in job.pods}) == 1
+        assert len(pod_digests(job)) == (4 if job.setting.streams else 1)
+
+
 @pytest.mark.parametrize("bits", [4, 1, 0.25])
 @pytest.mark.parametrize("pods", [2, 3])
 def test_a_step_that_is_not_finite_is_skipped_and_leaves_no_trace(bits, pods):
@@ -73,6 +112,43 @@ def test_a_step_that_is_not_finite_is_skipped_and_leaves_no_trace(bits, pods):
     assert job.step().non_finite_ranks == (0,)
     hook.remove()
     assert all(job.step().applied for _ in range(3))
+
+
+class Cast(nn.Module):
+    """Has a layer of another type and memory format, a frozen one, and one that is not used."""
+
+    def __init__(self, kind):
+        super().__init__()
+        self.mix = nn.Conv2d(8, 8, 3, padding=1).to(kind, memory_format=torch.channels_last)
+        self.frozen, self.unused = nn.Linear(128, 128).requires_grad_(False), nn.Linear(2, 2)
+
+    def forward(self, inputs):
+        images = self.frozen(inputs).view(-1, 8, 4, 4).to(self.mix.weight.dtype)
+        return self.mix(images).flatten(1).float()
+
+
+@pytest.mark.parametrize("kind", [torch.bfloat16, torch.float32])
+def test_streaming_trains_weights_of_any_type_and_layout(kind):
+    workload = replace(WORKLOAD, model=lambda: Cast(kind), learning_rate=0.01)
+    job = EmulatedJob(workload, Setting(1.0, 1, landing="split"), seed=0)
+    before = workload.held_out_loss(job.model)
+    for _ in range(12):
+        job.step()
+    assert workload.held_out_loss(job.model) < 0.97 * before
+    job.setting = Setting(4.0, 1)
+    for _ in range(5):
+        job.step()
+    assert len(pod_digests(job)) == 1
+
+
+def test_the_lead_keeps_hearing_of_it_when_another_pod_has_diverged():
+    job = EmulatedJob(WORKLOAD, Setting(0.5, 1, landing="late"), seed=0)
+    job.step()
+    next(iter(job.pods[1].script.optimizer.state.values()))["exp_avg"].fill_(math.nan)
+    job.step()
+    for _ in range(12):
+        assert job.step().non_finite_ranks
+        assert job.signals.loss is None
 
 
 def test_a_switch_takes_effect_in_the_next_step_and_both_pods_agree():

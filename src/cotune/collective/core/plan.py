@@ -9,6 +9,7 @@ work evenly. Only gateways cross the spine; they relay for the owners.
 from collections.abc import Sequence
 from math import ceil
 
+from cotune.codecs.streaming import shard_count
 from cotune.core.configuration import FULL_BITS
 
 MAX_GROUP = 16
@@ -67,7 +68,7 @@ class Plan:
     def __init__(
         self, pod_of: Sequence[int], gradient_bytes: int, ranks: Sequence[int] = ()
     ) -> None:
-        self.pod_of = tuple(pod_of)
+        self.pod_of, self.gradient_bytes = tuple(pod_of), gradient_bytes
         self.ranks = tuple(ranks or range(len(pod_of)))
         self.lead = self.ranks[0]
         self.pods = {
@@ -77,6 +78,8 @@ class Plan:
         smallest = min(len(pod.ranks) for pod in self.pods.values())
         wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
         self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
+        # Of a streaming pod's weights.
+        self.shards = shard_count(gradient_bytes // 4)
 
     def pod(self, rank: int) -> Pod:
         return self.pods[self.pod_of[rank]]
@@ -112,6 +115,22 @@ class Plan:
         index = chunk % self.gateways_per_pod
         gateway = self.pod(rank).ranks[index]
         return self.pod(target).ranks[index] if rank == gateway else gateway
+
+    def takers(self, rank: int, origin: int, shard: int) -> tuple[int, ...]:
+        """Those to whom `rank` passes what the pod `origin` streams of a shard.
+
+        Its owner there codes it, a gateway carries it, and in each pod it goes down its tree.
+        """
+        pod = self.pod(rank)
+        owner, gateway = pod.owner(shard), pod.ranks[shard % self.gateways_per_pod]
+        if len(self.pods) == 1:
+            return pod.children(rank, shard)
+        below = tuple(child for child in pod.children(rank, shard) if child != gateway)
+        if origin != self.pod_of[rank]:
+            return (owner, *below) if rank == gateway != owner else below
+        if rank == gateway:
+            return self.counterparts(rank) + below
+        return (gateway, *below) if rank == owner else below
 
     def vote_parent(self, rank: int) -> int | None:
         """Votes climb the tree of chunk 0 to each pod's head, and go from there to the lead."""

@@ -81,17 +81,16 @@ def _require_live(job: Job) -> None:
 
 def _require_offered(job: Job, setting: Setting) -> None:
     assert job.latest.spec
-    offered = job.latest.spec.offered
-    if setting not in offered:
-        bits = ", ".join(f"{bits:g}" for bits in sorted({each.bits for each in offered}))
+    if not job.latest.spec.allows(setting):
+        offered = job.latest.spec.offered
+        summed = sorted({each.bits for each in offered if not each.streams})
+        streamed = min((each.bits for each in offered if each.streams), default=None)
+        bits = ", ".join(f"{bits:g}" for bits in summed)
         counts = ", ".join(map(str, sorted({each.accumulation for each in offered})))
-        local = [each for each in offered if each.local_steps > 1]
-        if setting.local_steps > 1 and local:
-            steps = ", ".join(map(str, sorted({each.local_steps for each in local})))
-            batches = ", ".join(map(str, sorted({each.accumulation for each in local})))
-            counts += f", and {steps} local steps at accumulation {batches}"
-        elif setting.local_steps > 1:
-            counts += ", and no local steps"
+        if setting.streams:
+            counts += (
+                f", and streams at {streamed:g} bits or more" if streamed else ", and no streaming"
+            )
         raise InputError(
             f"job {job.name!r} does not offer {setting}; "
             f"it offers bits {bits} and accumulation {counts}"

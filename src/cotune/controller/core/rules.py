@@ -24,7 +24,7 @@ def within_limits(
 
 def _forced(now: float, job: Job, spec: JobSpec, frozen: bool) -> tuple[Setting, Reason] | None:
     """The setting that a job must have, whatever the policy wants."""
-    if job.pinned in spec.offered:
+    if job.pinned and spec.allows(job.pinned):
         return job.pinned, Reason("pinned", f"an operator pinned the job at {job.pinned}")
     if spec.mode != "full":
         return spec.default, Reason("mode", f"in mode {spec.mode} the job keeps its own setting")

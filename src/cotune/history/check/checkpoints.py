@@ -48,8 +48,9 @@ def _restore_fault(
         return f"from generation {entered.carried_from}, though a later one saved step {step}"
     if entered.after_step < step:
         return f"after step {entered.after_step}, though step {step} was acknowledged"
-    then = job.rounds.get((entered.carried_from or generation, entered.after_step))
-    if then is not None and then.digest != entered.digest:
+    position = entered.carried_from or generation, entered.after_step
+    then, of_a_pod = job.rounds.get(position), (*position, entered.digest) in job.pod_weights
+    if then is not None and then.digest != entered.digest and not of_a_pod:
         return f"with other weights than the job had after step {entered.after_step}"
     return None
 

@@ -12,6 +12,7 @@ from cotune.history.events import (
     Event,
     GenerationEntered,
     GrantHeard,
+    PodWeightsHeld,
     RecipeDeclared,
     RoundApplied,
     RunStarted,
@@ -31,6 +32,8 @@ class JobEvidence:
     entered: list[GenerationEntered] = field(default_factory=list)
     acknowledged: list[CheckpointAcknowledged] = field(default_factory=list)
     heard: list[GrantHeard] = field(default_factory=list)
+    # The generation, step and digest of streaming pods' own weights.
+    pod_weights: set[tuple[int, int, int]] = field(default_factory=set)
     # By generation.
     recipes: dict[int, RecipeDeclared] = field(default_factory=dict)
     # By pod.
@@ -77,6 +80,8 @@ def gather(events: Iterable[Event]) -> list[JobEvidence]:
                 jobs[event.entry.configuration.job].saved.append(event)
             case GenerationEntered():
                 jobs[event.job].entered.append(event)
+            case PodWeightsHeld():
+                jobs[event.job].pod_weights.add((event.generation, event.step, event.digest))
             case CheckpointAcknowledged():
                 jobs[event.job].acknowledged.append(event)
             case RecipeDeclared():

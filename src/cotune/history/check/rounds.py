@@ -1,6 +1,6 @@
 """Each round runs under exactly one version on every worker, and leaves all with equal weights.
 
-Under local steps those are the agreed weights, and the workers of a pod also share their own.
+While pods stream those are the agreed weights, and the workers of a pod also share their own.
 """
 
 from cotune.history.check.evidence import JobEvidence
@@ -41,14 +41,14 @@ def _fault(event: RoundApplied, witness: RoundApplied, last_step: int) -> str | 
     if event.digest != witness.digest:
         return f"its weights differ from those of rank {witness.rank}"
     if (event.local is None) != (witness.local is None):
-        return f"only one of it and rank {witness.rank} took it for a round of local steps"
+        return f"only one of it and rank {witness.rank} streamed it"
     return None
 
 
 def _local_fault(event: RoundApplied, in_its_pod: RoundApplied) -> str | None:
     assert event.local
-    if event.local.updates > (event.setting.local_steps if event.setting.local_steps > 1 else 0):
-        return f"took {event.local.updates} local steps at {event.setting}"
+    if event.local.updates > (event.setting.local_steps if event.setting.streams else 0):
+        return f"its pod made {event.local.updates} updates by itself at {event.setting}"
     if event.local != in_its_pod.local:
-        return f"its local steps differ from those of rank {in_its_pod.rank}, in the same pod"
+        return f"its own weights differ from those of rank {in_its_pod.rank}, in the same pod"
     return None

@@ -17,11 +17,12 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.work import Send, Work
 from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
-from cotune.core.labels import Label
+from cotune.core.labels import Kind, Label
 from cotune.lab.explorer.exchange import Exchange
-from cotune.lab.explorer.model import LocalModel
+from cotune.lab.explorer.model import StreamingModel
 from cotune.worker import shards
 from cotune.worker.core import handover
+from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
 from cotune.worker.core.round import Obey, Round
@@ -29,8 +30,9 @@ from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Committed, TreeMessage
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.job_lead import JobLead
-from cotune.worker.local import LocalRounds
+from cotune.worker.parcels import Parcels
 from cotune.worker.rounds import Rounds
+from cotune.worker.streaming import Streaming
 
 Build = AbstractContextManager[object]
 
@@ -161,27 +163,87 @@ def published_at_once() -> Build:
     return mock.patch("cotune.worker.core.lead.HEALTHY_STEPS", -1)
 
 
-def local_steps_switch_early() -> Build:
-    """A pod's steps follow the next round's version as soon as the commit has brought it."""
-    accumulate, rounds = LocalModel.accumulate, {}
-    run = LocalRounds.run
+def pods_switch_apart() -> Build:
+    """Pods without the lead miss a streamed step's switch, and parcels' versions go unread."""
+    take, get = Rounds.take, Crossing.get
 
-    def noting(local: LocalRounds, *args: Any) -> Any:
-        rounds[local.trainer] = local._rounds
-        return run(local, *args)
+    def deaf(rounds: Rounds, commit: Committed) -> None:
+        plan = rounds.parcels._plan
+        leads = rounds._placement.pod == plan.pod_of[plan.lead]
+        take(rounds, commit if leads else replace(commit, switch_to=None))
 
-    def hasty(model: LocalModel, step: int, configuration: Configuration, ready: Any) -> Any:
-        newest = rounds[model].configuration if model._steps_left else configuration
-        return accumulate(model, step, newest, ready)
+    def blind(crossing: Crossing, stamp: Stamp, label: Label) -> Parcel | None:
+        stamps = (its for its, _ in crossing._held if its.step == stamp.step)
+        return next(filter(None, (get(crossing, its, label) for its in stamps)), None)
 
     stack = contextlib.ExitStack()
-    stack.enter_context(mock.patch.object(LocalRounds, "run", noting))
-    stack.enter_context(mock.patch.object(LocalModel, "accumulate", hasty))
+    stack.enter_context(mock.patch.object(Rounds, "take", deaf))
+    stack.enter_context(mock.patch.object(Crossing, "get", blind))
     return stack
 
 
-def mean_taken_before_it_arrives() -> Build:
-    return mock.patch.object(LocalRounds, "_holds_result", lambda _: True)
+def landed_without_late_pieces() -> Build:
+    gather = Parcels.gather
+
+    async def impatient(parcels: Parcels, stamp: Stamp, kind: Kind, pods: Any) -> list[Parcel]:
+        if kind is not Kind.LATE:
+            return await gather(parcels, stamp, kind, pods)
+        found = (parcels._crossing.get(stamp, label) for label in parcels._labels(kind, pods))
+        return list(filter(None, found))
+
+    return mock.patch.object(Parcels, "gather", impatient)
+
+
+def parcels_not_resent() -> Build:
+    relink = Crossing.relink
+    linked: set[tuple[Crossing, int]] = set()
+
+    def once(crossing: Crossing, peer: int) -> list[tuple[int, Parcel]]:
+        is_first = (crossing, peer) not in linked
+        linked.add((crossing, peer))
+        return relink(crossing, peer) if is_first else []
+
+    return mock.patch.object(Crossing, "relink", once)
+
+
+def parcels_forgotten_at_the_commit() -> Build:
+    move_to = Crossing.move_to
+
+    def forgetful(crossing: Crossing, step: int) -> list[tuple[int, Parcel]]:
+        crossing._held = {key: it for key, it in crossing._held.items() if it.due >= step}
+        return move_to(crossing, step)
+
+    return mock.patch.object(Crossing, "move_to", forgetful)
+
+
+def early_votes_dropped() -> Build:
+    return mock.patch.object(Round, "take", Round._move_past)
+
+
+def updated_again() -> Build:
+    """A pod forgets that it has made the update of the step that is being redone."""
+    resume = StreamingModel.resume
+
+    def forgetful(model: StreamingModel) -> Any:
+        model.state.updated = False
+        return resume(model)
+
+    return mock.patch.object(StreamingModel, "resume", forgetful)
+
+
+def never_settled() -> Build:
+    async def skipped(streaming: Streaming, _: object) -> int:
+        return await streaming._context.trainer.resume()
+
+    return mock.patch.object(Streaming, "settle", skipped)
+
+
+def pods_never_united() -> Build:
+    def every_pod(inventory: handover.Inventory, _: bool) -> set[int]:
+        return donors(inventory, True)
+
+    donors = handover.Inventory._donors
+    return mock.patch.object(handover.Inventory, "_donors", every_pod)
 
 
 def shards_from_pods_apart() -> Build:
@@ -259,8 +321,14 @@ BUILDS = [
     (acknowledged_early, "checkpoints", ("kill_all",)),
     (older_checkpoint_restored, "checkpoints", ("kill_all",)),
     (published_at_once, "checkpoints", ("diverge",)),
-    (local_steps_switch_early, "one-version", ("fail_over",)),
-    (mean_taken_before_it_arrives, "result", ("pause",)),
+    (pods_switch_apart, "one-version", ("fail_over",)),
+    (landed_without_late_pieces, "result", ("pause",)),
+    (parcels_not_resent, "liveness", ("reset",)),
+    (parcels_forgotten_at_the_commit, "liveness", ("reset",)),
+    (early_votes_dropped, "liveness", ("pause",)),
+    (updated_again, "result", ("kill",)),
+    (never_settled, "result", ("pause",)),
+    (pods_never_united, "liveness", ("fail_over",)),
     (shards_from_pods_apart, "checkpoints", ("kill_all",)),
     (cuts_ignored, "send-rate", ("fail_over",)),
     (early_frames_dropped, "liveness", ("fail_over",)),

@@ -43,7 +43,7 @@ class Restless(FixedPolicy):
 
     def __init__(self, fleet: FleetSpec, random: Random, went_back: Callable[[], None]) -> None:
         super().__init__(fleet, Setting(32, 1))
-        self._random, self.went_back = random, went_back
+        self._random, self.went_back, self._last = random, went_back, Setting(32, 1)
 
     def start(
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
@@ -63,7 +63,12 @@ class Restless(FixedPolicy):
 
     def _choose(self, job: str, risky: bool) -> Decision:
         undo = self._random.random() < self.regret
-        setting = self._random.choice(self._specs[job].offered)
+        offered = self._specs[job].offered
+        # Going back to one model ends the generation, so it must not be all that happens.
+        stays = self._last.streams and self._random.random() < 0.8
+        setting = self._last = self._random.choice(
+            [it for it in offered if it.streams >= stays] or offered
+        )
         return Decision(
             job, setting, self.grant(), Reason("restless", "for a change"), risky, undo=undo
         )

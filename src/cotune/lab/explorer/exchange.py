@@ -113,7 +113,8 @@ class Exchange:
         self.plan: Plan | None = None
         self.grant: Grant | None = None
         self._attempt: Attempt | None = None
-        self.closed = False
+        self.closed = self._has_posted = False
+        self._silent: set[int] = set()
         self._links: dict[int, Link] = {}
         # Peers that may have missed some of this attempt's frames.
         self._unsent: dict[int, tuple[Stamp, Label, Floats]] = {}
@@ -121,14 +122,16 @@ class Exchange:
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         self.plan = plan
         self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
-        for peer in addresses.keys() & {self.parent, *self.children}:
+        peers = plan.peers(self.rank) if plan.shards > 1 else plan.tree_peers(self.rank)
+        for peer in sorted(addresses.keys() & peers):
             Link(self._network, self, self._directory[addresses[peer]])
         self.process.after(SILENCE_S, self._listen_for_silence)
 
     @property
     def sending_rate(self) -> float:
         """A gateway is taken to use all that it is allowed, while another pod listens."""
-        if not (self.plan and self.grant and self._attempt and self.process.running):
+        is_busy = self._attempt or (self._has_posted and not self.closed)
+        if not (self.plan and self.grant and is_busy and self.process.running):
             return 0
         listening = {self.plan.pod_of[p] for p, link in self._links.items() if link.is_alive(self)}
         share = self.plan.share(self.rank) or 0
@@ -141,7 +144,18 @@ class Exchange:
         if link := self._links.get(peer):
             link.send(self, "hear", self.rank, message)
 
-    def begin(self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False) -> Attempt:
+    def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
+        self._has_posted = True
+        if link := self._links.get(peer):
+            link.send(self, "collect", stamp, label, memoryview(payload))
+
+    def take_transfer(self) -> None:
+        pass
+
+    async def drained(self) -> None:
+        pass
+
+    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> Attempt:
         self._attempt = Attempt(self, stamp, bits)
         self._unsent = {}
         for frame in self.inbox.begin(stamp):
@@ -168,7 +182,11 @@ class Exchange:
             link.send(self, "receive", *frame)
 
     def unlinked(self, peer: int) -> None:
+        self._events.on_break(peer)
         self.trouble(peer, "the connection broke")
+
+    def collect(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        self._events.on_parcel(stamp, label, payload)
 
     def hear(self, peer: int, message: bytes) -> None:
         self._events.on_message(peer, message)
@@ -197,7 +215,12 @@ class Exchange:
         if not self.closed:
             for peer, link in self._links.items():
                 if not link.is_alive(self):
+                    self._silent.add(peer)
+                    self._events.on_break(peer)
                     self.trouble(peer, "it is silent")
+                elif peer in self._silent and self._has_posted:
+                    self._silent.remove(peer)
+                    self._events.on_link(peer)
             self.process.after(SILENCE_S, self._listen_for_silence)
 
 

@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable
+import math
+from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from cotune.collective.interface import Arrays, Buffers
+from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
-from cotune.core.gradients import Floats
 from cotune.lab.rigs.toy import Toy
-from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending, Shift
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 if TYPE_CHECKING:
     from cotune.lab.explorer.world import World
@@ -68,71 +69,103 @@ class Model(Toy):
         return None if lag is None else step + lag
 
 
-class LocalModel(Model):
-    """Takes local steps. What crosses the spine meanwhile is an ordinary step's gradient.
+class StreamingModel(Model):
+    """Each piece names its pod, shard, step and version, so every landing can be checked whole.
 
-    Each step changes the pod's `moments`, on which ordinary steps then depend. So workers' weights
-    come to differ, unless all have been given one pod's moments first.
+    An update changes the pod's `moments`, on which summed steps then depend. So workers' weights
+    come to differ there, unless all have been given one pod's moments first.
     """
 
     def __init__(self, world: World, rank: int) -> None:
         super().__init__(world, rank)
-        self.in_pod: Buffers = Arrays(self.shapes, self.gradient.copy(), self.result.copy())
-        self._steps_left = 0
+        # What the late pieces in flight must say.
+        self._flying = ""
+        # The steps for which its pod's optimizer stepped twice.
+        self.twice: list[int] = []
+        self._updated_for = 0
 
-    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())
-        self._seat, local_steps = seat, configuration.setting.local_steps
-        self._steps_left = local_steps if local_steps > 1 and step % 7 else 0
-        self._sends = local_steps == 1 or bool(step % 5)
-        own = await super().accumulate(step, configuration, lambda _: None)
-        own = replace(own, offer=self.state.moments.to_bytes(8) if seat.leads else None)
-        bits = configuration.setting.bits if self._sends else None
-        return Sending(own, bits, stepping=bool(self._steps_left))
+        state = self.state
+        if len(sending.ranks) == 1:
+            self.result[:] = self.gradient
+        if not self.is_right(commit, sending.ranks):
+            self.wrong.append(self._step)
+        if not state.updated:
+            self.twice += [self._step] * (self._updated_for == self._step)
+            state.moments = _mixed(state.moments, self.configuration.version, self.result)
+            state.own = _mixed(await self.pod_digest(), state.moments)
+        state.updated, state.pod, self._updated_for = True, sending.pod, self._step
+        pieces = self._pieces(sending, False, self._name)
+        pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
+        return Contribution(commit.tally, True, 0.0), pieces
 
-    async def accumulate(
-        self, step: int, configuration: Configuration, ready: Callable[[int], None]
-    ) -> Contribution:
-        if not self._steps_left:
-            return await super().accumulate(step, configuration, ready)
-        self._version = configuration.version
-        self.in_pod.gradient[:] = self._local_gradient(self.rank)
-        ready(1)
-        await super().compute(step)
-        return Contribution(np.ones(1, np.float32), True, 0.01)
-
-    async def compute(self, step: int) -> None:
-        if not self._steps_left:
-            await super().compute(step)
-
-    async def apply_in_pod(self, commit: Commit) -> int | None:
+    async def land(self, arrivals: Arrivals) -> Applied:
         await asyncio.sleep(self._world.network.delay())
-        right = np.sum([self._local_gradient(rank) for rank in self._seat.ranks], axis=0)
-        is_right = np.array_equal(self.in_pod.result, right)
-        if not is_right or commit.tally.tolist() != [len(self._seat.ranks)]:
+        state, crew = self.state, self.shift.crew
+        if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
             self.wrong.append(self._step)
-        if commit.crossed and self._sends and not self.holds_right_sum():
-            self.wrong.append(self._step)
-        step = f"{self._version} {commit.crossed} {self.in_pod.result}".encode()
-        self.state.moments = xxhash.xxh3_64_intdigest(step, self.state.moments)
-        self._steps_left -= 1
-        return None if self._steps_left else self.state.moments
+        self._take(arrivals, self._name)
+        self._flying = self._name if self.configuration.setting.late_bits else ""
+        self.applied, state.updated = (self.configuration.generation, self._step), False
+        return replace(self.advance(arrivals.non_finite_ranks), pod_digest=await self.pod_digest())
 
-    async def merge(self, commit: Commit) -> Applied:
-        apart = self.configuration.setting.local_steps > 1
-        if not apart:
-            self.state.moments = int.from_bytes(commit.offer)
-        if not self._sends:
-            self.result[:] = self.right_sum()
-        return replace(await super().apply(commit), apart=apart)
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        await asyncio.sleep(self._world.network.delay())
+        return self._pieces(sending, False, f"the rest of step {self.state.step}")
 
-    def assign(self, shift: Shift) -> None:
-        super().assign(shift)
-        self._steps_left = 0
+    async def settle(self, arrivals: Arrivals) -> int:
+        await asyncio.sleep(self._world.network.delay())
+        self._take(arrivals, f"the rest of step {self.state.step}")
+        self.state.own, self._flying = self.state.weights, ""
+        return self.state.weights
 
     async def apply(self, commit: Commit) -> Applied:
         self.state.weights ^= self.state.moments
         return await super().apply(commit)
 
-    def _local_gradient(self, rank: int) -> Floats:
-        return self._pattern() * (rank + 1) + np.float32(self._steps_left)
+    async def pod_digest(self) -> int:
+        return self.state.weights if self.state.own is None else self.state.own
+
+    async def pod_snapshot(self, shard: int) -> bytes:
+        return await super().snapshot(shard)
+
+    async def snapshot(self, shard: int) -> bytes:
+        await asyncio.sleep(self._world.network.delay())
+        own = replace(self.state, weights=await self.pod_digest(), own=None, updated=False)
+        return bytes([shard]) + msgspec.msgpack.encode(own)
+
+    async def resume(self) -> int:
+        self._flying = ""
+        return await super().resume()
+
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+        digest = await super().restore(fetch, shards)
+        self._flying, self._updated_for = "", 0
+        if self.state.pod != self._world.pods[self.rank]:
+            self.state.own, self.state.updated = None, False
+        return digest
+
+    @property
+    def _name(self) -> str:
+        of = self.configuration
+        return f"generation {of.generation}, step {self._step}, version {of.version}"
+
+    def _pieces(self, sending: Sending, late: bool, name: str) -> list[Piece]:
+        return [Piece(sending.pod, shard, late, name.encode()) for shard in sending.shards]
+
+    def _take(self, arrivals: Arrivals, name: str) -> None:
+        state, shards = self.state, range(shard_count(self._world.values))
+        names = [(False, name), *[(True, self._flying)] * bool(self._flying)]
+        pods = {self._world.pods[rank] for rank in self.shift.crew}
+        right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
+        due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)
+        if due != sorted(right) or not math.isclose(sum(arrivals.shares.values()), 1):
+            self.wrong.append(state.step + 1)
+        state.pod = self._world.pods[self.rank]
+        state.own = _mixed(state.weights if state.own is None else state.own, due)
+        state.weights = _mixed(state.weights, due)
+
+
+def _mixed(*parts: object) -> int:
+    return xxhash.xxh3_64_intdigest(repr(parts).encode())

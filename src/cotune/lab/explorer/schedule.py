@@ -156,7 +156,8 @@ def explore(
     if draw.random() < 0.2:
         world.first_weights = lambda rank: rank + 1
     world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
-    world.offers_local_steps = seed % 2 == 1
+    world.streams = seed % 2 == 1
+    world.values = [8, 5_000_000, 50_000_000][seed // 2 % 3] if world.streams else 8
     injector = Faults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
@@ -188,6 +189,10 @@ def judge(world: World, full_store: bool = False) -> list[str]:
         who, model = f"rank {worker.rank}", worker.model
         if model.wrong:
             breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
+        if model.twice:
+            breaches.append(f"result: {who} updated twice for step {model.twice[0]}")
+        if worker.returned and model.state.own not in (None, model.state.weights):
+            breaches.append(f"result: {who} returned with its pod's own weights")
         if worker.returned and model.state.updates < world.steps:
             breaches.append(f"result: {who} returned after {model.state.updates} updates")
         if worker.error and not _is_fair(world, worker, first_return, unsaved):
@@ -254,6 +259,7 @@ def _seen(world: World) -> Counter[str]:
         bool(e.carried) and e.configuration.generation in world.cluster.went_back
         for e in world.cluster.entries
     )
-    seen["local steps"] = sum(each.local.updates for each in world.of(RoundApplied) if each.local)
+    seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
+    seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
     return seen + world.cluster.seen

@@ -17,7 +17,7 @@ from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, St
 from cotune.lab.explorer.cluster import Cluster, Relay, Store, Uplink
 from cotune.lab.explorer.exchange import Exchange
 from cotune.lab.explorer.loop import Process, VirtualLoop
-from cotune.lab.explorer.model import LocalModel
+from cotune.lab.explorer.model import StreamingModel
 from cotune.lab.explorer.network import Network
 from cotune.lab.rigs.toy import JOB, toy_spec
 from cotune.worker import run_worker
@@ -41,7 +41,7 @@ class Worker:
     def __init__(self, world: World, rank: int, launch: int) -> None:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
-        self.model = LocalModel(world, rank)
+        self.model = StreamingModel(world, rank)
         self._exchange = partial(Exchange, world.network, world.exchanges)
         self._world, self._notice = world, Notice(self._on_released)
         self._stays = False
@@ -84,7 +84,7 @@ class Worker:
 
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            spec = toy_spec(local=world.offers_local_steps)
+            spec = toy_spec(values=world.values, streams=world.streams)
             await run_worker(placement, spec, self.model, self._exchange, self._notice)
             self.returned = True
         except Exception as error:
@@ -124,7 +124,9 @@ class World:
         self.workers: list[Worker] = []
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
-        self.restarts_failed = self.store_was_full = self.offers_local_steps = False
+        self.restarts_failed = self.store_was_full = self.streams = False
+        # What the job says that it has. This sets the numbers of gateways and shards.
+        self.values = 8
         self.quorum, self.elastic = 0.5, True
         self.slowness: dict[int, float] = {}
         self.first_weights: Callable[[int], int] = lambda rank: 0

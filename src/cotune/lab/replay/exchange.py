@@ -1,10 +1,11 @@
 """A replay worker's exchange: a short vector is really summed, and a large one is acted out."""
 
 import asyncio
+import struct
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from functools import partial
+from itertools import product
 from math import ceil
 
 from cotune.codecs.chunks import Chunk
@@ -24,6 +25,16 @@ from cotune.core.tickets import Ticket
 from cotune.lab.costs import StandIn, round_cost
 
 _FILLER = memoryview(bytes(SPARE_FRAME_BYTES))
+_ACTED = struct.Struct("!QH")
+
+
+def acted(text: bytes, size: int) -> bytes:
+    """A streamed piece that is padded to `size` while it crosses the spine."""
+    return _ACTED.pack(size, len(text)) + text
+
+
+def acted_text(payload: bytes | memoryview) -> bytes:
+    return bytes(payload[_ACTED.size :][: _ACTED.unpack_from(payload)[1]])
 
 
 class StandInExchange(TreeExchange):
@@ -41,13 +52,18 @@ class StandInExchange(TreeExchange):
         super().__init__(ticket, rank, host, buffers, events)
         self._stand_in = stand_in
 
-    def begin(
-        self, stamp: Stamp, bits: float, alike: bool = False, plain: bool = False
-    ) -> TreeAttempt:
-        """`alike` changes only what is waited out. The model knows if a plain pod is faster."""
+    def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
+        if label.kind is not Kind.BALLOT:
+            size, pod_of = _ACTED.unpack_from(payload)[0], self._seat.plan.pod_of
+            crosses = pod_of[peer] != pod_of[self._rank]
+            payload = acted(acted_text(payload), size).ljust(size * crosses)
+        super().post(peer, stamp, label, payload)
+
+    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> TreeAttempt:
+        """The model knows if a plain pod is faster."""
         attempt = super().begin(stamp, bits)
         assert isinstance(self._spine, _ActedSpine)
-        self._spine.begin(attempt.post, alike)
+        self._spine.begin(attempt.post)
         return attempt
 
     def _chunks(self) -> tuple[Chunk, ...]:
@@ -55,7 +71,14 @@ class StandInExchange(TreeExchange):
         return (Chunk(0, size, ((size,),), len(self._buffers.shapes)),)
 
     def _peers(self, plan: Plan) -> set[int]:
-        return plan.tree_peers(self._rank)
+        """Only those that votes and streamed pieces pass between."""
+        rank, routes = self._rank, list(product(plan.pods, range(plan.shards)))
+
+        def passes(giver: int, taker: int) -> bool:
+            return any(taker in plan.takers(giver, *route) for route in routes)
+
+        others = plan.peers(rank) if plan.shards > 1 else ()
+        return plan.tree_peers(rank) | {it for it in others if passes(rank, it) or passes(it, rank)}
 
     def _spine_at(self, bits: float) -> Spine:
         return _ActedSpine(self._seat, bits, self._stand_in)
@@ -70,14 +93,13 @@ class _ActedSpine(Spine):
         super().__init__(seat, FULL_BITS, None)
         plan, self._rank = seat.plan, seat.rank
         sizes = [len(pod.ranks) for pod in plan.pods.values()]
-        self._cost_of = partial(round_cost, stand_in, bits, sizes)
-        self._cost, self._overlap_s = self._cost_of(), stand_in.overlap_s
+        self._cost, self._overlap_s = round_cost(stand_in, bits, sizes), stand_in.overlap_s
         self.bits, self.payload_bytes = bits, self._cost.spine_bytes
         self._gateways = plan.gateways(plan.pod_of[seat.rank])
 
-    def begin(self, post: Post, alike: bool) -> None:
+    def begin(self, post: Post) -> None:
         """The head speaks for its pod, so it times all from its own gradient to the crossing."""
-        self._cost, self._until_crossed = self._cost_of(alike), ExitStack()
+        self._until_crossed = ExitStack()
         if self._rank == self._gateways[0] and self._cost.spine_bytes:
             self._until_crossed.enter_context(post.work.waiting("spine"))
 

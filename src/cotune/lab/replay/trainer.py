@@ -4,25 +4,27 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import cache, partial
 
 import msgspec
 import numpy as np
 import xxhash
 
-from cotune.collective.interface import Arrays, Buffers
+from cotune.codecs.streaming import Piece, piece_bytes, shard_count
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 from cotune.history.events import Event, SettingFailed, TargetReached
 from cotune.lab.costs import checkpoint_cost, step_cost
+from cotune.lab.hardware import VALUE_BYTES
 from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
+from cotune.lab.replay.exchange import acted, acted_text
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import Replay
-from cotune.worker.trainer import Applied, Commit, Contribution, PodSeat, Sending, Shift
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending, Shift
 
 FORMAT = 1
 
@@ -50,7 +52,6 @@ class ReplayTrainer:
         """Only the lead calls `record`."""
         self.gradient: Floats = np.zeros(LENGTH, np.float32)
         self.result: Floats = np.zeros(LENGTH, np.float32)
-        self.in_pod: Buffers = Arrays(SHAPES, self.gradient.copy(), self.result.copy())
         sizes = job.pod_sizes
         self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=sizes.values()))
         self._saving = checkpoint_cost(job.stand_in, job.checkpoint_bytes, sizes, None)
@@ -63,8 +64,8 @@ class ReplayTrainer:
         self._vectors = CheckVectors(job.name, rank, job.workers)
         self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
         self._digest = 0
-        self._round: tuple[int, Setting, Floats]
-        self._seat: PodSeat
+        self._step = 0
+        self._configuration: Configuration
         self._last_failure: tuple[Setting, Failure | None] | None = None
 
     def assign(self, shift: Shift) -> None:
@@ -74,15 +75,10 @@ class ReplayTrainer:
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
         started = time.monotonic()
-        if configuration.setting.local_steps > 1:
-            own, self._pod_sum = self._vectors.own_and_sum(step, configuration, self._seat.ranks)
-            self.in_pod.gradient[:] = own
-        else:
-            self._begin_round(step, configuration)
-        ends = started + self._compute_time(
-            self._shift.quota(self._rank, configuration.setting.accumulation)
-        )
-        ends += self._cost_of(configuration.setting).taken_s
+        setting, self._step, self._configuration = configuration.setting, step, configuration
+        self.gradient[:], _ = self._vectors.own_and_sum(step, configuration, (self._rank,))
+        quota = self._shift.quota(self._rank, setting.accumulation)
+        ends = started + self._compute_time(quota * setting.local_steps)
         if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
@@ -90,33 +86,71 @@ class ReplayTrainer:
         return Contribution(np.ones(1, np.float32), True, time.monotonic() - started)
 
     async def apply(self, commit: Commit) -> Applied:
-        step, setting, right_sum = self._round
-        if commit.tally[0] != len(self._shift.crew) or not np.array_equal(self.result, right_sum):
-            raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in step {step}")
-        await asyncio.sleep(self._cost_of(setting).closing_s)
-        self._digest = xxhash.xxh3_64_intdigest(self.result.data, seed=self._digest)
+        self._check_sum(commit, self._shift.crew)
+        await asyncio.sleep(self._cost_of(self._configuration.setting).closing_s)
+        return self._advance(self.result.data)
+
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        """A piece names its step and version, and stands for as many bytes as it says."""
+        if len(sending.ranks) > 1:
+            self._check_sum(commit, sending.ranks)
+        await asyncio.sleep(self._cost_of(self._configuration.setting).update_s)
+        return Contribution(commit.tally, True, 0.0), self._pieces(sending, self._name)
+
+    async def land(self, arrivals: Arrivals) -> Applied:
+        on_time = {acted_text(piece.payload) for piece in arrivals.due if not piece.late}
+        workers = sum(tally[0] for tally in arrivals.tallies.values())
+        if on_time != {self._name} or workers != len(self._shift.crew):
+            raise WrongSum(f"rank {self._rank} of {self._job.name} got wrong pieces: {on_time}")
+        await asyncio.sleep(self._cost_of(self._configuration.setting).closing_s)
+        return self._advance(self._name)
+
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        return self._pieces(sending, b"")
+
+    async def settle(self, arrivals: Arrivals) -> int:
+        """A recording knows nothing of pods, so all have the same weights."""
+        return self._digest
+
+    async def pod_digest(self) -> int:
+        return self._digest
+
+    @property
+    def _name(self) -> bytes:
+        return f"step {self._step}, version {self._configuration.version}".encode()
+
+    def _pieces(self, sending: Sending, text: bytes) -> list[Piece]:
+        values = self._job.stand_in.gradient_bytes // VALUE_BYTES
+        parts = [
+            (False, sending.on_time_bits),
+            *[(True, sending.late_bits)] * bool(sending.late_bits),
+        ]
+        return [
+            Piece(
+                sending.pod,
+                shard,
+                late,
+                acted(text, piece_bytes(values, bits) // shard_count(values)),
+            )
+            for shard in sending.shards
+            for late, bits in parts
+        ]
+
+    def _check_sum(self, commit: Commit, ranks: Sequence[int]) -> None:
+        _, right_sum = self._vectors.own_and_sum(self._step, self._configuration, ranks)
+        if commit.tally[0] != len(ranks) or not np.array_equal(self.result, right_sum):
+            who = f"rank {self._rank} of {self._job.name}"
+            raise WrongSum(f"{who} got a wrong sum in step {self._step}")
+
+    def _advance(self, outcome: bytes | memoryview) -> Applied:
+        step, setting = self._step, self._configuration.setting
+        self._digest = xxhash.xxh3_64_intdigest(outcome, seed=self._digest)
         self._replay.advance(setting, self._shift.share(setting.accumulation))
         reached = self._replay.reached
         if self._rank != self._shift.crew[0]:
             return Applied(Signals(None), self._digest, reached, reached)
         self._record_truth(step, setting)
         return Applied(self._replay.signals(), self._digest, reached, reached)
-
-    async def send(self, step: int, configuration: Configuration, seat: PodSeat) -> Sending:
-        """A recording knows nothing of pods, so they are never apart."""
-        self._begin_round(step, configuration)
-        self._seat, self._steps_left = seat, configuration.setting.local_steps
-        contribution = Contribution(np.ones(1, np.float32), True, 0.0)
-        return Sending(contribution, configuration.setting.bits, stepping=True, alike=True)
-
-    async def apply_in_pod(self, commit: Commit) -> int | None:
-        if not np.array_equal(self.in_pod.result, self._pod_sum):
-            raise WrongSum(f"rank {self._rank} of {self._job.name} got a wrong sum in its pod")
-        await asyncio.sleep(self._cost_of(self._round[1]).update_s)
-        self._steps_left -= 1
-        return None if self._steps_left else xxhash.xxh3_64_intdigest(self.in_pod.result.data)
-
-    merge = apply
 
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._saving.shard_s)
@@ -125,6 +159,8 @@ class ReplayTrainer:
         return msgspec.msgpack.encode(
             _Shard(FORMAT, self._replay.cursor, self._digest, ballast, self._replay.credit)
         )
+
+    pod_snapshot = snapshot
 
     async def resume(self) -> int:
         return self._digest
@@ -141,12 +177,6 @@ class ReplayTrainer:
             self._replay.cursor, self._digest = saved.cursor, saved.digest
             self._replay.credit = saved.credit
         return self._digest
-
-    def _begin_round(self, step: int, configuration: Configuration) -> None:
-        self.gradient[:], right_sum = self._vectors.own_and_sum(
-            step, configuration, self._shift.crew
-        )
-        self._round = step, configuration.setting, right_sum
 
     def _compute_time(self, accumulation: int) -> float:
         deviation = self._job.compute_jitter * math.sqrt(accumulation)

@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
 import msgspec
 import numpy as np
 import xxhash
 
-from cotune.core.configuration import Configuration, Setting
+from cotune.core.configuration import LANDINGS, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
@@ -17,9 +17,10 @@ from cotune.worker.trainer import Applied, Commit, Contribution, Shift
 JOB = "toy"
 
 
-def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8, local: bool = False) -> JobSpec:
-    counts = [(1, 1), (2, 1), *([(1, 2), (1, 3), (2, 2)] if local else [])]
-    offered = tuple(Setting(float(each), *count) for each in bits for count in counts)
+def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8, streams: bool = False) -> JobSpec:
+    offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
+    if streams:
+        offered += tuple(Setting(0.5, n, landing=it) for it in LANDINGS for n in (1, 2))
     return JobSpec(
         name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
     )
@@ -33,8 +34,12 @@ class State(msgspec.Struct):
     doomed_from: int | None = None
     # The last step, if it was one of a trial.
     tried: int = 0
-    # Stands for the optimizer's state, which local steps make differ by pod.
+    # Stands for the optimizer's state, which streaming makes differ by pod.
     moments: int = 0
+    # While streaming: the pod's own weights, and whether they hold the next step's update already.
+    own: int | None = None
+    updated: bool = False
+    pod: int = 0
 
 
 class Toy:
@@ -97,30 +102,30 @@ class Toy:
         await self.compute(step)
         return Contribution(np.array([1, step], np.float32), finite, 0.01)
 
-    def right_sum(self) -> Floats:
-        return self._pattern() * sum(map(self._weight, self.shift.crew))
-
-    def holds_right_sum(self) -> bool:
-        expected = self.right_sum()
+    def is_right(self, commit: Commit, ranks: Collection[int]) -> bool:
+        """Whether the tally and `result` are the sums over these ranks."""
+        if commit.tally.tolist() != [len(ranks), len(ranks) * self._step]:
+            return False
+        expected = self._pattern() * sum(map(self._weight, ranks))
         error = np.linalg.norm(self.result - expected)
-        return bool(error <= self.tolerance * np.linalg.norm(expected))
+        return bool(commit.non_finite_ranks or error <= self.tolerance * np.linalg.norm(expected))
 
     async def apply(self, commit: Commit) -> Applied:
-        state = self.state
         self.commits.append(commit)
+        if not self.is_right(commit, self.shift.crew):
+            self.wrong.append(self._step)
+        if not commit.non_finite_ranks:
+            self.state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), self.state.weights)
+        return self.advance(commit.non_finite_ranks)
+
+    def advance(self, non_finite_ranks: Collection[int]) -> Applied:
+        state = self.state
         state.step += 1
         state.tried = state.step * self.configuration.risky
-        crew = self.shift.crew
-        if commit.tally.tolist() != [len(crew), len(crew) * state.step]:
-            self.wrong.append(state.step)
-        if not commit.non_finite_ranks:
-            if not self.holds_right_sum():
-                self.wrong.append(state.step)
-            state.updates += 1
-            state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), state.weights)
+        state.updates += not non_finite_ranks
         state.doomed_from = state.doomed_from or self.doom(state.step)
         diverged = state.doomed_from is not None and state.step >= state.doomed_from
-        loss = math.nan if diverged else None if commit.non_finite_ranks else 1.0
+        loss = math.nan if diverged else None if non_finite_ranks else 1.0
         finished = state.updates >= self.steps and state.doomed_from is None
         return Applied(Signals(loss), state.weights, finished)
 

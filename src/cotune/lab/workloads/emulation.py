@@ -11,21 +11,25 @@ from typing import Any
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 from torch import Tensor
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.stages import Stages
+from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
-from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
 from cotune.torch.generators import Generators
+from cotune.torch.methods.streamed import Streamed
+from cotune.torch.methods.summed import apply_sum
 from cotune.torch.step import Step
 from cotune.torch.updates import StepResult
-from cotune.worker.trainer import Commit, Contribution
+from cotune.worker.streaming import SETTLING_BITS
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 PODS = 2
 
@@ -86,6 +90,7 @@ class EmulatedPod:
         # A job with no ticket would probe no rung.
         self.learner.rungs = ladder.RUNGS
         self.learner._forget_statistics()
+        self.streamed = Streamed(self.learner, rank)
         self._hooks = ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())
         self._generators = Generators({})
@@ -100,15 +105,16 @@ class EmulatedPod:
 
     def contribute(self, setting: Setting) -> Contribution:
         with self.turn():
+            if setting.streams:
+                self.streamed.begin()
             step = Step(self.learner, self, setting, lambda _: None)
             self.script.feed(step)
             step.commit()
         return self._contribution
 
-    def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
-        result, signals = self.learner.apply(commit, setting)
-        self.script.note(result)
-        return result, signals
+    def sending(self, on_time_bits: float, late_bits: float = 0.0) -> Sending:
+        rank, shards = self.learner.rank, shard_count(len(self.learner.gradients.local))
+        return Sending(rank, (rank,), tuple(range(shards)), on_time_bits, late_bits)
 
     def next_step(self) -> None:
         pass
@@ -127,7 +133,10 @@ class EmulatedPod:
 
 
 class EmulatedJob:
-    """Assign to `setting` to switch, from the next round on. `options` go to each pod's `Job`."""
+    """Assign to `setting` to switch, from the next step on. `options` go to each pod's `Job`.
+
+    While the pods stream, `model` has the weights that they agree on.
+    """
 
     def __init__(
         self, workload: Workload, setting: Setting, seed: int, pods: int = PODS, **options: Any
@@ -139,7 +148,10 @@ class EmulatedJob:
         self.shapes = first.learner.gradients.shapes
         self.spine = EmulatedSpine(self.shapes, pods)
         self.steps = 0
-        # What the lead would report of the last round, and the latest error probed for each rung.
+        # The late pieces in flight; None while the pods hold one model.
+        self._late: list[Piece] | None = None
+        self._shares = dict.fromkeys(range(pods), 1 / pods)
+        # What the lead would report of the last step, and the latest error probed for each rung.
         self.signals = Signals(None)
         self.codec_errors: dict[float, float] = {}
         with first.turn():
@@ -149,34 +161,74 @@ class EmulatedJob:
                 pod.learner.adopt_start(offer)
 
     def step(self) -> StepResult:
-        """One update."""
         self.steps += 1
-        if self.setting.local_steps > 1 or self.setting.landing:
-            raise CotuneError(f"the emulation cannot train at {self.setting}")
-        return self._step_together()
+        if not self.setting.streams:
+            self._unite()
+        contributions = [pod.contribute(self.setting) for pod in self.pods]
+        outcomes = (self._stream if self.setting.streams else self._sum)(contributions)
+        for pod, (result, _) in zip(self.pods, outcomes, strict=True):
+            pod.script.note(result)
+        result, applied = outcomes[0]
+        self.spine.scale_residuals(applied.residual_share)
+        self.signals = applied.signals
+        self.codec_errors.update(self.signals.codec_errors)
+        return result
 
     def finish(self) -> None:
-        """Ends the job at once. All pods hold the same weights."""
+        """Gives streaming pods the mean of their weights, as the end of a job does."""
+        if self._late is not None:
+            rests = (pod.streamed.send_rest(pod.sending(SETTLING_BITS)) for pod in self.pods)
+            arrivals, self._late = Arrivals([*self._late, *chain(*rests)], self._shares), []
+            for pod in self.pods:
+                pod.streamed.settle(arrivals)
 
-    def _step_together(self) -> StepResult:
-        contributions = [pod.contribute(self.setting) for pod in self.pods]
+    def _unite(self) -> None:
+        if self._late is not None:
+            self.finish()
+            self._late, shared = None, self.pods[0].learner.state.shared_shard()
+            for pod in self.pods:
+                pod.streamed.reset()
+                with pod.turn():
+                    pod.learner.restore([shared, pod.learner.state.pack()[1]])
+
+    def _sum(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         first, *others = gradients = [pod.learner.gradients for pod in self.pods]
-        pod_sums = [each.local for each in gradients]
         commit = _verdict(contributions)
-        finite = not commit.non_finite_ranks
+        pod_sums, finite = [each.local for each in gradients], not commit.non_finite_ranks
         self.spine.add(pod_sums, self.setting.bits, self.steps, first.total, finite)
         for other in others:
             np.copyto(other.total, first.total)
-        (result, self.signals), *_ = [pod.apply(commit, self.setting) for pod in self.pods]
-        self.spine.scale_residuals(self.pods[0].learner.updater.clipping.take_residual_share())
-        self.codec_errors.update(self.signals.codec_errors)
-        return result
+        return [apply_sum(pod.learner, commit, self.setting) for pod in self.pods]
+
+    def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
+        setting, news, pieces = self.setting, [], []
+        for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
+            commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
+            sending = pod.sending(setting.on_time_bits, setting.late_bits)
+            told, sent = pod.streamed.update(commit, setting, sending)
+            news.append(replace(told, finite=told.finite and own.finite))
+            pieces += sent
+        due = [*(self._late or ()), *(piece for piece in pieces if not piece.late)]
+        self._late = late = [piece for piece in pieces if piece.late]
+        tallies = {rank: each.tally for rank, each in enumerate(news)}
+        arrivals = Arrivals(due, self._shares, (), tallies, _non_finite(news), _offer(news))
+        return [
+            pod.streamed.land(
+                replace(arrivals, leaving=[it for it in late if it.pod == n]), setting
+            )
+            for n, pod in enumerate(self.pods)
+        ]
 
 
 @np.errstate(invalid="ignore", over="ignore")
 def _verdict(contributions: Sequence[Contribution]) -> Commit:
-    return Commit(
-        np.sum([each.tally for each in contributions], axis=0),
-        tuple(rank for rank, each in enumerate(contributions) if not each.finite),
-        next((each.offer for each in contributions if each.offer is not None), b""),
-    )
+    tally = np.sum([each.tally for each in contributions], axis=0)
+    return Commit(tally, _non_finite(contributions), _offer(contributions))
+
+
+def _non_finite(contributions: Sequence[Contribution]) -> tuple[int, ...]:
+    return tuple(rank for rank, each in enumerate(contributions) if not each.finite)
+
+
+def _offer(contributions: Sequence[Contribution]) -> bytes:
+    return next((each.offer for each in contributions if each.offer is not None), b"")

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.tickets import Address
@@ -39,7 +41,7 @@ class Inventory:
 
     @property
     def live(self) -> Held | None:
-        return next(iter(self._live.values()), None)
+        return max(self._live.values(), key=lambda held: (held.revised, held.apart), default=None)
 
     @property
     def copy(self) -> Held | None:
@@ -53,24 +55,45 @@ class Inventory:
         kept = self._keepsakes.items() if self.is_live(position) else ()
         return {rank: part.content for rank, part in kept if rank not in self._live}
 
-    def holders(self, position: Position) -> list[set[int]]:
-        """By shard."""
-        return self._holders(self._live if self.is_live(position) else self._copy)
+    def holders(self, position: Position, stay_apart: bool) -> list[set[int]]:
+        """By shard. Unless streaming pods `stay_apart`, all is taken from one of them."""
+        if not self.is_live(position):
+            return self._holders(self._copy)
+        donors, own = self._donors(stay_apart), [set(self._live)] * self._own_shard
+        return [donors] * (self._shards - self._own_shard) + own
 
-    def _holders(self, held: Mapping[int, Held]) -> list[set[int]]:
+    def carried(self, position: Position, stay_apart: bool, generation: int, pod: int) -> Held:
+        """What the workers of a pod hold, once they have taken that state up."""
+        live = self.live
+        if not (live and live.position == position):
+            assert self.copy
+            return self.copy
+        if not (stay_apart and live.apart):
+            return replace(
+                live, apart=False, updated=False, revised=generation if live.apart else live.revised
+            )
+        there = (rank for rank in self._donors(True) if self._answers[rank].pod == pod)
+        return replace(live, updated=any(self._live[rank].updated for rank in there))
+
+    def _donors(self, stay_apart: bool) -> set[int]:
+        assert self.live
+        held = {rank: its for rank, its in self._live.items() if its.revised == self.live.revised}
+        if self.live.apart and not stay_apart:
+            return {min(held, key=lambda rank: (held[rank].updated, rank))}
+        # A pod's commit of its own sum may have reached only some of its workers.
+        ahead = {self._answers[rank].pod for rank, its in held.items() if its.updated}
+        return {r for r, its in held.items() if its.updated or self._answers[r].pod not in ahead}
+
+    def _holders(self, copies: Mapping[int, Held]) -> list[set[int]]:
         by_shard = [
-            {rank for rank, its in held.items() if its.shards is None or index in its.shards}
+            {rank for rank, its in copies.items() if index in (its.shards or ())}
             for index in range(self._shards)
         ]
-        if not any(each.apart for each in held.values()):
+        if not any(each.apart for each in copies.values()):
             return by_shard
         shared = self._shards - self._own_shard
-        if whole := [rank for rank, its in held.items() if its.shards is None]:
-            # Even in one pod, some may have taken a local step more than others.
-            donor = min(whole, key=lambda rank: (held[rank].apart, rank))
-            return [{donor}] * shared + by_shard[shared:]
-        for pod in sorted({self._answers[rank].pod for rank in held}):
-            there = {rank for rank in held if self._answers[rank].pod == pod}
+        for pod in sorted({self._answers[rank].pod for rank in copies}):
+            there = {rank for rank in copies if self._answers[rank].pod == pod}
             if all(ranks & there for ranks in by_shard[:shared]):
                 return [ranks & there for ranks in by_shard[:shared]] + by_shard[shared:]
         return [set() for _ in by_shard]

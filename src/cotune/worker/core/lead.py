@@ -265,8 +265,6 @@ class Lead:
         self._backlog.unsent.append(measurement)
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
-        if measurement.updates == 0:
-            snapshots.idle_steps.append(measurement.step)
         urgent = measurement.version > self._committed_version
         if urgent:
             self._committed_version = measurement.version

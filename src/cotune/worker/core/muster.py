@@ -45,16 +45,24 @@ class Muster:
         live, copy = self._inventory.live, self._inventory.copy
         return live.position if live else None, copy.position if copy else None
 
-    def carried(self, begin: Begin) -> Held | None:
+    def carried(self, begin: Begin, rank: int) -> Held | None:
         if begin.carried is None:
             return None
-        inventory = self._inventory
-        return inventory.live if inventory.is_live(begin.carried) else inventory.copy
+        generation, apart = begin.configuration.generation, self._may_stay_apart(begin)
+        return self._inventory.carried(begin.carried, apart, generation, self.pods[rank])
+
+    def _may_stay_apart(self, begin: Begin) -> bool:
+        """Uniting pods sends a whole state over the spine, so only a summed step calls for it."""
+        live = self._inventory.live
+        return begin.configuration.setting.streams or self.saving or bool(live and live.finished)
 
     def starts(self, call: int, begin: Begin) -> dict[int, Start]:
         answers, plan = self.answers, Plan(self.pods, self.spec.gradient_bytes, self.crew)
         stored = begin.checkpoint.shards if begin.checkpoint else ()
-        holders = self._inventory.holders(begin.carried) if begin.carried else [()] * len(stored)
+        holders: list[set[int]] = [set()] * len(stored)
+        if begin.carried:
+            holders = self._inventory.holders(begin.carried, self._may_stay_apart(begin))
+        carried = {pod: self.carried(begin, its.head) for pod, its in plan.pods.items()}
         givers = [sources(plan, index, ranks) for index, ranks in enumerate(holders)]
         doors = heirs({rank: answer.ports.door for rank, answer in answers.items()}, self.pods)
         lacking = self._inventory.lacking_own_part(begin.carried)
@@ -67,7 +75,7 @@ class Muster:
                 self.launch,
                 begin.configuration,
                 begin.checkpoint,
-                self.carried(begin),
+                carried[self.pods[rank]],
                 self.pods,
                 self.crew,
                 {peer: its.exchange for peer, its in ports.items()},

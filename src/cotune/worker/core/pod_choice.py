@@ -42,7 +42,7 @@ class PodChoice:
 
     def _prefers_plain(self, setting: Setting) -> bool:
         coded, plain = self._seen[setting, False], self._seen[setting, True]
-        applies = self._has_choice and setting.bits < FULL_BITS and setting.local_steps == 1
+        applies = self._has_choice and setting.bits < FULL_BITS and not setting.streams
         if not applies or len(coded) < TRIED_STEPS:
             return False
         worthwhile_s = WORTHWHILE_SHARE * median(sum(astuple(parts)) for parts in coded[1:])

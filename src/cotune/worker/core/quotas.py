@@ -5,7 +5,7 @@ few to share out well does the batch shrink instead.
 """
 
 import heapq
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from math import inf
 from statistics import median, median_low
@@ -26,20 +26,23 @@ _WORTH_SHRINKING = 1.06
 class Quotas:
     """`keeps_batch`: the owner allows no other batch, whatever it costs."""
 
-    def __init__(self, workers: int, crew: Sequence[int], keeps_batch: bool) -> None:
+    def __init__(
+        self, workers: int, crew: Sequence[int], keeps_batch: bool, pods: Sequence[int] = ()
+    ) -> None:
         self._workers, self._crew, self._keeps_batch = workers, sorted(crew), keeps_batch
+        self._pods = pods
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
         self._timed_at: dict[int, float] = {}
         self._asked_at = -inf
-        self._by_accumulation: dict[int, tuple[int, ...]] = {}
+        self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]] = {}
 
-    def of(self, accumulation: int) -> tuple[int, ...]:
+    def of(self, accumulation: int, streams: bool = False) -> tuple[int, ...]:
         """By rank; empty if each does the setting's own accumulation."""
-        if accumulation not in self._by_accumulation:
-            self._by_accumulation[accumulation] = self._choose(accumulation)
-        return self._by_accumulation[accumulation]
+        if (key := (accumulation, streams)) not in self._by_accumulation:
+            self._by_accumulation[key] = self._choose(*key)
+        return self._by_accumulation[key]
 
     def wants_timing(self, now: float) -> bool:
         due = len(self._crew) > 1 and now - self._asked_at >= TIMED_EVERY_S
@@ -67,13 +70,18 @@ class Quotas:
         if slowness != self.slowness:
             self.slowness, self._by_accumulation = slowness, {}
 
-    def _choose(self, accumulation: int) -> tuple[int, ...]:
+    def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
         costs = {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
 
         def rate(quotas: Mapping[int, int]) -> float:
             return sum(quotas.values()) / max(costs[r] * count for r, count in quotas.items())
 
         chosen = share_out(accumulation * self._workers, costs)
+        if streams and {self._pods[rank] for rank in costs} == set(self._pods):
+            # Each pod keeps its share of the batch, on which its matched rate rests.
+            for pod, size in Counter(self._pods).items():
+                there = {rank: cost for rank, cost in costs.items() if self._pods[rank] == pod}
+                chosen |= share_out(accumulation * size, there)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
         may_shrink = not self._keeps_batch and any(fewer.values())

@@ -7,6 +7,9 @@ A generation opens and closes with a round that trains nothing, in which all com
 Links may lose, repeat and reorder messages, provided that `relink` is called after a loss. A child
 is never ahead of its parent, through which it hears every verdict, and never more than one commit
 behind, as the next needs its vote. So the newest commit and abort are all that it can lack.
+
+A streamed step has no such vote: each worker derives its commit from `crossing`, and tells `take`.
+Only after one can a child be ahead.
 """
 
 from collections.abc import Callable, Sequence
@@ -80,6 +83,7 @@ class Round:
         # For `stamp` only: the votes by child (None is our own), and what we told the parent.
         self._votes: dict[int | None, Ready] = {}
         self._told: Ready | Objection | None = None
+        self._early: dict[int | None, Ready] = {}
         # The newest of each, for children that reconnect.
         self._commit: Committed | None = None
         self._abort: Aborted | None = None
@@ -88,6 +92,14 @@ class Round:
     def ready(self, vote: Ready) -> Work:
         """This worker holds the result, and will keep it until the verdict."""
         return self._count(None, vote)
+
+    def take(self, commit: Committed) -> Work:
+        """This worker has derived the commit of a streamed step."""
+        work = self._move_past(commit)
+        self._votes = {
+            child: vote for child, vote in self._early.items() if vote.stamp == self.stamp
+        }
+        return work
 
     def object_to(self, stamp: Stamp, why: str) -> Work:
         if stamp != self.stamp or isinstance(self._told, Objection):
@@ -127,6 +139,8 @@ class Round:
         return [Send(self._children, cut), *self._obey(cut.version, cut.grant)]
 
     def _count(self, voter: int | None, vote: Ready) -> Work:
+        if vote.stamp.step > self.stamp.step:
+            self._early[voter] = vote
         if vote.stamp != self.stamp or self._told:
             return []
         self._votes[voter] = vote
@@ -140,18 +154,7 @@ class Round:
             return []
         if isinstance(decision, Objection):
             return self.object_to(decision.stamp, decision.why)
-        following, snapshot, orders = decision
-        commit = Committed(
-            total.stamp,
-            total.tally,
-            total.non_finite_ranks,
-            total.result_finite,
-            switch_to=None if following.version == self.stamp.version else following,
-            snapshot=snapshot,
-            offer=total.offer[1] if total.offer else b"",
-            orders=orders,
-        )
-        return self._on_commit(commit)
+        return self._on_commit(commit_of(total, decision))
 
     def _tell(self, message: Ready | Objection) -> Work:
         self._told = message
@@ -162,13 +165,14 @@ class Round:
             return []
         assert None in self._votes, f"{commit.stamp} was committed without this worker's vote"
         self._commit = commit
+        return [Send(self._children, commit), *self._move_past(commit), *self._carry_out_abort()]
+
+    def _move_past(self, commit: Committed) -> Work:
         self.configuration = following = commit.switch_to or self.configuration
         self._move_to(
             replace(self.stamp, step=self.stamp.step + 1, attempt=0, version=following.version)
         )
-        work: Work = [Send(self._children, commit), commit]
-        work += self._obey(following.version, following.grant)
-        return work + self._carry_out_abort()
+        return [commit, *self._obey(following.version, following.grant)]
 
     def _on_abort(self, abort: Aborted) -> Work:
         if self._abort and abort.stamp <= self._abort.stamp:
@@ -194,6 +198,20 @@ class Round:
             return []
         self.obeyed = Obey(version, grant)
         return [self.obeyed]
+
+
+def commit_of(total: Ready, sequel: Sequel) -> Committed:
+    following, snapshot, orders = sequel
+    return Committed(
+        total.stamp,
+        total.tally,
+        total.non_finite_ranks,
+        total.result_finite,
+        switch_to=None if following.version == total.stamp.version else following,
+        snapshot=snapshot,
+        offer=total.offer[1] if total.offer else b"",
+        orders=orders,
+    )
 
 
 def combine(votes: Sequence[Ready]) -> Ready:

@@ -32,8 +32,6 @@ class Health:
 
     def diverged(self, measurement: Measurement, wait: bool = False) -> str | None:
         """Call for each step. Says why the generation must end, if it must and need not `wait`."""
-        if measurement.updates == 0 and not measurement.skipped:
-            return None
         if not (self._non_finite or self._skipped):
             self._suspect = measurement.setting
         loss = measurement.signals.loss

@@ -61,6 +61,10 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     timed: bool = False
     # Pods move fp32 in it, whatever its rung.
     plain: bool = False
+    # First give all streaming pods the mean of their weights.
+    settle: bool = False
+    # Streaming pods send this many times their setting's late bits.
+    spare: float = 1.0
 
 
 class Committed(Message, frozen=True):
@@ -74,6 +78,14 @@ class Committed(Message, frozen=True):
     snapshot: bool = False
     offer: bytes = b""
     orders: Orders = Orders()
+
+
+class Ballot(Struct, frozen=True, array_like=True):
+    """From a streaming pod to every worker: it has taken this step, and its pieces follow."""
+
+    vote: Ready
+    # From the lead's pod: the commit, but for what the other pods' votes add to it.
+    sequel: Committed | None = None
 
 
 class Aborted(Message, frozen=True):
@@ -149,7 +161,7 @@ class Ports(Struct, frozen=True, array_like=True):
     # For ranks that fetch the state from it.
     relay: Address
     door: Address
-    # For local steps; None if the job is offered none.
+    # For a streaming pod's own sums; None if the trainer cannot stream.
     in_pod: Address | None = None
 
 
@@ -164,6 +176,10 @@ class Held(Struct, frozen=True, array_like=True):
     # As in `Applied`.
     finished: bool = False
     reached: bool = False
+    # The generation in which the weights changed with no step, as pods settled or were united.
+    revised: int = 0
+    # Its pod's optimizer has taken the next step already, but that did not commit.
+    updated: bool = False
 
 
 class Present(Message, frozen=True):
@@ -263,7 +279,7 @@ class Start(Message, frozen=True):
     heirs: dict[int, Address]
     # The receiver's own if it needs that; for the lead, also those of absent ranks.
     keepsakes: dict[int, bytes]
-    # As `addresses`, for local steps.
+    # As `addresses`, for a streaming pod's own sums.
     in_pod: dict[int, Address]
 
 

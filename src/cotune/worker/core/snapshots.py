@@ -1,7 +1,5 @@
 """When a lead takes a snapshot of one generation, and when it trusts it enough to publish it."""
 
-from collections import deque
-
 from cotune.core.entries import Entry, Manifest
 
 
@@ -39,8 +37,6 @@ class Snapshots:
         self.committed_step = restored_step
         self.risky_step = -1
         self.unhealthy_step = -1
-        # Rounds with no update, which vouch for nothing.
-        self.idle_steps: deque[int] = deque(maxlen=1024)
         # The newest step had no finite loss, so its weights may be bad too.
         self.in_doubt = False
 
@@ -73,8 +69,7 @@ class Snapshots:
             vouched = not self.in_doubt
         else:
             in_doubt_until = max(manifest.step, self.risky_step, self.unhealthy_step)
-            idle = sum(step > in_doubt_until for step in self.idle_steps)
-            vouched = self.committed_step - in_doubt_until - idle >= self._healthy_steps
+            vouched = self.committed_step - in_doubt_until >= self._healthy_steps
         if vouched:
             self.published, self._uploaded = manifest, None
         return vouched

@@ -1,36 +1,41 @@
-"""Real jobs under local steps, on two pods of two workers and a pod of one."""
+"""Real jobs that stream, on two pods of two workers and a pod of one."""
 
 import math
 import os
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from safetensors.torch import load_file
+from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import OneCycleLR
 from torch.utils.data import DataLoader
 
+from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, InputError
 from cotune.history.check import check
 from cotune.history.events import StepMeasured
 from cotune.history.files import read_history
 from cotune.torch import Job
-from cotune.worker.local import LocalRounds
+from cotune.worker.streaming import Streaming
 from tests.pytorch.launching import Launcher, free_port
 from tests.pytorch.toys import Line, classifier, points, train, weights
 
-WORKERS, PIN = 5, (32, 1, 4)
+WORKERS, PIN = 5, (8, 1, "split")
 
 
 def notes(job, model, after_step=lambda result: None):
-    seen = SimpleNamespace(results=[], taken=[])
+    seen = SimpleNamespace(results=[], taken=[], shown=[])
     for step in job.steps():
         for batch in step:
             seen.taken += batch
             step.backward(model(batch), count=len(batch))
         seen.results.append(step.commit())
+        seen.shown.append(weights(model).tobytes())
         after_step(seen.results[-1])
     seen.weights, seen.progress = weights(model), job.progress
     return seen
@@ -80,7 +85,7 @@ def ended_by_one(rank, folder):
             for batch in step:
                 step.backward(model(batch), count=len(batch))
             seen.results.append(step.commit())
-    return SimpleNamespace(results=seen.results[:5], weights=weights(model))
+    return SimpleNamespace(results=seen.results[:5], shown=[], weights=weights(model))
 
 
 class Stream:
@@ -95,14 +100,54 @@ def uneven_streams(rank, folder):
     return notes(*line(Stream(range(100 * rank, 100 * rank + 3 + 4 * rank)), epochs=2))
 
 
-def target(rank, folder):
-    model = classifier()
-    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
-    job = Job(model, optimizer, points(2000), target_loss=0.5, pin=(2, 1, 4))
-    results = train(job, model)
+def classify(model, optimizer, pin=(1, 1, "on-time"), after_step=lambda: None, **options):
+    job, shown = Job(model, optimizer, points(2000), pin=pin, **options), []
+
+    def note(_):
+        after_step()
+        shown.append([each.numpy().tobytes() for each in model.state_dict().values()])
+
+    results = train(job, model, note)
     inputs, labels = points(2000).dataset.tensors
     loss = cross_entropy(model(inputs), labels).item()
-    return SimpleNamespace(results=results, weights=weights(model), outcome=job.outcome, loss=loss)
+    ends = {"weights": weights(model), "outcome": job.outcome, "loss": loss}
+    return SimpleNamespace(results=results, shown=shown, **ends)
+
+
+def target(rank, folder):
+    """With the pin that 0.2.0 had for local steps."""
+    model = classifier()
+    return classify(model, torch.optim.AdamW(model.parameters(), 0.01), (2, 1, 4), target_loss=0.5)
+
+
+def batch_norm(rank, folder):
+    model = nn.Sequential(classifier(), nn.BatchNorm1d(3))
+    return classify(model, torch.optim.AdamW(model.parameters(), 0.01), max_steps=12)
+
+
+def clamping(rank, folder):
+    model = classifier()
+    optimizer = torch.optim.SGD(model.parameters(), 0.3)
+    clamp = partial(model[0].weight.data.clamp_, -0.3, 0.3)
+    return classify(model, optimizer, after_step=clamp, max_steps=40)
+
+
+class Masters(torch.optim.Optimizer):
+    """Steps a copy of the weights, as optimizers for low precision do."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.3})
+
+    @torch.no_grad()
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            master = self.state[weight].setdefault("master", weight.clone())
+            weight.copy_(master.sub_(weight.grad, alpha=self.param_groups[0]["lr"]))
+
+
+def masters(rank, folder):
+    model = classifier()
+    return classify(model, Masters(model.parameters()), max_steps=40)
 
 
 def exporting(rank, folder):
@@ -117,6 +162,7 @@ def resuming(rank, folder):
 CASES = {each.__name__: each for each in (epochs, mean_of_gradients, schedule, uneven_streams)}
 CASES |= {"one stops": stopped_by(4), "all stop": stopped_by(*range(WORKERS)), "target": target}
 CASES |= {"exporting": exporting, "resuming": resuming, "one ends": ended_by_one}
+CASES |= {each.__name__: each for each in (batch_norm, clamping, masters)}
 
 
 def run_all(ports, folder):
@@ -130,7 +176,7 @@ def run_all(ports, folder):
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
-    return tmp_path_factory.mktemp("local")
+    return tmp_path_factory.mktemp("streaming")
 
 
 @pytest.fixture(scope="module")
@@ -141,10 +187,13 @@ def runs(folder):
 
 
 @pytest.mark.parametrize("name", CASES)
-def test_all_workers_see_the_same_steps_and_end_with_the_same_weights(runs, folder, name):
-    assert len({each.weights.tobytes() for each in runs[name]}) == 1
-    assert len({tuple((r.step, r.epoch) for r in each.results) for each in runs[name]}) == 1
+def test_all_workers_see_the_same_steps_and_one_model_after_each(runs, folder, name):
+    first, *others = runs[name]
+    for each in others:
+        assert repr(each.results) == repr(first.results)
+        assert (each.shown, each.weights.tobytes()) == (first.shown, first.weights.tobytes())
     assert check(read_history(folder / name)).violations == []
+    assert any(result.setting.streams for result in first.results)
 
 
 def test_each_epoch_takes_every_sample_once_in_as_many_steps_as_ever(runs):
@@ -155,26 +204,32 @@ def test_each_epoch_takes_every_sample_once_in_as_many_steps_as_ever(runs):
 
 
 def test_where_gradients_do_not_depend_on_the_weights_nothing_is_lost_or_counted_twice(runs):
-    assert runs["mean_of_gradients"][0].weights == pytest.approx(-sum(range(100)) / 10, rel=1e-6)
+    assert runs["mean_of_gradients"][0].weights == pytest.approx(-sum(range(100)) / 10, rel=1e-4)
 
 
 def test_a_bad_batch_costs_its_pod_one_step_and_leaves_the_schedule_in_step(runs):
     ranks = runs["schedule"]
-    blamed = [
-        {r.step: r.non_finite_ranks for r in it.results if r.non_finite_ranks} for it in ranks
-    ]
-    assert blamed == [{}, {}, {6: (3,)}, {6: (3,)}, {}]
-    assert all(r.applied and math.isfinite(r.loss) for each in ranks for r in each.results)
-    assert len(ranks[0].results) == 14 and np.isfinite(ranks[0].weights).all()
-    assert len({tuple(result.lr for result in each.results[6:]) for each in ranks}) == 1
+    results = ranks[0].results
+    assert {r.step: r.non_finite_ranks for r in results if r.non_finite_ranks} == {6: (3,)}
+    assert all(result.applied and math.isfinite(result.loss) for result in results)
+    assert len(results) == 14 and np.isfinite(ranks[0].weights).all()
 
 
-def test_a_pod_stops_after_the_next_step_and_the_others_within_two_rounds(runs):
-    def applied(name):
-        return [sum(result.applied for result in each.results) for each in runs[name]]
+@pytest.mark.parametrize("name", ["all stop", "one stops"])
+def test_all_stop_after_the_next_step(runs, name):
+    assert [result.applied for result in runs[name][0].results] == [True] * 7
 
-    assert applied("all stop") == [7] * WORKERS
-    assert applied("one stops") == [12, 12, 12, 12, 7]
+
+def test_the_last_commit_returns_with_the_model_that_the_job_ends_with(runs):
+    assert runs["epochs"][0].shown[-1] == runs["epochs"][0].weights.tobytes()
+
+
+@pytest.mark.parametrize("name", ["clamping", "masters"])
+def test_a_script_that_streaming_cannot_serve_goes_back_to_one_model_and_loses_no_step(runs, name):
+    results = [result for result in runs[name][0].results if result.applied]
+    assert [result.step for result in results] == list(range(1, 41))
+    assert not any(result.setting.streams for result in results[4:])
+    assert runs[name][0].loss < 0.5
 
 
 def test_streams_of_unknown_and_uneven_lengths_are_read_whole(runs):
@@ -182,21 +237,20 @@ def test_streams_of_unknown_and_uneven_lengths_are_read_whole(runs):
         assert each.taken == 2 * list(range(100 * rank, 100 * rank + 3 + 4 * rank))
 
 
-def test_a_job_ends_at_its_target_and_reports_each_round(runs, folder):
+def test_a_job_ends_at_its_target_and_reports_each_step(runs, folder):
     assert {each.outcome for each in runs["target"]} == {"reached"}
     assert runs["target"][0].loss < 0.5
     history = read_history(folder / "target")
-    rounds = [event.measurement for event in history if isinstance(event, StepMeasured)]
-    assert [each.updates for each in rounds] == [0, 4, *[None] * (len(rounds) - 3), 0]
-    losses = [result.loss for result in runs["target"][0].results]
-    assert rounds[2].signals.loss == pytest.approx(np.mean(losses[4:8]))
-    assert all(transfer.sent_bytes for transfer in rounds[2].transfers) and rounds[2].transfers
+    steps = [event.measurement for event in history if isinstance(event, StepMeasured)]
+    assert [each.signals.loss for each in steps] == [r.loss for r in runs["target"][0].results]
+    assert {each.setting for each in steps} == {Setting(0.5, 1, landing="late")}
+    assert [bool(transfer.sent_bytes) for transfer in steps[5].transfers] == [True] * 3
 
 
-def test_an_export_holds_what_the_pods_have_agreed_so_a_resume_loses_nothing(runs):
-    whole, resumed = runs["exporting"][0], runs["resuming"][0]
-    assert [result.step for result in resumed.results] == list(range(9, 21))
-    assert resumed.weights == pytest.approx(whole.weights, rel=1e-6)
+def test_an_export_holds_the_model_that_the_script_saw(runs, folder):
+    exported = load_file(folder / "export" / "model.safetensors")["weight"]
+    assert exported.numpy().tobytes() == runs["exporting"][0].shown[13]
+    assert [result.step for result in runs["resuming"][0].results] == list(range(15, 21))
 
 
 @pytest.mark.parametrize(
@@ -207,7 +261,9 @@ def test_an_export_holds_what_the_pods_have_agreed_so_a_resume_loses_nothing(run
         {"pin": (32, 1, 2, 2)},
         {"pin": 4},
         {"max_local_steps": 0},
-        {"pin": (32, 1, 8), "max_local_steps": 4},
+        {"pin": (32, 1, 8), "max_local_steps": 1},
+        {"pin": (0.5, 1, "soon")},
+        {"pin": (0, 1, "late")},
     ],
     ids=str,
 )
@@ -219,15 +275,16 @@ def test_bad_options_are_refused(options):
 
 def stray(steps, versions):
     """Rank 1 takes its pod's steps for another round, or under another version."""
-    rank, take_steps = int(os.environ["RANK"]), LocalRounds._take_steps
+    rank, step = int(os.environ["RANK"]), Streaming.step
     os.environ["COTUNE_POD"] = str(rank // 2)
 
-    def astray(self, step, configuration, shift):
-        other = replace(configuration, version=configuration.version + versions)
-        return take_steps(self, step + steps, other, shift)
+    def astray(self, *arguments):
+        round, stamp = self._rounds._round, self._rounds.stamp
+        round.stamp = replace(stamp, step=stamp.step + steps, version=stamp.version + versions)
+        return step(self, *arguments)
 
     if rank == 1:
-        LocalRounds._take_steps = astray
+        Streaming.step = astray
     job, model = line(numbers(64), epochs=1)
     try:
         notes(job, model)

@@ -1,0 +1,246 @@
+"""One worker's side of streamed steps, on the user's thread. docs/streaming.md explains them.
+
+Only weights and optimizer differ by pod. Every pod hears every other's tally before a step ends, so
+the script sees the same loss, data position and end on all ranks, as under a sum.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import replace
+from itertools import chain
+from statistics import fmean
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from cotune.codecs.streaming import Match, Piece, Stream
+from cotune.collective import cores
+from cotune.collective.core.statistics import SKETCH_LENGTH
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.gradients import Floats
+from cotune.torch.learner import Learner, Offer
+from cotune.torch.methods.weights import PodWeights
+from cotune.torch.tally import COUNTS, Tally
+from cotune.torch.updates import StepResult
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+
+
+class _Update(NamedTuple):
+    """What a pod's optimizer made of a step."""
+
+    applied: float
+    grad_norm: float
+    lr: float
+    lr_factor: float
+    needs_one_model: float
+
+    def pack(self) -> Floats:
+        """Whole, in the type of a tally."""
+        return np.array(self, np.float64).view(np.float32)
+
+    @classmethod
+    def unpack(cls, packed: Floats) -> "_Update":
+        return cls(*packed.view(np.float64).tolist())
+
+
+class Streamed:
+    """A step is `begin`, the micro-batches, `update` and `land`."""
+
+    def __init__(self, learner: Learner[Any], pod: int) -> None:
+        self._learner, self._pod = learner, pod
+        self._weights: PodWeights | None = None
+        # Of the weights that the script was shown last.
+        self._digest = 0
+        self.reset()
+
+    def reset(self) -> None:
+        """Before a restore. The model keeps the agreed weights."""
+        self.drop_step()
+        self._weights = None
+        self._match = Match(len(self._learner.gradients.local))
+        # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
+        self._update: _Update | None = None
+        self._sample: Floats = np.empty(0, np.float32)
+        self._needs_one_model = self._optimizer_is_known = self.owes_settling = False
+
+    def begin(self) -> None:
+        weights = self._started()
+        if (digest := self._learner.state.digest()) != self._digest:
+            # The script has changed the weights that it was shown, and may do so at every step.
+            self._digest, self._needs_one_model = digest, True
+            weights.take_writes()
+            self._stream.adopt_agreed()
+        weights.use_own()
+
+    def update(
+        self, commit: Commit, setting: Setting, sending: Sending
+    ) -> tuple[Contribution, list[Piece]]:
+        learner, gradients = self._learner, self._learner.gradients
+        tally, offer = Tally.unpack(commit.tally, FULL_BITS), Offer.unpack(commit.offer)
+        learner.check_agreement(tally, offer, len(sending.ranks))
+        self._is_alone = len(sending.ranks) == 1
+        if self._is_alone:
+            gradients.take_own_for_total()
+        is_redone, step = self._update is not None, learner.state.progress.step + 1
+        self._update = update = self._update or self._step_optimizer(commit, tally, setting)
+        if not update.applied:
+            offer.buffers = {}
+        has_gradient = update.applied and not is_redone
+        pieces = self._code(sending, gradients.total if has_gradient else None, step)
+        sketch = tally.sketch if _has_sketch(step) else ()
+        news = np.concatenate(
+            [update.pack(), tally.counts(), sketch, self._sample], dtype=np.float32
+        )
+        is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
+        return Contribution(news, is_finite, 0.0, offer.pack() if offered else None), pieces
+
+    def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
+        learner, weights = self._learner, self._started()
+        result = learner.skipped_step(setting, arrivals.non_finite_ranks)
+        tally, updates = self._hear(arrivals, result.step)
+        offer = Offer.unpack(arrivals.offer)
+        needs_one_model = any(update.needs_one_model for update, _ in updates.values())
+        if not needs_one_model:  # Or else buffers that are too large to send may differ by pod.
+            learner.check_agreement(tally, offer, len(learner.shift.crew))
+        self._stream.land(arrivals.due, arrivals.leaving, arrivals.shares, cores.each)
+        weights.show_agreed()
+        if applied := {pod: each for pod, each in updates.items() if each[0].applied}:
+            result = self._outcome(result, applied)
+        if len(tally.sketch) and tally.count and not arrivals.non_finite_ranks:
+            learner.estimate_noise(tally)
+        result, signals = learner.conclude(result, tally, offer)
+        self._update, self._digest = None, learner.state.digest()
+        self.owes_settling = learner.has_ended
+        return result, Applied(
+            signals,
+            self._digest,
+            learner.has_ended,
+            learner.reached_target,
+            pod_digest=0 if self._is_alone else weights.own_digest(),
+            needs_one_model=needs_one_model,
+        )
+
+    def send_rest(self, sending: Sending) -> list[Piece]:
+        self._started()
+        return self._code(sending, None, -self._learner.state.progress.step)
+
+    def settle(self, arrivals: Arrivals) -> int:
+        weights = self._started()
+        self._stream.land(arrivals.due, (), arrivals.shares, cores.each)
+        self._stream.adopt_agreed()
+        weights.show_agreed()
+        self._digest, self.owes_settling = self._learner.state.digest(), False
+        return self._digest
+
+    def drop_step(self) -> None:
+        """The generation has ended, and with it the step under way and the pieces in flight."""
+        if self._weights:
+            self._stream.recall()
+            self._weights.show_agreed()
+
+    def pod_weights(self) -> AbstractContextManager[None]:
+        """In here the model holds its pod's own weights."""
+        return self._weights.holding_own() if self._weights else nullcontext()
+
+    def state(self) -> dict[str, Any] | None:
+        """Beside the agreed weights, all that a worker needs to stream on in this one's place."""
+        if not self._weights:
+            return None
+        update = self._update and (tuple(self._update), self._sample)
+        weights, match = self._weights.hidden(), self._match.state()
+        return {"pod": self._pod, "weights": weights, "match": match, "update": update}
+
+    def load(self, state: Mapping[str, Any]) -> None:
+        """Once the model holds the agreed weights."""
+        for tensor, saved in zip(self._started().hidden(), state["weights"], strict=True):
+            tensor.copy_(saved)
+        self._match.load(state["match"])
+        if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
+            self._stream.adopt_agreed()
+        elif state["update"]:
+            self._update, self._sample = _Update(*state["update"][0]), state["update"][1]
+
+    def _started(self) -> PodWeights:
+        if not self._weights:
+            self._weights = weights = PodWeights(self._learner.gradients.parameters)
+            self._stream = Stream(weights.own, weights.agreed, self._pod)
+            self._digest = self._learner.state.digest()
+        return self._weights
+
+    def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> _Update:
+        learner, self._sample = self._learner, self._sample[:0]
+        result = learner.skipped_step(setting, commit.non_finite_ranks)
+        if tally.count > 0 and not commit.non_finite_ranks:
+            self._sample = self._match.sample(learner.gradients.total, result.step) / tally.count
+            match = self._match.rate(self._pod)
+            result = learner.updater.update(learner.state.progress, tally, result, match)
+            self._started().take_update()
+        if result.applied and not self._optimizer_is_known:
+            self._optimizer_is_known = True
+            self._needs_one_model |= self._optimizer_holds_weights()
+        one_model = self._needs_one_model or bool(learner.buffers.too_large())
+        return _Update(result.applied, result.grad_norm, result.lr, result.lr_factor, one_model)
+
+    def _optimizer_holds_weights(self) -> bool:
+        """One that steps from a copy of its own, such as fp32 masters, would undo each landing."""
+        learner = self._learner
+        weight = max((each.data for each in learner.gradients.parameters), key=_length).flatten()
+        held = _tensors_in(learner.updater.schedule.optimizer.state_dict())
+        alike = (each.flatten() for each in held if each.numel() == weight.numel())
+        return any(_length(each - weight) < _length(weight) / 2 for each in alike)
+
+    def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
+        def code(shard: int) -> list[Piece]:
+            return self._stream.code(shard, gradient, sending.on_time_bits, sending.late_bits, seed)
+
+        return list(chain.from_iterable(cores.each(code, sending.shards)))
+
+    def _hear(
+        self, arrivals: Arrivals, step: int
+    ) -> tuple[Tally, dict[int, tuple[_Update, Tally]]]:
+        """The whole job's tally, and each pod's update and tally."""
+        start = 2 * len(_Update._fields)
+        stop = start + COUNTS + SKETCH_LENGTH * _has_sketch(step)
+        by_pod = sorted(arrivals.tallies.items())
+        self._match.observe({pod: news[stop:] for pod, news in by_pod}, arrivals.shares)
+        with np.errstate(invalid="ignore", over="ignore"):
+            total = np.sum([news[start:stop] for _, news in by_pod], axis=0)
+        return Tally.unpack(total, FULL_BITS), {
+            pod: (_Update.unpack(news[:start]), Tally.unpack(news[start:stop], FULL_BITS))
+            for pod, news in by_pod
+        }
+
+    def _outcome(
+        self, skipped: StepResult, applied: Mapping[int, tuple[_Update, Tally]]
+    ) -> StepResult:
+        """A pod that could not take the step leaves it to the others."""
+        count = sum(tally.count for _, tally in applied.values()) or math.nan
+        rates, _ = applied[min(applied)]
+        return replace(
+            skipped,
+            outcome="applied",
+            loss=sum(tally.loss for _, tally in applied.values()) / count,
+            grad_norm=fmean(update.grad_norm for update, _ in applied.values()),
+            lr=rates.lr,
+            lr_factor=rates.lr_factor,
+        )
+
+
+def _has_sketch(step: int) -> bool:
+    """The sketch for the noise scale outweighs all other counts, so it seldom crosses."""
+    return step % 4 == 3
+
+
+def _length(tensor: Tensor) -> float:
+    return float(torch.linalg.vector_norm(tensor, dtype=torch.float32))
+
+
+def _tensors_in(tree: object) -> Iterator[Tensor]:
+    if isinstance(tree, Tensor) and tree.layout == torch.strided and tree.is_floating_point():
+        yield tree
+    elif isinstance(tree, Mapping | list | tuple):
+        for branch in tree.values() if isinstance(tree, Mapping) else tree:
+            yield from _tensors_in(branch)

@@ -1,0 +1,17 @@
+"""Workers that hold one model each apply the sum of all their gradients."""
+
+from typing import Any
+
+from cotune.core.configuration import Setting
+from cotune.torch.learner import Learner
+from cotune.torch.updates import StepResult
+from cotune.worker.trainer import Applied, Commit
+
+
+def apply_sum(
+    learner: Learner[Any], commit: Commit, setting: Setting
+) -> tuple[StepResult, Applied]:
+    result, signals = learner.apply(commit, setting)
+    share = learner.updater.clipping.take_residual_share()
+    digest = learner.state.digest()
+    return result, Applied(signals, digest, learner.has_ended, learner.reached_target, share)

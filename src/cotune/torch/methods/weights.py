@@ -1,0 +1,108 @@
+"""A streaming worker's two sets of weights, and which of them its model holds.
+
+The parameters' first memory keeps the agreed weights, so between steps the script sees one model
+on every rank, even through views that it took long ago. For a step, each parameter is pointed at
+the pod's own.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import accumulate, pairwise
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from cotune.collective import cores
+from cotune.core.gradients import Floats
+
+# Each tensor starts a cache line, as PyTorch's own do.
+_ALIGNMENT = 16
+
+
+class PodWeights:
+    """Make it while all pods hold the same weights. `own` and `agreed` are flat, by tensor."""
+
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        sizes = [parameter.numel() for parameter in parameters]
+        starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
+        self._memory = memory = torch.zeros(starts[-1]).numpy()
+        self.own: list[Floats] = [
+            memory[at:][:size] for at, size in zip(starts, sizes, strict=False)
+        ]
+        self.agreed: list[Floats] = []
+        # Each parameter with its own and agreed values. Those not in dense fp32 are copied instead.
+        self._pointed: list[tuple[Tensor, Tensor, Tensor]] = []
+        self._copied: list[tuple[Tensor, Tensor, Tensor]] = []
+        for parameter, own in zip(parameters, self.own, strict=True):
+            is_plain = parameter.dtype == torch.float32 and _is_dense(parameter)
+            agreed = parameter.data if is_plain else _contiguous_floats(parameter)
+            laid_out = torch.from_numpy(own).as_strided(agreed.shape, agreed.stride())
+            self.agreed.append(agreed.as_strided(own.shape, (1,)).numpy())
+            (self._pointed if is_plain else self._copied).append((parameter, laid_out, agreed))
+            np.copyto(own, self.agreed[-1])
+        self._holds_own = False
+
+    def own_digest(self) -> int:
+        return cores.digest([self._memory.view(np.uint8).data])
+
+    def hidden(self) -> list[Tensor]:
+        """All that the model does not hold whole between steps."""
+        return [*map(torch.from_numpy, self.own), *(agreed for _, _, agreed in self._copied)]
+
+    def use_own(self) -> None:
+        if not self._holds_own:
+            self._holds_own = True
+            for parameter, own, _ in self._pointed:
+                parameter.data = own
+            for parameter, own, _ in self._copied:
+                parameter.data.copy_(own)
+
+    def take_update(self) -> None:
+        """After the optimizer's step, which may have replaced a parameter's memory."""
+        for parameter, own, _ in self._pointed:
+            if parameter.data_ptr() != own.data_ptr():
+                parameter.data = own.copy_(parameter.data)
+        for parameter, own, _ in self._copied:
+            # By the difference, or each landing would be rounded to the parameter's type.
+            own.add_(parameter.data.float().sub_(own.to(parameter.dtype)))
+
+    def show_agreed(self) -> None:
+        self._holds_own = False
+        for parameter, _, agreed in self._pointed:
+            parameter.data = agreed
+        for parameter, _, agreed in self._copied:
+            parameter.data.copy_(agreed)
+
+    def take_writes(self) -> None:
+        """Whatever the script has put in a parameter, in any way, is then in `agreed`."""
+        for parameter, _, agreed in self._pointed:
+            if parameter.data_ptr() != agreed.data_ptr():
+                parameter.data = agreed.copy_(parameter.data)
+        for parameter, _, agreed in self._copied:
+            if not torch.equal(parameter.data, agreed.to(parameter.dtype)):
+                agreed.copy_(parameter.data)
+
+    @contextmanager
+    def holding_own(self) -> Iterator[None]:
+        held_own = self._holds_own
+        self.use_own()
+        try:
+            yield
+        finally:
+            if not held_own:
+                self.show_agreed()
+
+
+def share_memory(parameters: Sequence[Tensor]) -> bool:
+    """Such parameters would come untied in the pod's own weights."""
+    spans = sorted((each.data_ptr(), each.nbytes) for each in parameters if each.numel())
+    return any(start + size > following for (start, size), (following, _) in pairwise(spans))
+
+
+def _is_dense(tensor: Tensor) -> bool:
+    return tensor.stride() == torch.empty_like(tensor, device="meta").stride()
+
+
+def _contiguous_floats(tensor: Tensor) -> Tensor:
+    return torch.empty(tensor.shape).copy_(tensor.data)

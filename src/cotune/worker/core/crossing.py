@@ -1,0 +1,83 @@
+"""Takes what each streaming pod says of a step to every worker of the job, in one trip.
+
+A parcel never changes, and each worker keeps it until all must have it. So one that a link has lost
+is sent again, nothing is ever aborted, and every worker that holds a step's parcels derives the
+same commit from them. No verdict has to come back over the spine.
+"""
+
+from typing import NamedTuple
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
+
+Payload = bytes | memoryview
+
+
+class Parcel(NamedTuple):
+    stamp: Stamp
+    # Its origin is a pod, and its chunk a shard.
+    label: Label
+    payload: Payload
+
+    @property
+    def due(self) -> int:
+        """The step whose commit needs it."""
+        return self.stamp.step + (self.label.kind is Kind.LATE)
+
+
+Post = list[tuple[int, Parcel]]
+
+
+class Crossing:
+    """Each call returns the parcels to send, and to whom."""
+
+    def __init__(self, plan: Plan, rank: int, step: int) -> None:
+        self._plan, self._rank, self._step = plan, rank, step
+        self._pod = plan.pod_of[rank]
+        self._held: dict[tuple[Stamp, Label], Parcel] = {}
+        # Those that are held, and must not go to these peers yet.
+        self._delayed: Post = []
+
+    def add(self, parcel: Parcel) -> Post:
+        key = parcel.stamp, parcel.label
+        if key in self._held or parcel.due < self._step:
+            return []
+        self._held[key] = parcel
+        self._delayed += ((peer, parcel) for peer in self._takers(parcel))
+        return self._release()
+
+    def move_to(self, step: int) -> Post:
+        """The step before has committed. That took all workers' votes, so none is further back."""
+        self._step = step
+        self._held = {key: held for key, held in self._held.items() if held.due >= step - 1}
+        return self._release()
+
+    def relink(self, peer: int) -> Post:
+        delayed = [parcel for taker, parcel in self._delayed if taker == peer]
+        owed = (held for held in self._held.values() if peer in self._takers(held))
+        return [(peer, held) for held in owed if not any(held is each for each in delayed)]
+
+    def get(self, stamp: Stamp, label: Label) -> Parcel | None:
+        return self._held.get((stamp, label))
+
+    def _takers(self, parcel: Parcel) -> tuple[int, ...]:
+        return self._plan.takers(self._rank, parcel.label.origin, parcel.label.chunk)
+
+    def _release(self) -> Post:
+        post: Post = []
+        delayed, self._delayed = self._delayed, []
+        for peer, parcel in delayed:
+            (self._delayed if self._must_wait(peer, parcel) else post).append((peer, parcel))
+        return sorted(post, key=lambda each: (each[1].stamp, each[1].label.kind))
+
+    def _must_wait(self, peer: int, parcel: Parcel) -> bool:
+        """The end of an exact round drops the frames that wait. Late bits go behind the others."""
+        if parcel.stamp.step != self._step:
+            return parcel.stamp.step > self._step
+        if parcel.label.kind is not Kind.LATE or self._plan.pod_of[peer] == self._pod:
+            return False
+        every = self._plan.gateways_per_pod
+        shards = range(parcel.label.chunk % every, self._plan.shards, every)
+        labels = (Label(Kind.ON_TIME, self._pod, 0, shard) for shard in shards)
+        return not all((parcel.stamp, label) in self._held for label in labels)

@@ -1,0 +1,58 @@
+"""Joins the pure `Crossing` to the exchange's sockets."""
+
+import asyncio
+from collections.abc import Iterable
+from itertools import product
+
+from cotune.collective import Exchange
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Stamp
+from cotune.core.labels import Kind, Label
+from cotune.worker.core.crossing import Crossing, Parcel, Payload, Post
+
+
+class Parcels:
+    def __init__(self, exchange: Exchange, plan: Plan, rank: int, step: int) -> None:
+        self._exchange, self._plan, self._pod = exchange, plan, plan.pod_of[rank]
+        self._crossing = Crossing(plan, rank, step)
+        self._awaited: tuple[Stamp, Label, asyncio.Future[None]] | None = None
+        # Some step of this generation has waited for parcels.
+        self.in_use = False
+
+    def post(self, stamp: Stamp, parts: Iterable[tuple[Kind, int, Payload]]) -> None:
+        """What this worker says for its pod: by kind and shard."""
+        for kind, shard, payload in parts:
+            self.add(Parcel(stamp, Label(kind, self._pod, 0, shard), payload))
+
+    def add(self, parcel: Parcel) -> None:
+        self._send(self._crossing.add(parcel))
+        if self._awaited and self._awaited[:2] == parcel[:2] and not self._awaited[2].done():
+            self._awaited[2].set_result(None)
+
+    def move_to(self, step: int) -> None:
+        self._send(self._crossing.move_to(step))
+
+    def relink(self, peer: int) -> None:
+        self._send(self._crossing.relink(peer))
+
+    def has_ballots(self, stamp: Stamp) -> bool:
+        labels = self._labels(Kind.BALLOT, self._plan.pods)
+        return all(self._crossing.get(stamp, label) for label in labels)
+
+    async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
+        """Waits for all of these pods' parcels of a kind. One under another stamp never counts."""
+        self.in_use, parcels = True, []
+        for label in self._labels(kind, pods):
+            while not (parcel := self._crossing.get(stamp, label)):
+                self._awaited = stamp, label, asyncio.get_running_loop().create_future()
+                await self._awaited[2]
+            parcels.append(parcel)
+        return parcels
+
+    def _labels(self, kind: Kind, pods: Iterable[int]) -> list[Label]:
+        shards = range(1 if kind is Kind.BALLOT else self._plan.shards)
+        return [Label(kind, pod, 0, shard) for pod, shard in product(pods, shards)]
+
+    def _send(self, post: Post) -> None:
+        for peer, parcel in post:
+            self._exchange.post(peer, *parcel)

@@ -1,0 +1,200 @@
+"""A streamed step: each pod sums and updates by itself, and all then swap a part of their weights.
+
+The pod's sum is a round of its own, with its own links, vote and redoing. Its outcome and the pod's
+pieces then reach every worker as parcels, and each derives the job's commit from those.
+"""
+
+import asyncio
+import struct
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from cotune.codecs.streaming import Piece
+from cotune.collective import Report
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import IN_POD_BITS, Stamp
+from cotune.core.errors import CotuneError
+from cotune.core.labels import Kind
+from cotune.worker.context import Context
+from cotune.worker.core.crossing import Parcel
+from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel, combine, commit_of
+from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Start
+from cotune.worker.recorder import Recorder
+from cotune.worker.rounds import Rounds, as_commit, vote_of
+from cotune.worker.summing import Decided, contribute
+from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift, Streams
+
+# This leaves under a fiftieth of the squared distance.
+SETTLING_BITS = 4.0
+
+_NOTHING_SENT = Report(0.0, None, (), True)
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Ballot).decode
+
+
+class Streaming:
+    """Lasts one generation. It listens from the start, but connects only once it is needed.
+
+    The trainer is changed only under `changing`, so that no change is cancelled halfway.
+    """
+
+    def __init__(
+        self, context: Context, trainer: Streams, rounds: Rounds, changing: asyncio.Lock
+    ) -> None:
+        self._context, self._trainer, self._rounds = context, trainer, rounds
+        self._rank, self._pod = context.placement.rank, context.placement.pod
+        self._changing = changing
+        unrecorded = Recorder(replace(context.placement, history=None))
+        self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry)
+        self._connected = False
+        # The step before, if its late pieces are still to land.
+        self._late: Stamp | None = None
+        # Of the last step. Only the pod's head has it.
+        self._pod_vote = Ready(Stamp(0, 0, 0, 0), 0)
+
+    def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
+        pod, self._start, self._plan, self._decide = plan.pod(self._rank), start, plan, decide
+        self._ranks, self.heads = pod.ranks, self._rank == pod.head
+        self._shards = tuple(n for n in range(plan.shards) if pod.owner(n) == self._rank)
+
+    async def step(self, shift: Shift, orders: Orders, digest: int, pod_digest: int) -> Decided:
+        rounds, holdings, clock = self._rounds, self._context.holdings, self._rounds.clock
+        stamp, setting = rounds.stamp, rounds.configuration.setting
+        # No step is applied unless the whole pod takes it under this version, from equal weights.
+        ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
+        commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
+
+        bits = setting.on_time_bits, setting.late_bits * orders.spare
+        async with self._changing:
+            news, pieces = await self._trainer.update(commit, self._sending(*bits))
+        assert holdings.live
+        holdings.live = replace(holdings.live, apart=True, updated=True)
+        parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
+        if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):
+            parts.insert(0, (Kind.BALLOT, 0, _encode(ballot)))
+        posted = clock()
+        rounds.parcels.post(stamp, parts)
+
+        ballots, due, leaving = await self._gather(stamp, bool(setting.late_bits))
+        waited_s = clock() - posted
+        verdict, vote = self._count(ballots.values(), waited_s)
+        rounds.take(verdict)
+        arrivals = Arrivals(
+            due,
+            self._shares(shift, setting.accumulation),
+            leaving,
+            {pod: np.frombuffer(each.vote.tally, TALLY_TYPE) for pod, each in ballots.items()},
+            verdict.non_finite_ranks,
+            verdict.offer,
+        )
+        return Decided(
+            verdict, foreign_stamps, lambda: self._trainer.land(arrivals), busy_s + waited_s, vote
+        )
+
+    async def settle(self, shift: Shift) -> int:
+        """Gives all pods the mean of their weights, and returns its digest."""
+        rounds, holdings, stamp = self._rounds, self._context.holdings, self._rounds.stamp
+        late = await self._pieces(self._late, Kind.LATE, self._plan.pods)
+        rest = await self._trainer.send_rest(self._sending(SETTLING_BITS, 0.0))
+        rounds.parcels.post(stamp, [(Kind.SETTLING, it.shard, it.payload) for it in rest])
+        due = late + await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
+        shares = self._shares(shift, rounds.configuration.setting.accumulation)
+        async with self._changing:
+            digest = await self._trainer.settle(Arrivals(due, shares))
+        assert holdings.live
+        holdings.live, self._late = replace(holdings.live, revised=stamp.generation), None
+        return digest
+
+    async def _sum_in_pod(
+        self, shift: Shift, orders: Orders, ticket: bytes
+    ) -> tuple[Commit, tuple[Stamp, ...], float]:
+        """Also returns any foreign stamps, and the time for the micro-batches and their sum."""
+        rounds, in_pod, is_alone = self._rounds, self.in_pod, len(self._ranks) == 1
+        if not (is_alone or self._connected):
+            self._connected, start = True, replace(self._start, addresses=self._start.in_pod)
+            plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks)
+            in_pod.join(start, plan, self._decide_in_pod if self.heads else None)
+        if not is_alone:
+            in_pod.begin(IN_POD_BITS)
+        ready = (lambda _: None) if is_alone else in_pod.ready
+        own = await contribute(
+            self._context, rounds, shift, orders, ready, rounds.exchange.take_transfer
+        )
+        if is_alone:
+            self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, _NOTHING_SENT)
+            return Commit(own.tally, vote.non_finite_ranks, own.offer or b""), (), own.compute_s
+        contributed = rounds.clock()
+        verdict, foreign_stamps = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
+        busy_s = own.compute_s + rounds.clock() - contributed
+        return as_commit(verdict, self._ranks), foreign_stamps, busy_s
+
+    def _decide_in_pod(self, vote: Ready) -> Sequel:
+        if vote.digest is None:
+            raise CotuneError(f"the weights of the workers in pod {self._pod} differ")
+        self._pod_vote = vote
+        return Sequel(self._start.configuration, snapshot=False)
+
+    def _sending(self, on_time_bits: float, late_bits: float) -> Sending:
+        return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits)
+
+    def _ballot(
+        self, stamp: Stamp, commit: Commit, news: Contribution, digest: int
+    ) -> Ballot | None:
+        """The lead's also says what follows the step. It gives none if the generation has ended."""
+        vote = replace(
+            self._pod_vote,
+            stamp=stamp,
+            digest=digest,
+            tally=news.tally.astype(TALLY_TYPE, copy=False).tobytes(),
+            non_finite_ranks=commit.non_finite_ranks or (() if news.finite else self._ranks),
+            result_finite=True,
+            offer=None if news.offer is None else (self._rank, news.offer),
+        )
+        if not self._decide:
+            return Ballot(vote)
+        sequel = self._decide(vote)
+        return Ballot(vote, commit_of(Ready(stamp, 0), sequel)) if type(sequel) is Sequel else None
+
+    async def _gather(
+        self, stamp: Stamp, sends_late: bool
+    ) -> tuple[dict[int, Ballot], list[Piece], list[Piece]]:
+        """The pods' ballots, the pieces that land, and this pod's that are to land a step later."""
+        pods, late = self._plan.pods, stamp if sends_late else None
+        due = await self._pieces(self._late, Kind.LATE, pods)
+        due += await self._pieces(stamp, Kind.ON_TIME, pods)
+        leaving = await self._pieces(late, Kind.LATE, [self._pod])
+        parcels = await self._rounds.parcels.gather(stamp, Kind.BALLOT, pods)
+        self._late = late
+        return {it.label.origin: _decode(it.payload) for it in parcels}, due, leaving
+
+    async def _pieces(self, stamp: Stamp | None, kind: Kind, pods: Iterable[int]) -> list[Piece]:
+        parcels = await self._rounds.parcels.gather(stamp, kind, pods) if stamp else ()
+        return list(map(_piece, parcels))
+
+    def _count(self, ballots: Iterable[Ballot], waited_s: float) -> tuple[Committed, Ready]:
+        (sequel,) = (ballot.sequel for ballot in ballots if ballot.sequel)
+        vote = combine([replace(ballot.vote, tally=b"") for ballot in ballots])
+        if vote.digest is None:
+            raise CotuneError(f"the workers' weights differ after step {vote.stamp.step - 1}")
+        offer = vote.offer[1] if vote.offer else b""
+        return (
+            replace(
+                sequel,
+                stamp=self._rounds.stamp,
+                non_finite_ranks=vote.non_finite_ranks,
+                offer=offer,
+            ),
+            replace(vote, compute_and_spine_s=self._pod_vote.compute_s + waited_s),
+        )
+
+    def _shares(self, shift: Shift, accumulation: int) -> dict[int, float]:
+        return {n: shift.part_of(pod.ranks, accumulation) for n, pod in self._plan.pods.items()}
+
+
+def _piece(parcel: Parcel) -> Piece:
+    kind, pod, _, shard = parcel.label
+    return Piece(pod, shard, kind is Kind.LATE, parcel.payload)

@@ -1,0 +1,62 @@
+"""A step of workers that hold one model: all their gradients are summed, and the lead commits."""
+
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Stamp
+from cotune.core.measurements import Transfer
+from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
+from cotune.worker.rounds import Rounds, as_commit
+from cotune.worker.trainer import Applied, Contribution, HasOwnPart, Shift
+
+
+class Decided(NamedTuple):
+    """A step that has committed, by whichever method."""
+
+    verdict: Committed
+    foreign_stamps: tuple[Stamp, ...]
+    apply: Callable[[], Awaitable[Applied]]
+    # This worker's micro-batches, and its waits for the others.
+    busy_s: float
+    # Of all workers, unless the lead has counted that itself.
+    vote: Ready | None = None
+
+
+async def contribute(
+    context: Context,
+    rounds: Rounds,
+    shift: Shift,
+    orders: Orders,
+    ready: Callable[[int], None],
+    transfer: Callable[[], Transfer | None] = lambda: None,
+) -> Contribution:
+    """This worker's micro-batches of the job's next step."""
+    trainer, rank = context.trainer, context.placement.rank
+    own = await trainer.accumulate(rounds.stamp.step, rounds.configuration, ready)
+    quota = shift.quota(rank, rounds.configuration.setting.accumulation)
+    hand_up_keepsake(context, rounds)
+    pace = own.compute_s / quota if orders.timed and quota else 0.0
+    return replace(own, pace=pace, transfer=transfer())
+
+
+def hand_up_keepsake(context: Context, rounds: Rounds) -> None:
+    if isinstance(context.trainer, HasOwnPart) and (content := context.trainer.keepsake()):
+        stamp, rank = rounds.stamp, context.placement.rank
+        rounds.hand_up(OwnPart(stamp.generation, stamp.step, rank, content, True), rank)
+
+
+async def summed_step(
+    context: Context, rounds: Rounds, plan: Plan, shift: Shift, orders: Orders, digest: int
+) -> Decided:
+    rounds.begin(rounds.configuration.setting.bits, orders.plain)
+    own = await contribute(context, rounds, shift, orders, rounds.ready)
+    contributed = rounds.clock()
+    verdict, foreign_stamps = await rounds.settle(own, digest)
+    commit, busy_s = as_commit(verdict, sorted(plan.ranks)), rounds.clock() - contributed
+    return Decided(
+        verdict, foreign_stamps, lambda: context.trainer.apply(commit), own.compute_s + busy_s
+    )
