@@ -36,8 +36,8 @@ from cotune.controller.web import VIEWER, viewer_password
 from cotune.core.entries import Manifest, Shard
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import Report
-from cotune.lab.rigs.cluster import Process
 from cotune.storage.checkpoints.store import Store
+from rigs.cluster import Process
 from tests.controller.core.world import spec_of
 from tests.controller.rig import LiveJob, free_addresses, until
 

@@ -7,13 +7,16 @@ import argparse
 import asyncio
 import json
 import os
+import sys
 import tempfile
 import time
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
 from cotune.cluster import issue_ticket
-from cotune.lab.rigs.cluster import Rig
 from cotune.storage.checkpoints import Store
+from rigs.cluster import Rig
 
 
 async def timed(work):

@@ -10,11 +10,14 @@ import json
 import random
 import shutil
 import statistics
+import sys
 import tempfile
 from pathlib import Path
 
-from cotune.lab.rigs.cluster import Rig
-from cotune.lab.rigs.soak import EPISODES, soak_ledger, soak_store
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from rigs.cluster import Rig
+from rigs.soak import EPISODES, soak_ledger, soak_store
 
 
 def main():

@@ -18,10 +18,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from cotune.lab.explorer.exhaustive import Counterexample, visit
-from cotune.lab.explorer.round_model import RoundModel
-from cotune.lab.explorer.schedule import Outcome, explore
-from cotune.lab.explorer.switch_model import SwitchModel
+from rigs.explorer.exhaustive import Counterexample, visit
+from rigs.explorer.round_model import RoundModel
+from rigs.explorer.schedule import Outcome, explore
+from rigs.explorer.switch_model import SwitchModel
 
 MODELS = [
     (RoundModel, {"parents": [None, 0], "steps": 3, "faults": 3}),

@@ -17,10 +17,12 @@ import tempfile
 import time
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
 from cotune.core.transactions import Outcome, Transaction
-from cotune.lab.rigs.cluster import Rig, eventually
-from cotune.lab.rigs.scribe import saved_writes
 from cotune.storage.ledger import Ledger
+from rigs.cluster import Rig, eventually
+from rigs.scribe import saved_writes
 
 JOBS = 400
 VALUE_BYTES = 512

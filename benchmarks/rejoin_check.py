@@ -5,9 +5,13 @@ python -m benchmarks.rejoin_check --replicas 3 --crashes 2 --slow-readers 1
 
 import argparse
 import json
+import sys
 import time
+from pathlib import Path
 
-from cotune.lab.explorer.rejoin_model import Budget, Model
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from rigs.explorer.rejoin_model import Budget, Model
 
 
 def main():

@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from cotune.lab.rigs.switching import is_clean, switches_live
+from rigs.switching import is_clean, switches_live
 
 
 def main():

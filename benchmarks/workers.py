@@ -23,9 +23,9 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, StepMeasured
 from cotune.history.files import read_file, read_history
-from cotune.lab.rigs.live import Live
-from cotune.lab.rigs.toy import JOB, Toy, toy_spec
 from cotune.worker import run_worker
+from rigs.live import Live
+from rigs.toy import JOB, Toy, toy_spec
 
 MEASURE_S = 5.0
 CHECKPOINT_EVERY_S = 15.0

@@ -14,7 +14,7 @@ from cotune.cluster import Cluster, create_cluster, find_cluster
 from cotune.cluster.files import lock_holder
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import read_ticket
-from cotune.lab.rigs.cluster import is_alive
+from rigs.cluster import is_alive
 
 # `cotune`, with one node that does nothing but keep a child.
 IDLE_CLUSTER = """

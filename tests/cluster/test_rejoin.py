@@ -1,8 +1,8 @@
 import pytest
 
-from cotune.lab.explorer.rejoin_model import Budget, Disk, Model, Violation
 from cotune.storage import rejoin
 from cotune.storage.rejoin import Halt, Join, Phase, Position, Promise, Seed, Standing, Wait
+from rigs.explorer.rejoin_model import Budget, Disk, Model, Violation
 
 SMALL = {"replicas": 3, "budget": Budget(1, 1, 1), "last_epoch": 6, "slow_readers": 0}
 

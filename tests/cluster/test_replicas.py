@@ -8,10 +8,10 @@ from cotune.cluster import admin, health
 from cotune.cluster.backup import back_up, restore
 from cotune.cluster.copies import Copies
 from cotune.core.errors import CotuneError, InputError
-from cotune.lab.rigs.cluster import Rig, eventually
-from cotune.lab.rigs.scribe import lost_writes, saved_writes
-from cotune.lab.rigs.soak import soak_ledger
 from cotune.storage.ledger import Ledger, LedgerUnavailable
+from rigs.cluster import Rig, eventually
+from rigs.scribe import lost_writes, saved_writes
+from rigs.soak import soak_ledger
 
 
 @pytest.fixture(scope="module")

@@ -16,12 +16,12 @@ from cotune.cluster.garage import layout_file
 from cotune.cluster.metrics import NodeMetrics
 from cotune.cluster.store_supervisor import _applied_layout
 from cotune.core.errors import CotuneError
-from cotune.lab.rigs.cluster import Rig, eventually
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
 from cotune.storage.checkpoints.failures import Full
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Witnesses, block_name
 from cotune.transport import ChannelClosed, connect
+from rigs.cluster import Rig, eventually
 
 
 @pytest.fixture(scope="module")

@@ -14,7 +14,7 @@ import torch
 
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
-from cotune.torch.plain import Alone
+from cotune.torch.engines.plain import Alone
 from cotune.torch.stepper import Stepper
 from cotune.worker.core.quotas import Quotas
 from tests.pytorch.launching import Launcher, agreed_port

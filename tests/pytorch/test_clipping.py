@@ -4,7 +4,7 @@ import pytest
 from cotune.codecs.ladder import RUNGS
 from cotune.collective.core.norms import survey
 from cotune.lab.workloads.emulation import EmulatedSpine
-from cotune.torch.clipping import Clipping
+from cotune.torch.update.clipping import Clipping
 
 SHAPE = (300, 500)
 

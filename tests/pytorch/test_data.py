@@ -20,7 +20,7 @@ from torch.utils.data import (
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Job
-from cotune.torch.data import Batches
+from cotune.torch.data.batches import Batches
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import classifier, line_job, line_updates, points, train, weights
 

@@ -7,10 +7,10 @@ import pytest
 import torch
 from torch.utils.data import DataLoader, DistributedSampler
 
-from cotune.torch.data import Batches
-from cotune.torch.schedule import Schedule
-from cotune.torch.state import Progress
-from cotune.torch.updates import Updater
+from cotune.torch.data.batches import Batches
+from cotune.torch.saving.state import Progress
+from cotune.torch.update.schedule import Schedule
+from cotune.torch.update.updater import Updater
 from tests.pytorch.toys import Line
 
 WORKERS, SAMPLES, SIZE = 4, 148, 3

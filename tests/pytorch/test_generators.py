@@ -9,7 +9,8 @@ import torch
 import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler, get_worker_info
 
-from cotune.torch import Job, order
+from cotune.torch import Job
+from cotune.torch.data import order
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line
 

@@ -13,7 +13,7 @@ from cotune.torch import Job, hosts
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.core.round_messages import Source, Start
-from cotune.worker.meeting import as_seen_from_here
+from cotune.worker.membership.meeting import as_seen_from_here
 from tests.pytorch.launching import Launcher
 
 SRUN = {

@@ -1,7 +1,7 @@
 import pytest
 import torch
 
-from cotune.torch.lookahead import GROWING_STEPS, Lookahead
+from cotune.torch.update.lookahead import GROWING_STEPS, Lookahead
 
 OPTIMIZERS = {
     "sgd": lambda weights: torch.optim.SGD([weights], lr=0.1, momentum=0.9),

@@ -20,7 +20,7 @@ from cotune.history.events import CheckpointAcknowledged, GenerationEntered
 from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
 from cotune.torch import Job
-from cotune.torch.tuned import Tuned, _Call
+from cotune.torch.engines.tuned import Tuned, _Call
 from cotune.worker.core import lead
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_on_cluster import await_steps, launcher
@@ -161,7 +161,7 @@ def test_a_job_waits_for_a_rank_whose_stream_no_other_can_read_and_loses_no_step
     assert_each_sample_once(tmp_path)
 
 
-def test_under_local_steps_a_lost_worker_costs_no_checkpoint(tmp_path):
+def test_while_streaming_a_lost_worker_costs_no_checkpoint(tmp_path):
     launch = Launcher(tmp_path, "cotune", 3)
     (_, schedule), found = through_a_loss(launch, tmp_path, "dealt", {"pin": (32, 1, 2)}, 1, 20)
     assert [each.absent for each in found] == [(1,), ()]

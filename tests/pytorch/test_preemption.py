@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cotune.torch import preemption
+from cotune.torch.engines import preemption
 
 
 @pytest.mark.parametrize(

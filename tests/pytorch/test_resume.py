@@ -13,8 +13,9 @@ from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, OneCycleLR
 from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch import Job, snapshots
-from cotune.torch.state import OWN_EXTRA_BYTES
+from cotune.torch import Job
+from cotune.torch.saving import snapshots
+from cotune.torch.saving.state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
 from tests.pytorch.scripts import Convolution, OwnRate, Twice, Versioned
 from tests.pytorch.toys import Line, classifier, points, train, weights

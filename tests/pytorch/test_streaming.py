@@ -31,6 +31,7 @@ WORKERS, PIN = 5, (8, 1, "split")
 def notes(job, model, after_step=lambda result: None):
     seen = SimpleNamespace(results=[], taken=[], shown=[])
     for step in job.steps():
+        seen.shown.append(weights(model).tobytes())
         for batch in step:
             seen.taken += batch
             step.backward(model(batch), count=len(batch))
@@ -249,7 +250,7 @@ def test_a_job_ends_at_its_target_and_reports_each_step(runs, folder):
 
 def test_an_export_holds_the_model_that_the_script_saw(runs, folder):
     exported = load_file(folder / "export" / "model.safetensors")["weight"]
-    assert exported.numpy().tobytes() == runs["exporting"][0].shown[13]
+    assert exported.numpy().tobytes() == runs["exporting"][0].shown[2 * 14 - 1]
     assert [result.step for result in runs["resuming"][0].results] == list(range(15, 21))
 
 

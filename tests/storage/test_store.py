@@ -22,9 +22,9 @@ from cotune.core.configuration import Configuration
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
-from cotune.lab.rigs.cluster import eventually
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
+from rigs.cluster import eventually
 from tests.controller.core.world import OPEN, SAFE, WHY
 
 MUST_BE_SIGNED = re.compile("host|content-type|content-md5|x-amz-", re.IGNORECASE)

@@ -10,8 +10,8 @@ from aetcd import rpc
 
 from cotune.cluster.certificates import issue_for_hosts
 from cotune.core.transactions import Outcome, Transaction
-from cotune.lab.rigs.cluster import Rig
 from cotune.storage.ledger import Ledger, LedgerUnavailable, members, seat, term
+from rigs.cluster import Rig
 
 numbers = itertools.count()
 

@@ -12,10 +12,10 @@ from cotune.core.tickets import Address, Ticket
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, StepMeasured
 from cotune.history.files import read_history
-from cotune.lab.rigs.toy import JOB, Toy, toy_spec
 from cotune.transport import connect
 from cotune.worker import run_worker
 from cotune.worker.placement import Placement
+from rigs.toy import JOB, Toy, toy_spec
 
 TICKET = Ticket(job=JOB, key=b"the job's key", control_interval=0.05)
 

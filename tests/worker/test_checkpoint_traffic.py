@@ -15,8 +15,8 @@ from cotune.core.tickets import StoreAccess
 from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
-from cotune.worker.relay import Relay
-from cotune.worker.shards import download_weight
+from cotune.worker.saving.relay import Relay
+from cotune.worker.saving.shards import download_weight
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 

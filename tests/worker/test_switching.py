@@ -1,6 +1,6 @@
 """A quick subset of `benchmarks/switches.py`."""
 
-from cotune.lab.rigs.switching import is_clean, switches_live
+from rigs.switching import is_clean, switches_live
 
 
 def test_switches_under_delays_and_a_failover_mix_no_round(tmp_path):

@@ -13,8 +13,8 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.torch import snapshots
-from cotune.torch.parts import ModelPart
+from cotune.torch.saving import snapshots
+from cotune.torch.saving.parts import ModelPart
 
 FORMAT = 2
 # A tensor that the job saves anyway stands in the checkpoint as {_HELD: its name}.

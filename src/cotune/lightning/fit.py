@@ -136,8 +136,7 @@ class FitLoop(_FitLoop):
             while step := job.next_step(ends=self._before_step):
                 result = steps.train(job, step)
                 # Now, so that a checkpoint after this step holds it.
-                is_over = job.progress.finished and step.setting.local_steps == 1
-                if result and (job.progress.epoch != result.epoch or is_over):
+                if result and (job.progress.epoch != result.epoch or job.progress.finished):
                     self._end_epoch()
                 books.outdate()
                 if trainer.received_sigterm:
@@ -151,7 +150,7 @@ class FitLoop(_FitLoop):
             loop.on_iteration_done()
 
     def _before_step(self) -> bool:
-        """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
+        """Whether to stop. After a restore, an epoch may have yet to end."""
         assert self.job
         progress = self.job.progress
         if self.open_epoch != progress.epoch:

@@ -2,6 +2,6 @@
 
 from cotune.torch.job import Job
 from cotune.torch.step import Step
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 
 __all__ = ["Job", "Step", "StepResult"]

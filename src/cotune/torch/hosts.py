@@ -12,11 +12,11 @@ from packaging.requirements import Requirement
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
+from cotune.torch.engines.tuned import Tuned
 from cotune.torch.launch import Launch
-from cotune.torch.state import Stateful
+from cotune.torch.saving.state import Stateful
 from cotune.torch.stepper import Stepper
-from cotune.torch.tuned import Tuned
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 
 WHOLE_MODEL = "every worker must hold the whole model"
 # The trainer's own process group cannot go on without a member.
@@ -69,7 +69,7 @@ class Hosted(Stepper[Any]):
         assert self._step
         own, setting = self._learner.updater.own_accumulation, self._step.setting
         counts = {setting.accumulation, *self._learner.shift.quotas}
-        return counts == {own} and setting.local_steps == 1
+        return counts == {own}
 
 
 @contextmanager

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from cotune.torch.data import Batch
+from cotune.torch.data.batches import Batch
 from cotune.torch.step import Step
 from cotune.torch.stepper import Stepper
 

@@ -15,17 +15,17 @@ from cotune.collective.core.norms import survey
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
-from cotune.torch.buffers import Buffers, Value, refuse_differing
-from cotune.torch.data import Batch, Batches
-from cotune.torch.generators import States, mix
-from cotune.torch.gradients import Gradients
-from cotune.torch.loss_scale import LossScale
-from cotune.torch.sameness import SAY_IF_SHARDED
-from cotune.torch.slowdown import SlowdownMeter
-from cotune.torch.state import TrainingState, refuse_differing_state
-from cotune.torch.statistics import Statistics
-from cotune.torch.tally import Tally, digits_agree, spread
-from cotune.torch.updates import Goal, StepResult, Updater, smooth_loss
+from cotune.torch.data.batches import Batch, Batches
+from cotune.torch.data.generators import States, mix
+from cotune.torch.data.sameness import SAY_IF_SHARDED
+from cotune.torch.saving.state import TrainingState, refuse_differing_state
+from cotune.torch.update.buffers import Buffers, Value, refuse_differing
+from cotune.torch.update.gradients import Gradients
+from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.slowdown import SlowdownMeter
+from cotune.torch.update.statistics import Statistics
+from cotune.torch.update.tally import Tally, digits_agree, spread
+from cotune.torch.update.updater import Goal, StepResult, Updater, smooth_loss
 from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Commit, Contribution, Shift
 

@@ -9,10 +9,10 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError
-from cotune.torch.data import Batch
-from cotune.torch.engine import Engine
+from cotune.torch.data.batches import Batch
+from cotune.torch.engines.engine import Engine
 from cotune.torch.learner import Learner
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 
 
 class Step(Generic[Batch]):
@@ -31,13 +31,14 @@ class Step(Generic[Batch]):
         self._started = time.perf_counter()
         self._taken = self._samples = 0
         self._loaded: deque[Batch] = deque()
-        self._awaits_backward = False
+        self._awaits_backward = self._has_begun = False
         self._count = self._loss = 0.0
         self._quota = learner.begin(setting.accumulation)
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
             self.peek(1)
+            self._begin()
             self._awaits_backward = True
             yield self._loaded.popleft()
 
@@ -79,6 +80,7 @@ class Step(Generic[Batch]):
         if self.has_more:
             raise CotuneError("commit the step after the loop over its micro-batches, not inside")
         self.committed, self._awaits_backward = True, False
+        self._begin()
         self._engine.end_backward()
         bits = self.setting.gradient_bits
         contribution = self._learner.contribute(
@@ -97,6 +99,12 @@ class Step(Generic[Batch]):
         if self.committed or self._learner.state.progress.finished:
             return False
         return self._taken < self._quota and self._learner.batches.more
+
+    def _begin(self) -> None:
+        """No sooner, as a script may evaluate at the top of its loop."""
+        if not self._has_begun:
+            self._has_begun = True
+            self._engine.begin(self.setting)
 
     def _aborted(self) -> StepResult:
         progress = self._learner.state.progress

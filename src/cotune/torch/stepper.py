@@ -26,26 +26,26 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
-from cotune.torch import snapshots
-from cotune.torch.buffers import Buffers
-from cotune.torch.data import Batch, Batches
-from cotune.torch.engine import Engine
-from cotune.torch.generators import Generator
-from cotune.torch.gradients import Gradients
+from cotune.torch.data.batches import Batch, Batches
+from cotune.torch.data.generators import Generator
+from cotune.torch.engines.engine import Engine
+from cotune.torch.engines.plain import Alone, OnDDP
+from cotune.torch.engines.tuned import Tuned
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.loss_scale import LossScale
 from cotune.torch.methods.weights import share_memory
-from cotune.torch.parts import ModelPart, OptimizerPart, PassingBuffers
-from cotune.torch.plain import Alone, OnDDP
-from cotune.torch.recipe import Recipe
-from cotune.torch.schedule import Scaling, Schedule
-from cotune.torch.state import Progress, Stateful, TrainingState
+from cotune.torch.saving import snapshots
+from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
+from cotune.torch.saving.recipe import Recipe
+from cotune.torch.saving.state import Progress, Stateful, TrainingState
 from cotune.torch.step import Step
 from cotune.torch.support import refuse_unsupported
-from cotune.torch.tuned import Tuned
-from cotune.torch.updates import Goal, StepResult, Updater
+from cotune.torch.update.buffers import Buffers
+from cotune.torch.update.gradients import Gradients
+from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.schedule import Scaling, Schedule
+from cotune.torch.update.updater import Goal, StepResult, Updater
 from cotune.worker.placement import QUORUM
 
 _log = logging.getLogger(__name__)

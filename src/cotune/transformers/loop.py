@@ -13,7 +13,7 @@ from transformers.trainer_utils import has_length
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.hosts import Hosted, refuse
+from cotune.torch.hosts import Hosted
 from cotune.torch.learner import OTHER_DATA
 from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import unprepare
@@ -99,7 +99,7 @@ class Loop:
         self._end_epoch()
 
     def _before_step(self) -> bool:
-        """Whether to stop. Under local steps an epoch ends only here, once the pods agree."""
+        """Whether to stop. After a restore, an epoch may have yet to end."""
         books, progress = self._books, self.job.progress
         if books.open_epoch != progress.epoch:
             self._end_epoch()
@@ -140,16 +140,13 @@ class Loop:
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
         done = job.batches_done or (self._epoch_batches if self._is_sized else done)
         trainer.state.epoch = result.epoch + done / self._epoch_batches
-        is_local = step.setting.local_steps > 1
-        # The last evaluation and save wait for the weights that the pods agree on.
-        if self._end_steps() and not (is_local and job.progress.finished):
+        if self._end_steps():
             self._log_evaluate_save()
         self._note_stop()
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
-            refuse("should_epoch_stop", is_local, "with local steps; pass max_local_steps=1")
             job.end_epoch()
         # Now, so that a checkpoint after this step holds it.
-        if job.progress.epoch != result.epoch or (job.progress.finished and not is_local):
+        if job.progress.epoch != result.epoch or job.progress.finished:
             self._end_epoch()
 
     def _commit(self, step: Step[Any]) -> StepResult:
@@ -163,7 +160,7 @@ class Loop:
         batches, count = progress.batches_seen - batches, progress.samples_seen - count
         if result.applied:
             self._grad_norm, loss = result.grad_norm, result.loss
-            if step.setting.local_steps == 1 and count:  # A stock rank adds up its own share.
+            if count:  # A stock rank adds up its own share.
                 loss = self._passes.loss * self.job.workers / count
             trainer._tr_loss += loss * batches
         elif result.outcome == "skipped":

@@ -14,7 +14,7 @@ from torch import Tensor, nn
 
 from cotune.core.errors import InputError
 from cotune.torch import Step
-from cotune.torch.generators import Generators
+from cotune.torch.data.generators import Generators
 from cotune.torch.hosts import Hosted, swapped
 
 

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from cotune.collective import OpenExchange
 from cotune.core.jobs import JobSpec
-from cotune.worker.holdings import Holdings
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
+from cotune.worker.saving.holdings import Holdings
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Trainer
 

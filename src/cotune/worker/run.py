@@ -11,11 +11,11 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello, Stop
-from cotune.worker.holdings import Holdings
-from cotune.worker.member import Member
-from cotune.worker.notice import Notice
+from cotune.worker.membership.member import Member
+from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
+from cotune.worker.saving.holdings import Holdings
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Trainer
 

@@ -24,10 +24,10 @@ from cotune.worker.core.round_messages import (
     Start,
     Uploaded,
 )
-from cotune.worker.job_lead import JobLead
-from cotune.worker.opening import Opening
+from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.rounds import Rounds
-from cotune.worker.shards import Shards
+from cotune.worker.saving.opening import Opening
+from cotune.worker.saving.shards import Shards
 from cotune.worker.streaming import Streaming
 from cotune.worker.summing import hand_up_keepsake, summed_step
 from cotune.worker.trainer import Contribution, HasOwnPart, SharesWeights, Shift, Streams

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from cotune.core.errors import CotuneError
 from cotune.history.events import CheckpointAcknowledged, Regrouped, StepMeasured
 from cotune.history.results.regroups import regroups
-from cotune.lab.explorer.cluster import Restless
-from cotune.lab.explorer.losses import judge_losses
-from cotune.lab.explorer.network import CONTROLLER
-from cotune.lab.explorer.schedule import judge
 from cotune.worker.core import lead
+from rigs.explorer.cluster import Restless
+from rigs.explorer.losses import judge_losses
+from rigs.explorer.network import CONTROLLER
+from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 
 

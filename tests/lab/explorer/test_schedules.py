@@ -4,11 +4,11 @@ from collections import Counter
 
 import pytest
 
-from cotune.lab.explorer import broken
-from cotune.lab.explorer.exhaustive import Counterexample, visit
-from cotune.lab.explorer.round_model import RoundModel
-from cotune.lab.explorer.schedule import FAULTS, explore
-from cotune.lab.explorer.switch_model import SwitchModel
+from rigs.explorer import broken
+from rigs.explorer.exhaustive import Counterexample, visit
+from rigs.explorer.round_model import RoundModel
+from rigs.explorer.schedule import FAULTS, explore
+from rigs.explorer.switch_model import SwitchModel
 
 
 def test_no_schedule_breaks_a_promise_or_hangs():

@@ -14,13 +14,13 @@ from cotune.history.events import (
     RoundAborted,
     RoundApplied,
 )
-from cotune.lab.explorer.cluster import Restless, Store
-from cotune.lab.explorer.network import CONTROLLER
-from cotune.lab.explorer.schedule import Faults, judge
-from cotune.lab.explorer.world import World
-from cotune.lab.rigs.toy import toy_spec
 from cotune.storage.checkpoints import StoreRefused
 from cotune.worker.core.round_health import REPEAT_LIMIT
+from rigs.explorer.cluster import Restless, Store
+from rigs.explorer.network import CONTROLLER
+from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.world import World
+from rigs.toy import toy_spec
 
 
 def calm(steps=30, seed=0, **options):

@@ -23,11 +23,11 @@ from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
-from cotune.torch.generators import Generators
+from cotune.torch.data.generators import Generators
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.methods.summed import apply_sum
 from cotune.torch.step import Step
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 from cotune.worker.streaming import SETTLING_BITS
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
@@ -105,8 +105,6 @@ class EmulatedPod:
 
     def contribute(self, setting: Setting) -> Contribution:
         with self.turn():
-            if setting.streams:
-                self.streamed.begin()
             step = Step(self.learner, self, setting, lambda _: None)
             self.script.feed(step)
             step.commit()
@@ -118,6 +116,10 @@ class EmulatedPod:
 
     def next_step(self) -> None:
         pass
+
+    def begin(self, setting: Setting) -> None:
+        if setting.streams:
+            self.streamed.begin()
 
     def backward(self, loss: Tensor, last: bool) -> None:
         self.learner.gradients.backward(loss, ready=None)

@@ -9,7 +9,7 @@ from cotune.lab.workloads.workload import Batch, Workload
 from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.torch.step import Step
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 
 
 class Rate:

@@ -23,8 +23,8 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods.weights import PodWeights
-from cotune.torch.tally import COUNTS, Tally
-from cotune.torch.updates import StepResult
+from cotune.torch.update.tally import COUNTS, Tally
+from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 

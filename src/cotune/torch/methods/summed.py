@@ -4,7 +4,7 @@ from typing import Any
 
 from cotune.core.configuration import Setting
 from cotune.torch.learner import Learner
-from cotune.torch.updates import StepResult
+from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Commit
 
 

@@ -1,0 +1,344 @@
+"""Builds with one defence taken out. The tests must catch every one."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from typing import Any
+from unittest import mock
+
+from msgspec.structs import replace
+
+from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.collective.post import Seat
+from cotune.collective.spine import Spine
+from cotune.controller.core import origins
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.job import Job
+from cotune.controller.core.work import Send, Work
+from cotune.core.configuration import FULL_BITS, Configuration, Stamp
+from cotune.core.entries import Manifest
+from cotune.core.labels import Kind, Label
+from cotune.worker.core import handover
+from cotune.worker.core.crossing import Crossing, Parcel
+from cotune.worker.core.lead import Acknowledged, Lead
+from cotune.worker.core.lead import Work as LeadWork
+from cotune.worker.core.round import Obey, Round
+from cotune.worker.core.round import Work as RoundWork
+from cotune.worker.core.round_messages import Committed, TreeMessage
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.parcels import Parcels
+from cotune.worker.rounds import Rounds
+from cotune.worker.saving import shards
+from cotune.worker.streaming import Streaming
+from rigs.explorer.exchange import Exchange
+from rigs.explorer.model import StreamingModel
+
+Build = AbstractContextManager[object]
+
+
+class LateSwitch(Round):
+    """Workers at the edge of the tree hear of each switch one step late."""
+
+    late: Configuration | None = None
+
+    def _on_commit(self, commit: Committed) -> RoundWork:
+        if commit.stamp == self.stamp and not self._children:
+            commit, self.late = replace(commit, switch_to=self.late), commit.switch_to
+        return super()._on_commit(commit)
+
+
+class BlindLateSwitch(LateSwitch):
+    """And nobody looks at the version in a vote or verdict."""
+
+    def receive(self, peer: int, message: TreeMessage) -> RoundWork:
+        if hasattr(message, "stamp"):
+            message = replace(message, stamp=replace(message.stamp, version=self.stamp.version))
+        return super().receive(peer, message)
+
+
+class NoResend(Round):
+    def relink(self, peer: int) -> RoundWork:
+        # The first connection still gets the opening vote, or no round would run at all.
+        return super().relink(peer) if peer in self._parent else []
+
+
+class Hasty(Lead):
+    """Takes a version whose step has passed, at the next step instead."""
+
+    def _consider(self, now: float, offer: Configuration) -> list[LeadWork]:
+        step = max(offer.effective_step, self._announced + 1)
+        return super()._consider(now, replace(offer, effective_step=step))
+
+
+class Boastful(Lead):
+    """Counts a checkpoint as acknowledged as soon as the store holds it."""
+
+    def uploaded(self, now: float, manifest: Manifest | None) -> list[LeadWork]:
+        return super().uploaded(now, manifest) + ([Acknowledged(manifest)] if manifest else [])
+
+
+class Talkative(Controller):
+    """Tells leads of a write as it sends it to the ledger."""
+
+    def _write(self, now: float) -> list[Work]:
+        work = super()._write(now)
+        for job in self.jobs.values() if work else ():
+            work.append(Send(job.name, replace(job.update(), entry=job.latest.entry)))
+        return work
+
+
+@contextlib.contextmanager
+def _ruling(wrong: Callable[..., Ruling]) -> Iterator[None]:
+    right = Inbox.rule
+    with mock.patch.object(Inbox, "rule", lambda *args: wrong(right, *args)):
+        yield
+
+
+def late_switch() -> Build:
+    return mock.patch("cotune.worker.rounds.Round", LateSwitch)
+
+
+@contextlib.contextmanager
+def mixed_rounds() -> Iterator[None]:
+    """Both defences are gone: the configuration in the commit, and the version in the stamp.
+
+    Every rung is sent exact, as a payload of another rung would not even decode.
+    """
+
+    def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
+        return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
+
+    def exact(seat: Seat, _: float, before: Spine | None, plain: bool) -> Spine:
+        return Spine(seat, FULL_BITS, before, plain)
+
+    with (
+        mock.patch("cotune.worker.rounds.Round", BlindLateSwitch),
+        mock.patch("cotune.collective.exchange.Spine", exact),
+        _ruling(blind),
+    ):
+        yield
+
+
+def old_frames_merged() -> Build:
+    def lax(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
+        return rule(inbox, max(stamp, inbox.stamp or stamp), label)
+
+    return _ruling(lax)
+
+
+def early_frames_dropped() -> Build:
+    def impatient(rule: Callable[..., Ruling], *args: Any) -> Ruling:
+        return Ruling.DROP if rule(*args) is Ruling.WAIT else rule(*args)
+
+    return _ruling(impatient)
+
+
+def verdict_not_resent() -> Build:
+    return mock.patch("cotune.worker.rounds.Round", NoResend)
+
+
+def told_before_saved() -> Build:
+    return mock.patch("rigs.explorer.cluster.Controller", Talkative)
+
+
+def two_versions_pending() -> Build:
+    return mock.patch.object(Job, "changeable", property(lambda job: job.running and job.live))
+
+
+def missed_step_guessed() -> Build:
+    return mock.patch("cotune.worker.core.lead.Lead", Hasty)
+
+
+def acknowledged_early() -> Build:
+    return mock.patch("cotune.worker.core.lead.Lead", Boastful)
+
+
+def older_checkpoint_restored() -> Build:
+    oldest = property(lambda job: next(iter(job.latest.checkpoints), None))
+    return mock.patch.object(Job, "checkpoint", oldest)
+
+
+def published_at_once() -> Build:
+    return mock.patch("cotune.worker.core.lead.HEALTHY_STEPS", -1)
+
+
+def pods_switch_apart() -> Build:
+    """Pods without the lead miss a streamed step's switch, and parcels' versions go unread."""
+    take, get = Rounds.take, Crossing.get
+
+    def deaf(rounds: Rounds, commit: Committed) -> None:
+        plan = rounds.parcels._plan
+        leads = rounds._placement.pod == plan.pod_of[plan.lead]
+        take(rounds, commit if leads else replace(commit, switch_to=None))
+
+    def blind(crossing: Crossing, stamp: Stamp, label: Label) -> Parcel | None:
+        stamps = (its for its, _ in crossing._held if its.step == stamp.step)
+        return next(filter(None, (get(crossing, its, label) for its in stamps)), None)
+
+    stack = contextlib.ExitStack()
+    stack.enter_context(mock.patch.object(Rounds, "take", deaf))
+    stack.enter_context(mock.patch.object(Crossing, "get", blind))
+    return stack
+
+
+def landed_without_late_pieces() -> Build:
+    gather = Parcels.gather
+
+    async def impatient(parcels: Parcels, stamp: Stamp, kind: Kind, pods: Any) -> list[Parcel]:
+        if kind is not Kind.LATE:
+            return await gather(parcels, stamp, kind, pods)
+        found = (parcels._crossing.get(stamp, label) for label in parcels._labels(kind, pods))
+        return list(filter(None, found))
+
+    return mock.patch.object(Parcels, "gather", impatient)
+
+
+def parcels_not_resent() -> Build:
+    relink = Crossing.relink
+    linked: set[tuple[Crossing, int]] = set()
+
+    def once(crossing: Crossing, peer: int) -> list[tuple[int, Parcel]]:
+        is_first = (crossing, peer) not in linked
+        linked.add((crossing, peer))
+        return relink(crossing, peer) if is_first else []
+
+    return mock.patch.object(Crossing, "relink", once)
+
+
+def parcels_forgotten_at_the_commit() -> Build:
+    move_to = Crossing.move_to
+
+    def forgetful(crossing: Crossing, step: int) -> list[tuple[int, Parcel]]:
+        crossing._held = {key: it for key, it in crossing._held.items() if it.due >= step}
+        return move_to(crossing, step)
+
+    return mock.patch.object(Crossing, "move_to", forgetful)
+
+
+def early_votes_dropped() -> Build:
+    return mock.patch.object(Round, "take", Round._move_past)
+
+
+def updated_again() -> Build:
+    """A pod forgets that it has made the update of the step that is being redone."""
+    resume = StreamingModel.resume
+
+    def forgetful(model: StreamingModel) -> Any:
+        model.state.updated = False
+        return resume(model)
+
+    return mock.patch.object(StreamingModel, "resume", forgetful)
+
+
+def never_settled() -> Build:
+    async def skipped(streaming: Streaming, _: object) -> int:
+        return await streaming._context.trainer.resume()
+
+    return mock.patch.object(Streaming, "settle", skipped)
+
+
+def pods_never_united() -> Build:
+    def every_pod(inventory: handover.Inventory, _: bool) -> set[int]:
+        return donors(inventory, True)
+
+    donors = handover.Inventory._donors
+    return mock.patch.object(handover.Inventory, "_donors", every_pod)
+
+
+def shards_from_pods_apart() -> Build:
+    right = handover.uploaders
+    return mock.patch.object(shards, "uploaders", lambda plan, pod, _: right(plan, pod))
+
+
+def cuts_ignored() -> Build:
+    obey = Rounds._obey
+
+    def never_slower(rounds: Rounds, order: Obey) -> None:
+        assert isinstance(rounds.exchange, Exchange)
+        before = rounds.exchange.grant
+        obey(rounds, order)
+        if before and before.ceiling > order.grant.ceiling:
+            rounds.exchange.obey(before)
+
+    return mock.patch.object(Rounds, "_obey", never_slower)
+
+
+def last_step_not_offered() -> Build:
+    return mock.patch.object(handover.Inventory, "live", None)
+
+
+def oldest_state_carried() -> Build:
+    def oldest(held: dict[int, Any]) -> dict[int, Any]:
+        position = min((each.position for each in held.values() if each), default=None)
+        return {rank: each for rank, each in held.items() if each and each.position == position}
+
+    return mock.patch.object(handover, "_newest", oldest)
+
+
+def carried_behind_checkpoint() -> Build:
+    return mock.patch.object(origins, "descends", lambda held, checkpoint: True)
+
+
+def both_sides_go_on() -> Build:
+    return mock.patch.object(Roster, "is_unopposed", lambda roster, crew: True)
+
+
+def let_go_before_saved() -> Build:
+    note = JobLead._on_uploaded
+
+    def hasty(lead: JobLead, report: Any) -> None:
+        return lead._release(report.step) if lead._saving else note(lead, report)
+
+    return mock.patch.object(JobLead, "_on_uploaded", hasty)
+
+
+def undo_ignored() -> Build:
+    origin_of = origins.origin_of
+
+    def onwards(job: Job, request: Any) -> origins.Origin:
+        origin, live = origin_of(job, request), request.live
+        return origins.Origin("undone", live, live[1]) if origin[0] == "undone" and live else origin
+
+    return mock.patch("cotune.controller.core.author.origin_of", onwards)
+
+
+def copied_in_a_trial() -> Build:
+    return mock.patch.object(Lead, "_copy_due", lambda *_: True)
+
+
+def lead_never_gives_way() -> Build:
+    return mock.patch.object(JobLead, "is_ending", True)
+
+
+# Each build, the kind of breach that must be reported for it, and the faults that bring it out.
+BUILDS = [
+    (mixed_rounds, "one-version", ("fail_over",)),
+    (old_frames_merged, "one-version", ("reset",)),
+    (told_before_saved, "saved-first", ("doubtful_writes",)),
+    (two_versions_pending, "saved-first", ("pause",)),
+    (missed_step_guessed, "never-guessed", ("isolate",)),
+    (acknowledged_early, "checkpoints", ("kill_all",)),
+    (older_checkpoint_restored, "checkpoints", ("kill_all",)),
+    (published_at_once, "checkpoints", ("diverge",)),
+    (pods_switch_apart, "one-version", ("fail_over",)),
+    (landed_without_late_pieces, "result", ("pause",)),
+    (parcels_not_resent, "liveness", ("reset",)),
+    (parcels_forgotten_at_the_commit, "liveness", ("reset",)),
+    (early_votes_dropped, "liveness", ("pause",)),
+    (updated_again, "result", ("kill",)),
+    (never_settled, "result", ("pause",)),
+    (pods_never_united, "liveness", ("fail_over",)),
+    (shards_from_pods_apart, "checkpoints", ("kill_all",)),
+    (cuts_ignored, "send-rate", ("fail_over",)),
+    (early_frames_dropped, "liveness", ("fail_over",)),
+    (verdict_not_resent, "liveness", ("reset",)),
+    (last_step_not_offered, "lost work", ("kill",)),
+    (oldest_state_carried, "lost work", ("isolate",)),
+    (carried_behind_checkpoint, "checkpoints", ("diverge", "bad_batch")),
+    (both_sides_go_on, "two sides", ("halve",)),
+    (let_go_before_saved, "lost work", ("pre_empt_all",)),
+    (undo_ignored, "undo", ("fail_over",)),
+    (copied_in_a_trial, "undo", ("fail_over",)),
+    (lead_never_gives_way, "liveness", ("kill",)),
+]

@@ -1,0 +1,333 @@
+"""The real Controller over a ledger in memory, with failovers; and a store in memory."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from random import Random
+
+import msgspec
+
+from cotune.controller.core import records
+from cotune.controller.core.controller import Controller
+from cotune.controller.core.work import Collect, Send, StepDown, Work
+from cotune.core.configuration import Grant, Reason, Setting
+from cotune.core.entries import Entry, Shard
+from cotune.core.jobs import FleetSpec, StartCause
+from cotune.core.messages import Report, Update
+from cotune.core.tickets import Address, Ticket
+from cotune.core.transactions import Outcome, Transaction
+from cotune.history.events import AnyEvent, EntrySaved
+from cotune.lab.ledger import write
+from cotune.storage.checkpoints import StoreError
+from cotune.tuning.fixed import FixedPolicy
+from cotune.tuning.policy import Decision, JobView
+from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Source
+from cotune.worker.saving import relay
+from rigs.explorer.loop import CURRENT, Process
+from rigs.explorer.network import CONTROLLER, STORE, Network
+from rigs.toy import State
+
+# A generation and a step.
+Position = tuple[int, int]
+
+
+class Restless(FixedPolicy):
+    """Changes something whenever it may."""
+
+    risk = 0.15
+    # The share of trials that it has undone.
+    regret = 0.25
+
+    def __init__(self, fleet: FleetSpec, random: Random, went_back: Callable[[], None]) -> None:
+        super().__init__(fleet, Setting(32, 1))
+        self._random, self.went_back, self._last = random, went_back, Setting(32, 1)
+
+    def start(
+        self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
+    ) -> Decision:
+        view = jobs.get(job)
+        in_trial = view is not None and view.current.risky
+        if cause in ("diverged", "undone") or (cause == "pre-empted" and in_trial):
+            self.went_back()
+        return self._choose(job, risky=False)
+
+    def plan(self, now: float, jobs: Mapping[str, JobView]) -> list[Decision]:
+        changeable = [name for name, view in jobs.items() if view.changeable]
+        return [self._choose(name, self._random.random() < self.risk) for name in changeable]
+
+    def grant(self) -> Grant:
+        return Grant(self._random.choice([1e6, 1e7, 1e8]), floor=1e5)
+
+    def _choose(self, job: str, risky: bool) -> Decision:
+        undo = self._random.random() < self.regret
+        offered = self._specs[job].offered
+        # Going back to one model ends the generation, so it must not be all that happens.
+        stays = self._last.streams and self._random.random() < 0.8
+        setting = self._last = self._random.choice(
+            [it for it in offered if it.streams >= stays] or offered
+        )
+        return Decision(
+            job, setting, self.grant(), Reason("restless", "for a change"), risky, undo=undo
+        )
+
+
+class Cluster:
+    def __init__(
+        self, network: Network, fleet: FleetSpec, record: Callable[[AnyEvent], None]
+    ) -> None:
+        self.network, self.fleet, self._record = network, fleet, record
+        self.loop, self.random = network.loop, network.random
+        self.stored: dict[str, bytes] = {}
+        # Generations that began from an earlier state on purpose.
+        self.went_back: set[int] = set()
+        self.entries: list[Entry] = []
+        self.objects: dict[str, tuple[Position, bytes]] = {}
+        self.uploaded: set[Position] = set()
+        self.doomed: set[Position] = set()
+        self.moments: dict[Position, set[int]] = defaultdict(set)
+        self.store_is_full = False
+        # The share of writes whose answer is lost, and of the leads' messages.
+        self.doubt = self.loss = 0.0
+        self.uplinks: list[Uplink] = []
+        self.term = 0
+        self.leader: Replica | None = None
+        self.seen: Counter[str] = Counter()
+
+    def fail_over(self, gap: float, linger: float = 0.0) -> None:
+        """The old leader may `linger`, unaware that it has been replaced."""
+        if self.leader:
+            self.loop.call_later(linger, self.leader.process.kill)
+        self.leader = None
+        self.term += 1
+        self.loop.call_later(gap, self._elect, self.term, context=Process(self.loop, None).context)
+
+    def _elect(self, term: int) -> None:
+        if term == self.term:
+            self.seen["failovers"] += term > 1
+            self.leader = Replica(self, term)
+            for uplink in self.uplinks:
+                uplink.follow(self.leader)
+
+    def commit(self, term: int, transaction: Transaction) -> Outcome:
+        if term != self.term:
+            return Outcome.DEPOSED
+        if not transaction.holds(self.stored):
+            return Outcome.CONFLICT
+        doubtful = self.random.random() < self.doubt
+        if not doubtful or self.random.random() < 0.5:
+            for entry in write(self.stored, transaction):
+                self.entries.append(entry)
+                self._record(EntrySaved(self.loop.time(), entry))
+        return Outcome.UNKNOWN if doubtful else Outcome.SAVED
+
+    def delete(self, doomed: Callable[[Position], bool]) -> None:
+        self.objects = {key: held for key, held in self.objects.items() if not doomed(held[0])}
+
+
+class Replica:
+    def __init__(self, cluster: Cluster, term: int) -> None:
+        self._cluster, self.term = cluster, term
+        self.process = Process(cluster.loop, CONTROLLER)
+        self._skew = cluster.random.uniform(-1e4, 1e4)
+        state = {
+            key: value for key, value in cluster.stored.items() if key.startswith(records.STATE)
+        }
+        policy = Restless(cluster.fleet, cluster.random, self._going_back)
+        self.controller = Controller(cluster.fleet, policy, state, self._now())
+        self.process.after(0, self._tick)
+
+    def _going_back(self) -> None:
+        self._cluster.went_back |= {job.generation + 1 for job in self.controller.jobs.values()}
+
+    def _now(self) -> float:
+        return self._cluster.loop.time() + self._skew
+
+    def _tick(self) -> None:
+        self.process.after(self._cluster.fleet.control_interval, self._tick)
+        self._perform(self.controller.tick(self._now()))
+
+    def hear(self, job: str, report: Report) -> None:
+        self._perform(self.controller.report(self._now(), job, report))
+
+    def _commit(self, transaction: Transaction) -> None:
+        """Runs in the ledger, so the writer's death does not stop it."""
+        outcome = self._cluster.commit(self.term, transaction)
+        self.process.after(self._cluster.network.delay(), self._written, transaction.id, outcome)
+
+    def _written(self, transaction_id: int, outcome: Outcome) -> None:
+        self._perform(self.controller.written(self._now(), transaction_id, outcome))
+
+    def _perform(self, work: Iterable[Work]) -> None:
+        cluster = self._cluster
+        for item in work:
+            match item:
+                case Send():
+                    for uplink in cluster.uplinks:
+                        uplink.deliver(self, item.update)
+                case Transaction():
+                    Process(cluster.loop, None).after(cluster.network.delay(), self._commit, item)
+                case Collect(record=record) if record:
+                    cluster.delete(record.has_left)
+                case StepDown():
+                    self.process.kill()
+                    if cluster.leader is self:
+                        cluster.fail_over(cluster.random.random())
+
+
+class Uplink:
+    """Reports and updates are repeated, reordered and lost. A loss ends in a new connection."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        ticket: Ticket,
+        on_leader: Callable[[], None],
+        on_update: Callable[[Update], None],
+    ) -> None:
+        self._cluster, self._job = cluster, ticket.job
+        self._on_leader, self._on_update = on_leader, on_update
+        self._process = CURRENT.get()
+        self._leader: Replica | None = None
+        self._last_report: Report | None = None
+        self._hung_up_on: Replica | None = None
+
+    @property
+    def connected(self) -> bool:
+        is_open, ends = self._cluster.network.is_open, (self._process.node, CONTROLLER)
+        is_up = self._leader is not None and self._leader.process.alive
+        return is_up and is_open(*ends) and is_open(*reversed(ends))
+
+    async def run(self) -> None:
+        self._cluster.uplinks.append(self)
+        self._process.on_death.append(self._hang_up)
+        if self._cluster.leader:
+            self.follow(self._cluster.leader)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._hang_up()
+
+    def _hang_up(self) -> None:
+        cluster = self._cluster
+        if self in cluster.uplinks:
+            cluster.uplinks.remove(self)
+            heard = cluster.network.is_open(self._process.node, CONTROLLER)
+            if heard and (leader := self._leader) and leader is cluster.leader:
+                self._hung_up_on = leader
+                self._tell_of_hang_up(leader)
+            if cluster.leader and not cluster.uplinks:
+                cluster.leader.controller.disconnected(self._job)
+
+    def _tell_of_hang_up(self, leader: Replica) -> None:
+        if self._last_report and leader is self._hung_up_on:
+            leader.controller.hung_up(leader._now(), self._job, self._last_report)
+
+    def follow(self, leader: Replica) -> None:
+        self._cluster.network.carry(CONTROLLER, self._process, self._connect, leader)
+
+    def _connect(self, leader: Replica) -> None:
+        if self._leader is None or leader.term >= self._leader.term:
+            self._leader = leader
+            self._on_leader()
+
+    def send(self, report: Report) -> None:
+        if self not in self._cluster.uplinks:
+            return
+        self._last_report = report
+        if (leader := self._leader) and not self._loses(leader):
+            self._cluster.network.scatter(
+                self._process.node, leader.process, self._arrive, leader, report
+            )
+
+    def _arrive(self, leader: Replica, report: Report) -> None:
+        leader.hear(self._job, report)
+        self._tell_of_hang_up(leader)  # A connection's end never overtakes what was sent on it.
+
+    def deliver(self, leader: Replica, update: Update) -> None:
+        if leader is self._leader and not self._loses(leader):
+            self._cluster.network.scatter(CONTROLLER, self._process, self._receive, update)
+
+    def _receive(self, update: Update) -> None:
+        if self in self._cluster.uplinks:
+            self._on_update(update)
+
+    def _loses(self, leader: Replica) -> bool:
+        lost = self._cluster.random.random() < self._cluster.loss
+        if lost:
+            self._process.after(self._cluster.random.random(), self.follow, leader)
+        return lost
+
+
+class Store:
+    def __init__(self, cluster: Cluster, *_: object) -> None:
+        self._cluster = cluster
+
+    async def put(self, generation: int, step: int, data: bytes) -> Shard:
+        await self._reach()
+        if self._cluster.store_is_full:
+            raise StoreError("the store's disk is full")
+        shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
+        self._cluster.objects[shard.key] = (generation, step), data
+        self._cluster.uploaded.add((generation, step))
+        state = msgspec.msgpack.decode(data[1:], type=State)
+        self._cluster.moments[generation, step].add(state.moments)
+        if state.doomed_from:
+            self._cluster.doomed.add((generation, step))
+        await self._reach()
+        return shard
+
+    async def get(self, shard: Shard) -> bytes:
+        await self._reach()
+        if shard.key not in self._cluster.objects:
+            raise StoreError(f"no copy of {shard.key}")
+        return self._cluster.objects[shard.key][1]
+
+    async def discard(self, failed: Position) -> None:
+        await self._reach()
+        self._cluster.delete(failed.__eq__)
+
+    async def _reach(self) -> None:
+        network = self._cluster.network
+        await asyncio.sleep(10 * network.delay())
+        while not network.is_open(CURRENT.get().node, STORE):
+            await asyncio.sleep(0.5)
+
+
+class Relay(relay.Relay):
+    """Takes shards straight from its source's memory, if it can reach it."""
+
+    def __init__(self, network: Network, directory: list[Relay], context: Context) -> None:
+        super().__init__(context)
+        self._network, self._directory = network, directory
+        self._process, self._closed = CURRENT.get(), False
+
+    def listen(self) -> Address:
+        self._directory.append(self)
+        return Address("relay", len(self._directory) - 1)
+
+    def close(self) -> None:
+        self._closed = True
+        super().close()
+
+    async def _take(self, source: Source, shard: int) -> bytes:
+        await asyncio.sleep(self._network.delay())
+        giver = self._directory[source.relay.port]
+        reachable = self._network.is_open(giver._process.node, self._process.node)
+        if not (reachable and giver._process.running):
+            raise TimeoutError
+        if giver._closed:
+            raise ConnectionRefusedError
+        answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        giver._process.after(0, lambda: asyncio.create_task(giver._answer(shard, answer)))
+        async with asyncio.timeout(5):
+            return await answer
+
+    async def _answer(self, shard: int, answer: asyncio.Future[bytes]) -> None:
+        await self._started.wait()
+        if not self._closed:
+            data = await self.get(shard)
+            if not answer.done():
+                answer.set_result(data)

@@ -1,0 +1,270 @@
+"""Stands in for the exchange. It sums along the vote tree, and the real Inbox rules on each frame.
+
+Its links are worse than TCP: they repeat and reorder frames, as well as lose them in a reset.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Mapping
+from functools import reduce
+from typing import Any
+
+import numpy as np
+
+from cotune.collective.core.inbox import Inbox, Ruling
+from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers, Events, Report
+from cotune.core.configuration import Grant, Stamp
+from cotune.core.gradients import Floats
+from cotune.core.labels import Kind, Label
+from cotune.core.tickets import Address, Ticket
+from cotune.transport.pacer import Pacer
+from rigs.explorer.loop import CURRENT
+from rigs.explorer.network import Network
+
+SILENCE_S = 2.0
+
+
+def coded(values: Floats, bits: float) -> Floats:
+    """Every precision gives other numbers, so a mixed round gives a wrong sum."""
+    return values * np.float32(bits)
+
+
+class Link:
+    def __init__(self, network: Network, dialler: Exchange, listener: Exchange) -> None:
+        self._network, self._ends = network, (dialler, listener)
+        self._epoch = 0
+        # The ends that know of the present connection.
+        self._up: set[Exchange] = set()
+        network.connections.append(self)
+        self._dial()
+
+    def _other(self, end: Exchange) -> Exchange:
+        return self._ends[end is self._ends[0]]
+
+    def _dial(self) -> None:
+        for end in self._ends:
+            self._network.carry(
+                self._other(end).process.node, end.process, self._open, end, self._epoch
+            )
+
+    def _open(self, end: Exchange, epoch: int) -> None:
+        if epoch != self._epoch or end in self._up or end.closed:
+            return
+        if end.plan is None:
+            end.process.after(0.05, self._open, end, epoch)
+            return
+        self._up.add(end)
+        end.linked(self._other(end).rank, self)
+
+    def is_alive(self, end: Exchange) -> bool:
+        other = self._other(end)
+        heard = self._network.is_open(other.process.node, end.process.node)
+        return heard and other.process.running and not other.closed
+
+    def send(self, end: Exchange, method: str, *args: Any) -> None:
+        if end in self._up:
+            other = self._other(end)
+            self._network.scatter(
+                end.process.node, other.process, self._arrive, other, self._epoch, method, args
+            )
+
+    def _arrive(self, end: Exchange, epoch: int, method: str, args: tuple[Any, ...]) -> None:
+        self._open(end, epoch)
+        if epoch != self._epoch or end.closed:
+            return
+        if end in self._up:
+            getattr(end, method)(*args)
+        else:
+            end.process.after(0.05, self._arrive, end, epoch, method, args)
+
+    def reset(self) -> None:
+        self._epoch += 1
+        for end in self._ends:
+            if end in self._up:
+                end.process.after(0, end.unlinked, self._other(end).rank)
+        self._up.clear()
+        self._dial()
+
+    def is_up(self, end: Exchange) -> bool:
+        return end in self._up
+
+
+class Exchange:
+    pacer: Pacer | None = None
+
+    def __init__(
+        self,
+        network: Network,
+        directory: dict[Address, Exchange],
+        ticket: Ticket,
+        rank: int,
+        host: str,
+        buffers: Buffers,
+        events: Events,
+    ) -> None:
+        self._network, self._directory = network, directory
+        self.rank, self.buffers, self._events = rank, buffers, events
+        self.process = CURRENT.get()
+        self.address = Address(host, len(directory))
+        directory[self.address] = self
+        self.inbox: Inbox[Floats] = Inbox()
+        self.plan: Plan | None = None
+        self.grant: Grant | None = None
+        self._attempt: Attempt | None = None
+        self.closed = self._has_posted = False
+        self._silent: set[int] = set()
+        self._links: dict[int, Link] = {}
+        # Peers that may have missed some of this attempt's frames.
+        self._unsent: dict[int, tuple[Stamp, Label, Floats]] = {}
+
+    def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
+        self.plan = plan
+        self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
+        peers = plan.peers(self.rank) if plan.shards > 1 else plan.tree_peers(self.rank)
+        for peer in sorted(addresses.keys() & peers):
+            Link(self._network, self, self._directory[addresses[peer]])
+        self.process.after(SILENCE_S, self._listen_for_silence)
+
+    @property
+    def sending_rate(self) -> float:
+        """A gateway is taken to use all that it is allowed, while another pod listens."""
+        is_busy = self._attempt or (self._has_posted and not self.closed)
+        if not (self.plan and self.grant and is_busy and self.process.running):
+            return 0
+        listening = {self.plan.pod_of[p] for p, link in self._links.items() if link.is_alive(self)}
+        share = self.plan.share(self.rank) or 0
+        return share * self.grant.ceiling if listening - {self.plan.pod_of[self.rank]} else 0
+
+    def obey(self, grant: Grant) -> None:
+        self.grant = grant
+
+    def send(self, peer: int, message: bytes) -> None:
+        if link := self._links.get(peer):
+            link.send(self, "hear", self.rank, message)
+
+    def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
+        self._has_posted = True
+        if link := self._links.get(peer):
+            link.send(self, "collect", stamp, label, memoryview(payload))
+
+    def take_transfer(self) -> None:
+        pass
+
+    async def drained(self) -> None:
+        pass
+
+    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> Attempt:
+        self._attempt = Attempt(self, stamp, bits)
+        self._unsent = {}
+        for frame in self.inbox.begin(stamp):
+            self.receive(*frame)
+        return self._attempt
+
+    def commit(self) -> None:
+        self.inbox.end()
+        self._attempt = None
+
+    abort = commit
+
+    def scale_residuals(self, share: float) -> None:
+        pass
+
+    def close(self) -> None:
+        self.closed = True
+        self.abort()
+
+    def linked(self, peer: int, link: Link) -> None:
+        self._links[peer] = link
+        self._events.on_link(peer)
+        if frame := self._unsent.pop(peer, None):
+            link.send(self, "receive", *frame)
+
+    def unlinked(self, peer: int) -> None:
+        self._events.on_break(peer)
+        self.trouble(peer, "the connection broke")
+
+    def collect(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        self._events.on_parcel(stamp, label, payload)
+
+    def hear(self, peer: int, message: bytes) -> None:
+        self._events.on_message(peer, message)
+
+    def transmit(self, peer: int, stamp: Stamp, kind: Kind, values: Floats) -> None:
+        frame = stamp, Label(kind, self.rank, peer), values
+        link = self._links.get(peer)
+        if link and link.is_up(self):
+            link.send(self, "receive", *frame)
+        else:
+            self._unsent[peer] = frame
+
+    def receive(self, stamp: Stamp, label: Label, values: Floats) -> None:
+        ruling = self.inbox.offer(stamp, label, values)
+        if ruling is Ruling.ACCEPT:
+            assert self._attempt
+            self._attempt.merge(stamp, label, values)
+        elif ruling is Ruling.CONFLICT:
+            self.trouble(label.origin, f"it sent data of version {stamp.version}")
+
+    def trouble(self, peer: int, why: str) -> None:
+        if self._attempt:
+            self.process.after(0, self._events.on_trouble, self._attempt.stamp, peer, why)
+
+    def _listen_for_silence(self) -> None:
+        if not self.closed:
+            for peer, link in self._links.items():
+                if not link.is_alive(self):
+                    self._silent.add(peer)
+                    self._events.on_break(peer)
+                    self.trouble(peer, "it is silent")
+                elif peer in self._silent and self._has_posted:
+                    self._silent.remove(peer)
+                    self._events.on_link(peer)
+            self.process.after(SILENCE_S, self._listen_for_silence)
+
+
+class Attempt:
+    def __init__(self, exchange: Exchange, stamp: Stamp, bits: float) -> None:
+        self._exchange, self.stamp, self._bits = exchange, stamp, bits
+        self._parts: dict[int, Floats] = {}
+        self._foreign: list[Stamp] = []
+        self._done = asyncio.get_running_loop().create_future()
+
+    def ready(self, tensors: int) -> None:
+        exchange = self._exchange
+        if tensors == len(exchange.buffers.shapes) and exchange.rank not in self._parts:
+            self._add(exchange.rank, coded(exchange.buffers.gradient, self._bits))
+
+    def merge(self, stamp: Stamp, label: Label, values: Floats) -> None:
+        if stamp != self.stamp:
+            self._foreign.append(stamp)
+        if label.kind is Kind.PARTIAL:
+            self._add(label.origin, values)
+        else:
+            self._spread(values)
+
+    async def finished(self) -> Report:
+        await self._done
+        finite = bool(np.isfinite(self._exchange.buffers.result).all())
+        return Report(
+            codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
+        )
+
+    def _add(self, origin: int, values: Floats) -> None:
+        exchange = self._exchange
+        self._parts[origin] = values
+        if len(self._parts) <= len(exchange.children):
+            return
+        total = reduce(np.add, self._parts.values())
+        if exchange.parent is None:
+            self._spread(np.divide(total, self._bits, dtype=np.float32))
+        else:
+            exchange.transmit(exchange.parent, self.stamp, Kind.PARTIAL, total)
+
+    def _spread(self, total: Floats) -> None:
+        self._exchange.buffers.result[:] = total
+        for child in self._exchange.children:
+            self._exchange.transmit(child, self.stamp, Kind.RESULT, total)
+        if not self._done.done():
+            self._done.set_result(None)

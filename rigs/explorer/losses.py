@@ -1,0 +1,67 @@
+"""Judges what lost workers and pre-emptions cost a job: time, and no committed step."""
+
+from itertools import pairwise
+
+from cotune.history.events import Regrouped, StepMeasured
+from rigs.explorer.world import World
+
+
+def judge_losses(world: World) -> list[str]:
+    return [*_steps_done_again(world), *_two_sides(world), *_unsaved(world), *_undos(world)]
+
+
+def _steps_done_again(world: World) -> list[str]:
+    """A worker that was in the last generation to take a step never goes back, unless it must."""
+    stepped = {each.measurement.generation for each in world.of(StepMeasured)}
+    breaches = []
+    for worker in world.workers:
+        for (before, step), (generation, resumed) in worker.model.moves:
+            between = range(before + 1, generation + 1)
+            must = world.cluster.went_back.intersection(between)
+            if resumed < step and not must and not stepped.intersection(between[:-1]):
+                lost = f"steps {resumed + 1} to {step}"
+                breaches.append(f"lost work: rank {worker.rank} did {lost} again")
+    return breaches
+
+
+def _two_sides(world: World) -> list[str]:
+    """Each crew has a rank of the one before, which cannot go on without it.
+
+    A lead that is left behind may still commit the step that all had voted for, but no more.
+    """
+    crews = sorted(world.of(Regrouped), key=lambda event: event.generation)
+    for before, after in pairwise(crews):
+        follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
+        if follows and len({*before.absent, *after.absent}) == len(world.pods):
+            return [f"two sides: generation {after.generation} has no rank of the one before"]
+    # What trains on behind a crew of every rank is another copy of the job, and not a side of it.
+    whole = {each.generation for each in crews if not each.absent}
+    newest, late = 0, []
+    for event in world.of(StepMeasured):
+        generation = event.measurement.generation
+        later = range(generation + 1, newest + 1)
+        late += [generation] * (bool(later) and whole.isdisjoint(later))
+        newest = max(newest, generation)
+    both = {first for first, second in pairwise(sorted(late)) if first == second}
+    return [f"two sides: generation {each} trained on beside a later one" for each in both]
+
+
+def _unsaved(world: World) -> list[str]:
+    """`unsaved` has the steps that workers held beyond the checkpoint when they were let go."""
+    return [
+        f"lost work: rank {worker.rank} was let go with step {worker.unsaved} not saved"
+        for worker in world.workers
+        if worker.unsaved
+    ]
+
+
+def _undos(world: World) -> list[str]:
+    """No step of an undone trial is kept, unless a checkpoint holds it already."""
+    breaches = []
+    for worker in world.workers:
+        for version, tried in worker.model.trials_kept:
+            entry = next(e for e in world.cluster.entries if e.configuration.version == version)
+            saved = entry.checkpoint.step if entry.checkpoint else 0
+            if tried > saved:
+                breaches.append(f"undo: rank {worker.rank} kept step {tried} of an undone trial")
+    return breaches

@@ -1,0 +1,171 @@
+"""What the explorer's workers train: the toy, with the world's delays and faults."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from cotune.codecs.streaming import Piece, shard_count
+from cotune.core.configuration import Configuration, Position
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+from rigs.toy import Toy
+
+if TYPE_CHECKING:
+    from rigs.explorer.world import World
+
+
+class Model(Toy):
+    def __init__(self, world: World, rank: int) -> None:
+        super().__init__(rank, len(world.pods), world.steps, weights=world.first_weights(rank))
+        self._world, self.elastic = world, world.elastic
+        # The last step that it applied. Each time that it went on in another generation: from
+        # which step, and after which.
+        self.applied: Position | None = None
+        self.moves: list[tuple[Position, Position]] = []
+        # For each version that was to undo a trial, the trial's step that it found still there.
+        self.trials_kept: list[tuple[int, int]] = []
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        generation, clock = configuration.generation, self._world.loop.time
+        if self.applied and self.applied[0] < generation:
+            self.moves.append((self.applied, (generation, step - 1)))
+            self.applied = generation, step - 1
+        if configuration.undoes and self.state.tried and not configuration.risky:
+            self.trials_kept.append((configuration.version, self.state.tried))
+        began = clock()
+        contribution = await super().accumulate(step, configuration, ready)
+        return replace(contribution, compute_s=clock() - began)
+
+    async def compute(self, step: int) -> None:
+        world = self._world
+        world.front = max(world.front, (self.configuration.generation, step))
+        seconds = world.long_steps.pop((self.rank, step), world.step_s)
+        seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
+        await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
+
+    async def apply(self, commit: Commit) -> Applied:
+        await asyncio.sleep(self._world.network.delay())
+        self.applied = self.configuration.generation, self.state.step + 1
+        return await super().apply(commit)
+
+    async def snapshot(self, shard: int) -> bytes:
+        await asyncio.sleep(self._world.network.delay())
+        return await super().snapshot(shard)
+
+    def is_finite(self, step: int) -> bool:
+        return (self.rank, step) not in self._world.bad_batches
+
+    def doom(self, step: int) -> int | None:
+        lag = self._world.poison.get((self.configuration.generation, step))
+        return None if lag is None else step + lag
+
+
+class StreamingModel(Model):
+    """Each piece names its pod, shard, step and version, so every landing can be checked whole.
+
+    An update changes the pod's `moments`, on which summed steps then depend. So workers' weights
+    come to differ there, unless all have been given one pod's moments first.
+    """
+
+    def __init__(self, world: World, rank: int) -> None:
+        super().__init__(world, rank)
+        # What the late pieces in flight must say.
+        self._flying = ""
+        # The steps for which its pod's optimizer stepped twice.
+        self.twice: list[int] = []
+        self._updated_for = 0
+
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        await asyncio.sleep(self._world.network.delay())
+        state = self.state
+        if len(sending.ranks) == 1:
+            self.result[:] = self.gradient
+        if not self.is_right(commit, sending.ranks):
+            self.wrong.append(self._step)
+        if not state.updated:
+            self.twice += [self._step] * (self._updated_for == self._step)
+            state.moments = _mixed(state.moments, self.configuration.version, self.result)
+            state.own = _mixed(await self.pod_digest(), state.moments)
+        state.updated, state.pod, self._updated_for = True, sending.pod, self._step
+        pieces = self._pieces(sending, False, self._name)
+        pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
+        return Contribution(commit.tally, True, 0.0), pieces
+
+    async def land(self, arrivals: Arrivals) -> Applied:
+        await asyncio.sleep(self._world.network.delay())
+        state, crew = self.state, self.shift.crew
+        if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
+            self.wrong.append(self._step)
+        self._take(arrivals, self._name)
+        self._flying = self._name if self.configuration.setting.late_bits else ""
+        self.applied, state.updated = (self.configuration.generation, self._step), False
+        return replace(self.advance(arrivals.non_finite_ranks), pod_digest=await self.pod_digest())
+
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        await asyncio.sleep(self._world.network.delay())
+        return self._pieces(sending, False, f"the rest of step {self.state.step}")
+
+    async def settle(self, arrivals: Arrivals) -> int:
+        await asyncio.sleep(self._world.network.delay())
+        self._take(arrivals, f"the rest of step {self.state.step}")
+        self.state.own, self._flying = self.state.weights, ""
+        return self.state.weights
+
+    async def apply(self, commit: Commit) -> Applied:
+        self.state.weights ^= self.state.moments
+        return await super().apply(commit)
+
+    async def pod_digest(self) -> int:
+        return self.state.weights if self.state.own is None else self.state.own
+
+    async def pod_snapshot(self, shard: int) -> bytes:
+        return await super().snapshot(shard)
+
+    async def snapshot(self, shard: int) -> bytes:
+        await asyncio.sleep(self._world.network.delay())
+        own = replace(self.state, weights=await self.pod_digest(), own=None, updated=False)
+        return bytes([shard]) + msgspec.msgpack.encode(own)
+
+    async def resume(self) -> int:
+        self._flying = ""
+        return await super().resume()
+
+    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+        digest = await super().restore(fetch, shards)
+        self._flying, self._updated_for = "", 0
+        if self.state.pod != self._world.pods[self.rank]:
+            self.state.own, self.state.updated = None, False
+        return digest
+
+    @property
+    def _name(self) -> str:
+        of = self.configuration
+        return f"generation {of.generation}, step {self._step}, version {of.version}"
+
+    def _pieces(self, sending: Sending, late: bool, name: str) -> list[Piece]:
+        return [Piece(sending.pod, shard, late, name.encode()) for shard in sending.shards]
+
+    def _take(self, arrivals: Arrivals, name: str) -> None:
+        state, shards = self.state, range(shard_count(self._world.values))
+        names = [(False, name), *[(True, self._flying)] * bool(self._flying)]
+        pods = {self._world.pods[rank] for rank in self.shift.crew}
+        right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
+        due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)
+        if due != sorted(right) or not math.isclose(sum(arrivals.shares.values()), 1):
+            self.wrong.append(state.step + 1)
+        state.pod = self._world.pods[self.rank]
+        state.own = _mixed(state.weights if state.own is None else state.own, due)
+        state.weights = _mixed(state.weights, due)
+
+
+def _mixed(*parts: object) -> int:
+    return xxhash.xxh3_64_intdigest(repr(parts).encode())

@@ -1,0 +1,176 @@
+"""Seeded delays, partitions and resets, and stand-ins for `transport.connect` and `serve`."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Hashable
+from random import Random
+from typing import Any, Protocol
+
+from cotune.core.tickets import Address
+from cotune.transport import ChannelClosed
+from rigs.explorer.loop import CURRENT, Process, VirtualLoop
+
+CONTROLLER, STORE = "controller", "store"
+Blocks = Callable[[Hashable, Hashable], bool]
+
+
+class Connection(Protocol):
+    def reset(self) -> None: ...
+
+
+class Network:
+    def __init__(self, loop: VirtualLoop, random: Random) -> None:
+        self.loop, self.random = loop, random
+        self.latency = random.choice([0.001, 0.01, 0.05])
+        self.straggle = random.choice([0, 0.02, 0.2])
+        self.duplicate = random.choice([0, 0.02, 0.2])
+        self._cuts: list[Blocks] = []
+        self._waiting: list[tuple[Any, ...]] = []
+        self._servers: dict[Address, Server] = {}
+        self.connections: list[Connection] = []
+
+    def delay(self) -> float:
+        scale = 30 if self.random.random() < self.straggle else 1
+        return self.random.random() * self.latency * scale
+
+    def cut(self, blocks: Blocks) -> None:
+        """`blocks(source, target)` says which nodes cannot send to which, until `heal`."""
+        self._cuts.append(blocks)
+
+    def heal(self, blocks: Blocks) -> None:
+        self._cuts.remove(blocks)
+        waiting, self._waiting = self._waiting, []
+        for journey in waiting:
+            self.carry(*journey)
+
+    def is_open(self, source: Hashable, target: Hashable) -> bool:
+        return source == target or not any(blocks(source, target) for blocks in self._cuts)
+
+    def carry(
+        self, source: Hashable, target: Process, callback: Callable[..., object], *args: Any
+    ) -> None:
+        """From a node to a process, in no order. A partition holds it up, as TCP would."""
+        target.after(self.delay(), self._arrive, source, target, callback, args)
+
+    def scatter(
+        self, source: Hashable, target: Process, callback: Callable[..., object], *args: Any
+    ) -> None:
+        """The same, and now and then twice."""
+        self.carry(source, target, callback, *args)
+        if self.random.random() < self.duplicate:
+            self.carry(source, target, callback, *args)
+
+    def _arrive(
+        self,
+        source: Hashable,
+        target: Process,
+        callback: Callable[..., object],
+        args: tuple[Any, ...],
+    ) -> None:
+        if self.is_open(source, target.node):
+            callback(*args)
+        else:
+            self._waiting.append((source, target, callback, *args))
+
+    async def serve(
+        self,
+        address: Address,
+        key: bytes,
+        handle: Callable[[Channel], Awaitable[None]],
+        **_: object,
+    ) -> Server:
+        address = address if address.port else Address(address.host, len(self._servers))
+        self._servers[address] = Server(address, handle)
+        return self._servers[address]
+
+    async def connect(self, address: Address, identity: str, key: bytes, dscp: int = 0) -> Channel:
+        await asyncio.sleep(self.delay())
+        caller, server = CURRENT.get(), self._servers.get(address)
+        if server is None or server.closed or not server.process.running:
+            raise ConnectionRefusedError
+        nodes = caller.node, server.process.node
+        if not (self.is_open(*nodes) and self.is_open(*reversed(nodes))):
+            raise TimeoutError
+        ours, theirs = Channel(self, caller), Channel(self, server.process)
+        ours.other, theirs.other = theirs, ours
+        self.connections.append(ours)
+        server.process.after(0, server.accept, theirs)
+        return ours
+
+
+class Server:
+    def __init__(self, address: Address, handle: Callable[[Channel], Awaitable[None]]) -> None:
+        self.address, self._handle = address, handle
+        self.process = CURRENT.get()
+        self.closed = False
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def accept(self, channel: Channel) -> None:
+        if self.closed:
+            channel.abort()
+        else:
+            self._tasks.append(asyncio.create_task(self._run(channel)))
+
+    async def _run(self, channel: Channel) -> None:
+        try:
+            await self._handle(channel)
+        except ConnectionError:
+            pass
+        except Exception as error:
+            self.process.after(0, _raise, error)
+        finally:
+            channel.close()
+
+    def close(self) -> None:
+        self.closed = True
+        for task in self._tasks:
+            task.cancel()
+
+
+def _raise(error: Exception) -> None:
+    raise error
+
+
+class Channel:
+    """One end of an ordered stream. None in a queue marks its end."""
+
+    other: Channel
+
+    def __init__(self, network: Network, process: Process) -> None:
+        self._network, self._process = network, process
+        self._closed = False
+        self._in_flight: deque[object] = deque()
+        self._received: asyncio.Queue[object] = asyncio.Queue()
+        process.on_death.append(self.close)
+
+    def send(self, message: object) -> None:
+        if not self._closed:
+            self._in_flight.append(message)
+            self._network.carry(self._process.node, self.other._process, self._deliver)
+
+    def _deliver(self) -> None:
+        if self._in_flight:
+            self.other._received.put_nowait(self._in_flight.popleft())
+
+    async def receive(self) -> object:
+        message = await self._received.get()
+        if message is None:
+            self.close()
+            raise ChannelClosed("the peer hung up")
+        return message
+
+    def close(self) -> None:
+        self.send(None)
+        self._closed = True
+        self._received.put_nowait(None)
+
+    def abort(self) -> None:
+        self._in_flight.clear()
+        self._closed = False
+        self.close()
+
+    def reset(self) -> None:
+        self.abort()
+        self.other._in_flight.clear()

@@ -1,0 +1,265 @@
+"""Draws a job and its faults from a seed, runs it, and judges what happened."""
+
+import logging
+import random
+import re
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from cotune.core.errors import CotuneError
+from cotune.history.check import check
+from cotune.history.events import Regrouped, RoundAborted, RoundApplied, StepMeasured
+from cotune.worker.core.lead import HEALTHY_STEPS
+from rigs.explorer.losses import judge_losses
+from rigs.explorer.network import CONTROLLER, STORE, Blocks
+from rigs.explorer.world import Worker, World
+
+# All that a worker may say when it has been replaced, or when it comes too late for the job's end.
+FAIR_ERRORS = ("has taken over", "another lead has begun", "already finished", "has finished")
+LEFT_BEHIND = ("out of reach", "has not answered")
+
+
+class Faults:
+    """Each method is one fault. All of them heal."""
+
+    def __init__(self, world: World) -> None:
+        self._world, self._random = world, world.random
+        self.fired: Counter[str] = Counter()
+
+    def fire(self, name: str) -> None:
+        self.fired[name] += 1
+        getattr(self, name)()
+
+    def _a_while(self) -> float:
+        return self._random.choice([0.05, 0.5, 3, 8, 15]) * self._random.uniform(0.5, 1.5)
+
+    def _a_rank(self) -> int:
+        return self._random.choice([0, self._random.randrange(len(self._world.pods))])
+
+    def _cut(self, blocks: Blocks) -> None:
+        self._world.network.cut(blocks)
+        self._world.at(self._a_while(), self._world.network.heal, blocks)
+
+    def kill(self) -> None:
+        self._world.kill(self._a_rank(), self._a_while())
+
+    def kill_all(self) -> None:
+        for rank in self._world.ranks:
+            self._world.kill(rank, self._random.random())
+
+    def pre_empt(self) -> None:
+        self._world.ranks[self._a_rank()].pre_empt(stays=self._random.random() < 0.3)
+
+    def pre_empt_all(self) -> None:
+        for worker in self._world.ranks.values():
+            self._world.at(0.2 * self._random.random(), worker.pre_empt)
+
+    def kill_under_torchrun(self) -> None:
+        self._world.kill(self._a_rank(), 3)
+        self._world.at(0.1, self.pre_empt_all)
+
+    def slow_down(self) -> None:
+        self._world.slowness[self._a_rank()] = self._random.choice([1, 4, 8])
+
+    def pause(self) -> None:
+        process = self._world.ranks[self._a_rank()].process
+        process.pause()
+        self._world.at(self._a_while(), process.resume)
+
+    def replace(self) -> None:
+        """The launcher gives up on a worker that is only paused."""
+        worker = self._world.ranks[self._random.randrange(1, len(self._world.pods))]
+        worker.process.pause()
+        self._world.at(self._a_while(), worker.process.resume)
+        self._world.restart(worker, self._a_while())
+
+    def relaunch(self) -> None:
+        """A second copy of the whole job starts, with the first still running."""
+        self._world.launch += 1
+        for rank in self._world.ranks:
+            self._world.start(rank)
+
+    def isolate(self) -> None:
+        node = self._world.ranks[self._a_rank()].process.node
+        self._cut(lambda source, target: node in (source, target))
+
+    def split(self) -> None:
+        nodes = [*range(len(self._world.workers)), CONTROLLER, STORE]
+        side = {node for node in nodes if self._random.random() < 0.5}
+        one_way = self._random.random() < 0.5
+        self._cut(
+            lambda source, target: (
+                (source in side) != (target in side) and (source in side or not one_way)
+            )
+        )
+
+    def halve(self) -> None:
+        """The workers fall into two sides. Both still reach the controller and the store."""
+        count = len(self._world.workers)
+        sides: dict[object, int] = {node: node % 2 for node in range(count)}
+        self._cut(lambda source, target: {sides.get(source), sides.get(target)} == {0, 1})
+
+    def reset(self) -> None:
+        for connection in self._world.network.connections:
+            if self._random.random() < 0.4:
+                connection.reset()
+
+    def fail_over(self) -> None:
+        self._world.cluster.fail_over(self._a_while(), self._random.choice([0, self._a_while()]))
+
+    def doubtful_writes(self) -> None:
+        self._set(self._world.cluster, "doubt", 0.5)
+
+    def lost_reports(self) -> None:
+        self._set(self._world.cluster, "loss", 0.3)
+
+    def full_store(self) -> None:
+        self._world.store_was_full = True
+        self._set(self._world.cluster, "store_is_full", True)
+
+    def _set(self, owner: object, name: str, value: object) -> None:
+        setattr(owner, name, value)
+        self._world.at(self._a_while(), setattr, owner, name, 0)
+
+    def bad_batch(self) -> None:
+        if len(self._world.bad_batches) < 2:
+            self._world.bad_batches.add((self._a_rank(), self._world.front[1] + 2))
+
+    def diverge(self) -> None:
+        """The weights go bad, and the loss shows it at once or a little later."""
+        generation, step = self._world.front
+        if not self._world.poison:
+            self._world.poison[generation, step + 1] = self._random.randrange(HEALTHY_STEPS)
+
+
+FAULTS = tuple(name for name in vars(Faults) if not name.startswith("_") and name != "fire")
+
+
+class Outcome(NamedTuple):
+    seed: int
+    # Each begins with the promise that was broken, or with "liveness" or "result".
+    breaches: list[str]
+    seen: Counter[str]
+
+
+def explore(
+    seed: int, faults: Sequence[str] = FAULTS, workers: int | None = None, deadline: float = 600.0
+) -> Outcome:
+    draw = random.Random(f"the job of schedule {seed}")
+    workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
+    pods = draw.randint(1, min(workers, 4))
+    steps, step_s = draw.randint(15, 40), draw.choice([0.03, 0.2, 0.6])
+    world = World(seed, [draw.randrange(pods) for _ in range(workers)], steps, step_s=step_s)
+    world.checkpoint_every = step_s * draw.choice([1, 5, 20])
+    world.restarts_failed = True
+    if draw.random() < 0.2:
+        world.first_weights = lambda rank: rank + 1
+    world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
+    world.streams = seed % 2 == 1
+    world.values = [8, 5_000_000, 50_000_000][seed // 2 % 3] if world.streams else 8
+    injector = Faults(world)
+    # A few kinds at a time reach corners that a mix of all would keep leaving.
+    kinds = draw.sample(faults, draw.randint(1, len(faults)))
+    span = 1.5 * steps * (step_s + 3 * world.network.latency)
+    for _ in range(draw.randint(1, 14)):
+        world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
+
+    logging.disable()
+    try:
+        ended = world.run(deadline)
+    finally:
+        logging.disable(logging.NOTSET)
+    breaches = judge(world, full_store="full_store" in injector.fired)
+    if not ended:
+        breaches.append("liveness: the job did not end")
+    if _saved_bad_weights_on_the_way_out(world):
+        breaches = [breach for breach in breaches if not breach.startswith("liveness")]
+        injector.fired["saved on the way out just before a divergence"] += 1
+    return Outcome(seed, breaches, injector.fired + _seen(world))
+
+
+def judge(world: World, full_store: bool = False) -> list[str]:
+    violations = check(world.events).violations
+    breaches = [str(each) for each in violations]
+    first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
+    # The store was full when the last checkpoint was due, so the job must fail.
+    unsaved = full_store and any("disk is full" in str(each.error) for each in world.workers)
+    for worker in world.workers:
+        who, model = f"rank {worker.rank}", worker.model
+        if model.wrong:
+            breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
+        if model.twice:
+            breaches.append(f"result: {who} updated twice for step {model.twice[0]}")
+        if worker.returned and model.state.own not in (None, model.state.weights):
+            breaches.append(f"result: {who} returned with its pod's own weights")
+        if worker.returned and model.state.updates < world.steps:
+            breaches.append(f"result: {who} returned after {model.state.updates} updates")
+        if worker.error and not _is_fair(world, worker, first_return, unsaved):
+            breaches.append(f"liveness: {who} failed: {worker.error!r}")
+    return breaches + _judge_ledger(world, unsaved) + judge_losses(world)
+
+
+def _saved_bad_weights_on_the_way_out(world: World) -> bool:
+    """A known limit: no later step vouches for such a checkpoint, and the job cannot pass it."""
+    checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
+    hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
+    position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
+    return position in world.cluster.doomed and position[0] in hurried
+
+
+def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
+    if missing := re.search(r"no copy of \d+/(\d+)/", str(worker.error)):
+        # Fair only if it slept through a restore, while a later generation saved newer steps.
+        newest = world.cluster.entries[worker.entries_at_end - 1].checkpoint
+        return newest is not None and int(missing[1]) < newest.step
+    stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
+    fair = FAIR_ERRORS + (LEFT_BEHIND if stranded or unsaved else ())
+    fair += ("is not saved",) if unsaved else ()
+    return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
+
+
+def _judge_ledger(world: World, unsaved: bool) -> list[str]:
+    entries = world.cluster.entries
+    risky = {entry.configuration.version for entry in entries if entry.configuration.risky}
+    versions = {
+        (each.stamp.generation, each.stamp.step): each.stamp.version
+        for each in world.of(RoundApplied)
+    }
+    breaches = []
+    for checkpoint in (entry.checkpoint for entry in entries if entry.kind == "checkpoint"):
+        assert checkpoint
+        position = checkpoint.generation, checkpoint.step
+        is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
+        if position not in versions:  # Saved on the way out, so no step could vouch for it.
+            continue
+        if versions[position] in risky and not is_last:
+            breaches.append(f"checkpoints: {position} was taken in a risky trial")
+        if len(world.cluster.moments[position]) > 1:
+            breaches.append(f"checkpoints: {position} has shards of different pods' optimizers")
+        if position in world.cluster.doomed:
+            breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
+    ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
+    # A job that could not save is recorded as failed, unless it was started again and ended well.
+    gave_up = unsaved and not any(worker.returned for worker in world.workers)
+    if not (ends or world.launch or (gave_up and entries[-1].ending)):
+        breaches.append("liveness: the ledger never recorded the job's end")
+    for end in ends:
+        if end.checkpoint is None or end.checkpoint.step < world.steps:
+            breaches.append("checkpoints: the job ended without a checkpoint of its last step")
+    return breaches
+
+
+def _seen(world: World) -> Counter[str]:
+    seen = Counter(f"{entry.kind} entries" for entry in world.cluster.entries)
+    seen["rounds"] = len(world.of(StepMeasured))
+    seen.update(f"generations: {event.cause}" for event in world.of(Regrouped))
+    seen["generations: short of workers"] = sum(bool(e.absent) for e in world.of(Regrouped))
+    seen["generations: from a copy"] = sum(
+        bool(e.carried) and e.configuration.generation in world.cluster.went_back
+        for e in world.cluster.entries
+    )
+    seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
+    seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
+    seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
+    return seen + world.cluster.seen

@@ -1,0 +1,220 @@
+"""One job, its cluster and its launcher, in virtual time."""
+
+from __future__ import annotations
+
+import contextlib
+import random
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, TypeVar
+from unittest import mock
+
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.tickets import Address, StoreAccess, Ticket
+from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, StepMeasured
+from cotune.worker import run_worker
+from cotune.worker.membership.notice import Notice
+from cotune.worker.placement import Placement
+from rigs.explorer.cluster import Cluster, Relay, Store, Uplink
+from rigs.explorer.exchange import Exchange
+from rigs.explorer.loop import Process, VirtualLoop
+from rigs.explorer.model import StreamingModel
+from rigs.explorer.network import Network
+from rigs.toy import JOB, toy_spec
+
+E = TypeVar("E")
+INTERVAL_S = 0.5
+PATIENCE_S = 60.0
+GRACE_S = 25.0
+CAPACITY = 1e8
+STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
+TICKET = Ticket(
+    job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
+)
+
+
+class Worker:
+    """One process. `launch` tells apart copies of the whole job, each with its own lead."""
+
+    def __init__(self, world: World, rank: int, launch: int) -> None:
+        self.rank, self.launch = rank, launch
+        self.process = Process(world.loop, len(world.workers))
+        self.model = StreamingModel(world, rank)
+        self._exchange = partial(Exchange, world.network, world.exchanges)
+        self._world, self._notice = world, Notice(self._on_released)
+        self._stays = False
+        self.unsaved = 0
+        self.returned = False
+        self.error: Exception | None = None
+        placement = Placement(
+            ticket=world.ticket,
+            rank=rank,
+            workers=len(world.pods),
+            pod=world.pods[rank],
+            lead=Address("lead", 1 + launch),
+            host="worker",
+            history=Path("in memory"),
+            checkpoint_every=world.checkpoint_every,
+            patience=PATIENCE_S,
+            quorum=world.quorum,
+        )
+        world.loop.create_task(self._run(world, placement), context=self.process.context)
+
+    def pre_empt(self, stays: bool = False) -> None:
+        """SIGTERM. If it `stays`, the script's own handler returns."""
+        self._stays = stays
+        self.process.after(0, self._notice.give)
+        if not stays:
+            self._world.at(GRACE_S, self._exit)
+
+    def _on_released(self) -> None:
+        cluster, applied = self._world.cluster, self.model.applied
+        checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
+        is_calm = applied and not self._world.may_not_save(applied[0])
+        if applied and is_calm and applied[1] > (checkpoint.step if checkpoint else 0):
+            self.unsaved = applied[1]
+        self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
+
+    def _exit(self) -> None:
+        if self.process.alive:
+            self.process.kill()
+            self._world.restart(self, 2 * self._world.random.random())
+
+    async def _run(self, world: World, placement: Placement) -> None:
+        try:
+            spec = toy_spec(values=world.values, streams=world.streams)
+            await run_worker(placement, spec, self.model, self._exchange, self._notice)
+            self.returned = True
+        except Exception as error:
+            if not self.process.alive:
+                return  # It was killed, and the loop is only tidying up.
+            self.error = error
+        self.ended_at = world.loop.time()
+        self.entries_at_end = len(world.cluster.entries)
+        self.process.kill()
+        world.exited(self)
+
+
+class World:
+    def __init__(
+        self,
+        seed: int,
+        pods: Sequence[int],
+        steps: int,
+        *,
+        step_s: float = 0.2,
+        checkpoint_every: float = 2.0,
+        ticket: Ticket = TICKET,
+    ) -> None:
+        self.pods, self.steps, self.step_s = pods, steps, step_s
+        self.checkpoint_every, self.ticket = checkpoint_every, ticket
+        self.random = random.Random(seed)
+        self.loop = VirtualLoop()
+        self.network = Network(self.loop, self.random)
+        links = tuple(LinkSpec(pod, CAPACITY, monitored=False) for pod in sorted(set(pods)))
+        fleet = FleetSpec(links, INTERVAL_S, "restless")
+        self.events: list[AnyEvent] = [
+            RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))
+        ]
+        self.cluster = Cluster(self.network, fleet, self.events.append)
+        self.exchanges: dict[Address, Exchange] = {}
+        # Every process there has been; and by rank, those that the launcher knows of.
+        self.workers: list[Worker] = []
+        self.ranks: dict[int, Worker] = {}
+        self.launch = 0
+        self.restarts_failed = self.store_was_full = self.streams = False
+        # What the job says that it has. This sets the numbers of gateways and shards.
+        self.values = 8
+        self.quorum, self.elastic = 0.5, True
+        self.slowness: dict[int, float] = {}
+        self.first_weights: Callable[[int], int] = lambda rank: 0
+        # The newest (generation, step) that any worker has begun.
+        self.front = (0, 0)
+        self.bad_batches: set[tuple[int, int]] = set()
+        self.poison: dict[tuple[int, int], int] = {}
+        self.long_steps: dict[tuple[int, int], float] = {}
+        self._sent = dict.fromkeys(pods, 0.0)
+
+    def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
+        Process(self.loop, None).after(seconds, callback, *args)
+
+    def start(self, rank: int) -> None:
+        """A launcher starts nothing once some rank has ended well."""
+        if not any(worker.returned for worker in self.workers):
+            self.ranks[rank] = Worker(self, rank, self.launch)
+            self.workers.append(self.ranks[rank])
+
+    def restart(self, worker: Worker, delay: float) -> None:
+        self.at(delay, self._replace, worker)
+
+    def _replace(self, worker: Worker) -> None:
+        if self.ranks[worker.rank] is worker:
+            self.start(worker.rank)
+
+    def kill(self, rank: int, back_after: float) -> None:
+        worker = self.ranks[rank]
+        if worker.process.alive:
+            worker.process.kill()
+            self.restart(worker, back_after)
+
+    def may_not_save(self, generation: int) -> bool:
+        """Whether a step of that generation may have been given up for a reason."""
+        stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
+        went_back = any(each > generation for each in self.cluster.went_back)
+        return bool(stepped or went_back or self.store_was_full or self.poison or self.bad_batches)
+
+    def exited(self, worker: Worker) -> None:
+        if worker.error and self.restarts_failed:
+            self.restart(worker, self.random.random())
+
+    def run(self, deadline: float = 600.0) -> bool:
+        """Until no process is left. Returns False if the deadline came first."""
+        ended: list[bool] = []
+
+        def look() -> None:
+            self._count_bytes()
+            idle = not any(worker.process.alive for worker in self.workers)
+            failed = any(worker.error for worker in self.workers) and not self.restarts_failed
+            settled = failed or any(worker.returned for worker in self.workers)
+            if idle and settled:
+                ended.append(True)
+            self.at(INTERVAL_S / 2, look)
+
+        self.cluster.fail_over(0)
+        for rank in range(len(self.pods)):
+            self.at(0, self.start, rank)
+        self.at(0, look)
+        with self._stand_ins(), contextlib.closing(self.loop):
+            self.loop.run_until(lambda: ended or self.loop.time() > deadline)
+            self.restarts_failed = False
+            self.events = list(self.events)
+        return bool(ended)
+
+    def of(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def _count_bytes(self) -> None:
+        for pod in self._sent:
+            senders = (each for each in self.exchanges.values() if self.pods[each.rank] == pod)
+            rate = sum(each.sending_rate for each in senders)
+            self._sent[pod] += min(rate, CAPACITY) * INTERVAL_S / 2
+        self.events += [SpineCounted(self.loop.time(), JOB, *count) for count in self._sent.items()]
+
+    def _stand_ins(self) -> contextlib.ExitStack:
+        writer = SimpleNamespace(write=self.events.append, close=lambda: None)
+        generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
+        stack = contextlib.ExitStack()
+        for name, stand_in in {
+            "membership.meeting.connect": self.network.connect,
+            "saving.opening.Relay": partial(Relay, self.network, []),
+            "membership.meeting.serve": self.network.serve,
+            "membership.job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
+            "saving.shards.Store": partial(Store, self.cluster),
+            "recorder.HistoryWriter": lambda *_: writer,
+            "recorder.time": self.loop,
+            "run.random": SimpleNamespace(SystemRandom=generator),
+        }.items():
+            stack.enter_context(mock.patch(f"cotune.worker.{name}", stand_in))
+        return stack

@@ -1,0 +1,81 @@
+"""What a rank saves of its data and its random numbers, and how another rank takes that up."""
+
+import zlib
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from cotune.core.errors import InputError
+from cotune.torch.data.attributes import Changes
+from cotune.torch.data.generators import Generators, States, mix
+from cotune.torch.data.loading import Processes
+from cotune.torch.data.order import MOST_JUMPS, Draws
+
+
+class Layout(msgspec.Struct, frozen=True):
+    rank: int
+    workers: int
+    # None if the loader does not say; a position then counts batches, and else samples.
+    batch_size: int | None
+
+    def same_place(self, other: "Layout") -> bool:
+        return (self.rank, self.workers) == (other.rank, other.workers)
+
+
+class Bookmark(msgspec.Struct):
+    layout: Layout
+    # For each generator, a hash of its state when the job first began.
+    origins: dict[str, int]
+    generators: States
+    # Of the epoch under way.
+    draws: Draws | None
+    # Where batches are dealt: the states from which all ranks draw the next epoch's order.
+    next_opening: States
+    processes: Processes
+    # Now, and when the epoch under way began.
+    attributes: Changes
+    attributes_at_opening: Changes
+
+    def freeze(self) -> Callable[[], bytes]:
+        """Packs it as it is now, but does the costly part only if that is called."""
+        return partial(zlib.compress, msgspec.msgpack.encode(self), level=1)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Bookmark":
+        return msgspec.msgpack.decode(zlib.decompress(packed), type=cls)
+
+    def lend(self, generators: Generators, origins: dict[str, int], rank: int) -> set[str]:
+        """Adapts it to a rank that saved none; returns the generators that it cannot give back.
+
+        Those that the script seeded alike on both ranks stay alike, and the others stay apart.
+        """
+        apart = {name for name in self.generators if origins.get(name) != self.origins.get(name)}
+        self.generators |= generators.branches({n: self.generators[n] for n in apart}, rank)
+        self.origins = origins
+        if apart & {"torch", "loader.generator"}:
+            self.processes = Processes()
+        return apart
+
+
+def refuse_mid_epoch(why: str) -> InputError:
+    return InputError(
+        f"the checkpoint is from the middle of an epoch, and {why}; samples would be lost or "
+        "repeated. Finish the epoch as it was begun"
+    )
+
+
+def format_1_draws(generators: Generators, seed: int, epoch: int, reader: int | None) -> Draws:
+    """Format 1 kept no generators, but seeded them. `reader` is given for a stream."""
+    if reader is None:
+        opening, first = (mix(seed, "order", epoch, *draw) for draw in ((), (0,)))
+        own = generators.from_seed(mix(seed, "sampler", epoch))
+        own = {name: state for name, state in own.items() if name.endswith(".generator")}
+        jumps = {1: generators.from_seed(first) | own}
+        return Draws(generators.from_seed(opening) | own, jumps=jumps, digest=None)
+
+    def torch_state(*parts: int | str) -> States:
+        return {"torch": generators.from_seed(mix(seed, *parts, reader))["torch"]}
+
+    jumps = {read + 1: torch_state("read", epoch, read) for read in range(MOST_JUMPS)}
+    return Draws(generators.capture() | torch_state("open", epoch), jumps=jumps, digest=None)

@@ -1,0 +1,136 @@
+"""Runs a copy of the script's DataLoader, whose processes draw on after a restart as they would."""
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from itertools import chain, islice
+from typing import Any
+
+import msgspec
+import torch
+from torch.utils.data import DataLoader, get_worker_info
+
+from cotune.torch.contents import raw
+from cotune.torch.data.generators import Generators, States, parts_of
+
+
+class Processes(msgspec.Struct):
+    """Where a loader's processes stand, after the batches that the script has taken."""
+
+    # The state of the generator from which PyTorch drew their seeds.
+    seeding: bytes = b""
+    states: dict[int, States] = msgspec.field(default_factory=dict)
+    at_opening: dict[int, States] = msgspec.field(default_factory=dict)
+    # The process that loads the next batch.
+    turn: int = 0
+
+
+class Loading:
+    def __init__(self, loader: DataLoader[Any]) -> None:
+        self.processes = Processes()
+        self._user_loader = loader
+        self._feed = _Feed()
+        self._loader: DataLoader[Any] | None = None
+
+    @property
+    def seeder(self) -> torch.Generator:
+        return self._user_loader.generator or torch.default_generator
+
+    def restart(self, processes: Processes) -> None:
+        self.processes, self._loader = processes, None
+
+    def draws_seed(self, epoch: int) -> bool:
+        return epoch == 0 or not self._user_loader.persistent_workers
+
+    def draw_seed(self) -> bytes:
+        """Moves the script's generator as opening its loader would; returns the state before."""
+        before = bytes(raw(self.seeder.get_state()))
+        torch.empty((), dtype=torch.int64).random_(generator=self.seeder)
+        return before
+
+    def begin_epoch(self, seeding: bytes | None) -> None:
+        """`seeding` is None where the processes outlive the epoch."""
+        if seeding is None:
+            self.processes.at_opening, self.processes.turn = dict(self.processes.states), 0
+        else:
+            self.restart(Processes(seeding))
+
+    def stream(self) -> Iterator[Any]:
+        """An IterableDataset's batches, from the start of the epoch."""
+        return self._batches({"batch_size": self._user_loader.batch_size}, 0)
+
+    def indexed(self, indices: Iterator[Any]) -> Iterator[Any]:
+        # PyTorch begins with process 0, so those whose turn is past first load a batch to drop.
+        first = list(islice(indices, 1))
+        decoys = first * (self.processes.turn % max(self._user_loader.num_workers, 1))
+        self._feed.indices = chain(decoys, first, indices)
+        if self._user_loader.batch_sampler is None:
+            return self._batches({"sampler": self._feed, "batch_size": None}, len(decoys))
+        return self._batches({"batch_sampler": self._feed}, len(decoys))
+
+    def _batches(self, order: dict[str, Any], decoys: int) -> Iterator[Any]:
+        if self._loader is None:
+            self._loader = self._copy(order, decoys)
+        batches = islice(self._loader, decoys, None)
+        return map(self._note_process, batches) if self._loader.num_workers else batches
+
+    def _note_process(self, loaded: tuple[int, States, Any]) -> Any:
+        process, self.processes.states[loaded[0]], batch = loaded
+        self.processes.turn = process + 1
+        return batch
+
+    def _copy(self, order: dict[str, Any], decoys: int) -> DataLoader[Any]:
+        loader, processes = self._user_loader, self.processes
+        streams = "batch_sampler" not in order and "sampler" not in order
+        states = processes.at_opening if streams else processes.states
+        hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, dict(states), decoys)
+        seeding = processes.seeding or raw(self.seeder.get_state())
+        generator = torch.Generator()
+        generator.set_state(torch.frombuffer(bytearray(seeding), dtype=torch.uint8))
+        return DataLoader(
+            loader.dataset,
+            **order,
+            drop_last=streams and loader.drop_last,
+            generator=generator,
+            num_workers=loader.num_workers,
+            collate_fn=hooks.collate if loader.num_workers else loader.collate_fn,
+            worker_init_fn=hooks.start,
+            pin_memory=loader.pin_memory,
+            timeout=loader.timeout,
+            multiprocessing_context=loader.multiprocessing_context,
+            prefetch_factor=loader.prefetch_factor,
+            persistent_workers=loader.persistent_workers,
+        )
+
+
+class _Feed(Iterable[Any]):
+    indices: Iterator[Any]
+
+    def __iter__(self) -> Iterator[Any]:
+        return self.indices
+
+
+@dataclass
+class _InProcess:
+    """Gives a process its generators back, and sends their states along with each batch."""
+
+    user_start: Callable[[int], None] | None
+    user_collate: Callable[[Any], Any]
+    states: dict[int, States]
+    decoys: int
+
+    def start(self, process: int) -> None:
+        if self.user_start:
+            self.user_start(process)
+        info = get_worker_info()
+        assert info is not None
+        self._process = process
+        self._generators = Generators(parts_of((info.dataset, self.user_collate), "process"))
+        self._after_decoy = self._generators.capture() | self.states.get(process, {})
+        self._generators.restore(self._after_decoy)
+
+    def collate(self, samples: Any) -> tuple[int, States, Any]:
+        batch = self.user_collate(samples)
+        if self._process < self.decoys:
+            self._generators.restore(self._after_decoy)
+            self.decoys = 0
+        return self._process, self._generators.capture(), batch

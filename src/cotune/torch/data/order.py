@@ -1,0 +1,125 @@
+"""An epoch's order: drawn from the script's own generators, in a way that can be replayed."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any, TypeVar
+
+import msgspec
+
+from cotune.core.errors import InputError
+from cotune.torch.contents import digest
+from cotune.torch.data.generators import Generators, States, mix
+
+T = TypeVar("T")
+
+# Each adds 3 kB to a rank's own part of a checkpoint, which must fit in one message.
+MOST_JUMPS = 128
+_END = object()
+
+
+class Draws(msgspec.Struct):
+    """What an epoch's order has drawn. Read 0 opens a sampler or stream; the rest advance it."""
+
+    opening: States
+    # Generators of which the order has a copy to itself, so that the script's draws leave it be.
+    private: set[str] = msgspec.field(default_factory=set)
+    # By read: the generators that something else, such as dropout, had moved since the last one.
+    jumps: dict[int, States] = msgspec.field(default_factory=dict)
+    drawn_from: set[str] = msgspec.field(default_factory=set)
+    reads: int = 0
+    # Of what those reads gave. None if a replay will not read in the same way.
+    digest: int | None = 0
+
+    @property
+    def is_lazy(self) -> bool:
+        """Whether it drew between the script's own draws, so that other batches would differ."""
+        return max(self.jumps, default=0) > 1
+
+
+class Order(Iterator[Any]):
+    """Replays the reads in `draws` without moving the script's generators, and then adds to them.
+
+    `replaying` extends the replay while it is set. The first `checked` items must come as they did.
+    """
+
+    def __init__(
+        self,
+        generators: Generators,
+        draws: Draws,
+        opener: Callable[[], Iterator[Any]],
+        *,
+        checked: float,
+        replaying: bool,
+    ) -> None:
+        self.replaying = replaying
+        self._generators, self._draws, self._checked = generators, draws, checked
+        self._left = dict(draws.opening)
+        self._reads = self._digest = 0
+        self._ended = False
+        self._source = self._read(opener)
+        self._note(None)
+
+    def __next__(self) -> Any:
+        item = _END if self._ended else self._read(lambda: self._advance(1))
+        if item is _END:
+            raise StopIteration
+        return item
+
+    def skip(self, items: int) -> None:
+        """While replaying. It swaps the generators only where they jumped."""
+        end = self._reads + items
+        while self._reads < end and not self._ended:
+            stop = min([end, *(read for read in self._draws.jumps if read > self._reads)])
+            self._read(partial(self._advance, stop - self._reads))
+
+    def _advance(self, items: int) -> Any:
+        for _ in range(items):
+            item = next(self._source, _END)
+            self._ended = item is _END
+            self._note(item if self._reads <= self._checked and not self._ended else None)
+            if self._ended:
+                break
+        return item
+
+    def _read(self, read: Callable[[], T]) -> T:
+        draws, number, own = self._draws, self._reads, self._generators.capture()
+        live = not self.replaying and number >= draws.reads
+        if live and sum(map(len, draws.jumps.values())) >= MOST_JUMPS:
+            self._stop_sharing(own)
+        left = self._left = own | self._left | draws.jumps.get(number, {})
+        lent = {name: left[name] for name in own if name in draws.private or not live}
+        lent = {name: state for name, state in lent.items() if state != own[name]}
+        self._generators.restore(lent)
+        result = read()
+        before, after = own | lent, self._generators.capture()
+        self._generators.restore({name: own[name] for name in (lent if live else own)})
+        for name in own:
+            if after[name] != before[name]:
+                if before[name] != left[name]:
+                    draws.jumps.setdefault(number, {})[name] = before[name]
+                left[name] = after[name]
+                draws.drawn_from.add(name)
+        return result
+
+    def _stop_sharing(self, own: States) -> None:
+        draws = self._draws
+        moved = {name for name in own.keys() - draws.private if own[name] != self._left.get(name)}
+        if moved:
+            draws.private |= moved
+            draws.jumps[self._reads] = self._generators.branches({n: own[n] for n in moved}, -1)
+
+    def _note(self, item: object) -> None:
+        draws = self._draws
+        self._reads += 1
+        if item is not None:
+            self._digest = mix(self._digest, digest(item))
+        if self._reads > draws.reads:
+            draws.reads, draws.digest = self._reads, self._digest
+        elif draws.digest not in (None, self._digest) and (
+            self._reads in (draws.reads, self._checked + 1) or self._ended
+        ):
+            raise InputError(
+                "the loader does not repeat the order of the checkpoint's epoch, so the job "
+                "cannot resume in the middle of it; let the order follow set_epoch or a "
+                "generator, and keep the batches as they were"
+            )

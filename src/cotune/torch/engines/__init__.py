@@ -1,0 +1,1 @@
+"""What carries a job's steps: a cluster, or plain PyTorch."""

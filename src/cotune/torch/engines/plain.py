@@ -1,0 +1,161 @@
+"""Steps with no cluster: alone, or on stock DistributedDataParallel over gloo."""
+
+import gc
+import math
+from contextlib import nullcontext
+from functools import cache
+from itertools import count
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed import PrefixStore, Store  # type: ignore[attr-defined]
+from torch.distributed.rendezvous import rendezvous
+from torch.nn.parallel import DistributedDataParallel
+
+from cotune.core.configuration import Setting
+from cotune.torch.launch import Launch
+from cotune.torch.learner import Learner
+from cotune.torch.saving.trees import as_tensor
+from cotune.torch.update.updater import StepResult
+from cotune.worker.trainer import Commit, Contribution
+
+_job_numbers = count()
+
+
+@cache
+def _store(address: str, rank: int, workers: int) -> Store:
+    """One for all of a script's jobs, or a quick rank would meet the last job's store."""
+    store: Store = next(rendezvous(address, rank, workers))[0]
+    return store
+
+
+class Alone:
+    def __init__(self, learner: Learner[Any], setting: Setting) -> None:
+        self._learner, self._setting = learner, setting
+
+    def next_step(self) -> Setting | None:
+        return None if self._learner.has_ended else self._setting
+
+    def begin(self, setting: Setting) -> None:
+        pass
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        self._learner.gradients.backward(loss, ready=None)
+
+    def end_backward(self) -> None:
+        pass
+
+    def commit(self, contribution: Contribution, setting: Setting) -> StepResult:
+        # DDP leaves the mean over workers.
+        gradients = self._learner.gradients
+        np.multiply(gradients.local, self._learner.workers, out=gradients.total)
+        return self._learner.apply(self._verdict(contribution), setting)[0]
+
+    def close(self) -> None:
+        pass
+
+    def _verdict(self, contribution: Contribution) -> Commit:
+        return Commit(
+            contribution.tally, () if contribution.finite else (0,), contribution.offer or b""
+        )
+
+
+class OnDDP(Alone):
+    def __init__(
+        self, learner: Learner[Any], setting: Setting, model: nn.Module, launch: Launch
+    ) -> None:
+        super().__init__(learner, setting)
+        self._owns_group = not dist.is_initialized()
+        if self._owns_group:
+            store = _store(launch.rendezvous, launch.rank, launch.workers)
+            store = PrefixStore(f"cotune-{next(_job_numbers)}", store)
+            dist.init_process_group(
+                "gloo", store=store, rank=launch.rank, world_size=launch.workers
+            )
+        # Wrapping gives every worker rank 0's weights.
+        parameters = _Parameters(learner.gradients.parameters)
+        self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)
+        for frozen in model.parameters():
+            if not frozen.requires_grad:
+                dist.broadcast(frozen.detach(), 0)
+        self._group = dist.group.WORLD
+        if self._owns_group:
+            # On a cluster the script has no group unless it made one, so it has none here.
+            dist.group.WORLD = None
+        learner.buffers.room = math.inf
+        learner.adopt_start(self._broadcast(learner.offer_start(), 0))
+        self._reduced = False
+        tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
+        self._sparse = [table.weight for table in tables if table.sparse]
+        self._set_aside: dict[Tensor, Tensor | None] = {}
+
+    def backward(self, loss: Tensor, last: bool) -> None:
+        self._put_back()
+        for weight in self._sparse:
+            if weight.requires_grad and weight.grad is None:
+                weight.grad = torch.zeros_like(weight)  # A sparse gradient added to it stays dense.
+        with nullcontext() if last else self._ddp.no_sync():
+            super().backward(self._ddp(loss), last)
+        self._reduced = last
+        # As on a cluster, a stray clip, zero_grad or optimizer step then finds nothing to spoil.
+        for parameter in self._learner.gradients.parameters:
+            self._set_aside[parameter], parameter.grad = parameter.grad, None
+
+    def end_backward(self) -> None:
+        if not self._reduced:
+            # The others wait for this worker, though it had no last micro-batch.
+            self.backward(0 * self._learner.gradients.parameters[0].sum(), last=True)
+        self._reduced = False
+        self._put_back()
+
+    def close(self) -> None:
+        # If DDP outlives the group, its destructor joins gloo's threads while it holds the GIL,
+        # which they may need: a deadlock.
+        del self._ddp
+        gc.collect()
+        if self._owns_group:
+            dist.group.WORLD = self._group
+            dist.destroy_process_group()
+
+    def _put_back(self) -> None:
+        while self._set_aside:
+            parameter, parameter_grad = self._set_aside.popitem()
+            parameter.grad = parameter_grad
+
+    def _verdict(self, contribution: Contribution) -> Commit:
+        # For each rank: is it not finite, does it offer, and does its offer hold anything?
+        flags = torch.zeros(3, self._learner.workers)
+        mine = not contribution.finite, contribution.offer is not None, bool(contribution.offer)
+        flags[:, self._learner.rank] = torch.tensor(mine)
+        sums = torch.cat([flags.flatten(), torch.from_numpy(contribution.tally)])
+        dist.all_reduce(sums, group=self._group)
+        flags, tally = sums[: flags.numel()].view_as(flags), sums[flags.numel() :]
+        non_finite, offering, not_empty = (row.nonzero().flatten().tolist() for row in flags)
+        offer = b""
+        if offering and offering[0] in not_empty:
+            offer = self._broadcast(contribution.offer, offering[0])
+        return Commit(tally.numpy(), tuple(non_finite), offer)
+
+    def _broadcast(self, data: bytes | None, source: int) -> bytes:
+        size = torch.tensor(len(data or b""))
+        dist.broadcast(size, source, self._group)
+        content = torch.empty(int(size), dtype=torch.uint8)
+        if self._learner.rank == source:
+            content = as_tensor(data or b"")
+        if size:
+            dist.broadcast(content, source, self._group)
+        return content.numpy().tobytes()
+
+
+class _Parameters(nn.Module):
+    """Passes the loss through DDP, so that the script can go on calling its bare model."""
+
+    def __init__(self, parameters: list[nn.Parameter]) -> None:
+        super().__init__()
+        self.held = nn.ParameterList(reversed(parameters))
+
+    def forward(self, loss: Tensor) -> Tensor:
+        return loss

@@ -1,0 +1,171 @@
+"""What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
+
+from collections.abc import Iterator, Mapping
+from functools import partial
+from itertools import islice
+from types import FunctionType
+from typing import Any
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor, nn
+from torch.utils.data import DataLoader, Dataset, IterableDataset
+
+from cotune.core.errors import InputError
+from cotune.torch.saving.functions import numbers_in
+from cotune.torch.update.schedule import Schedule
+
+# These say which parameters, and by what code; not what becomes of them.
+_NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
+# Data is known by this many values from each of its arrays, and items of each of its lists.
+_VALUES, _ITEMS, _DEPTH = 256, 8, 4
+
+Facts = dict[str, str]
+
+
+class Recipe:
+    def __init__(
+        self, schedule: Schedule, loader: object, rank: int, workers: int, sharded: bool | None
+    ) -> None:
+        self.schedule = schedule
+        self._place = rank, workers
+        data = loader.dataset if isinstance(loader, DataLoader) else loader
+        self._size = _size(data)
+        self._data = f"{self._size} with hash {_hash(data)}"
+        self._data_is_whole = data is not loader and not (
+            sharded or isinstance(data, IterableDataset)
+        )
+        self._functions = dict(_functions("the scheduler", schedule.scheduler))
+        # No state dict holds a function.
+        self._numbers = {
+            f"{name}'s numbers": _text(numbers_in(each)) for name, each in self._functions.items()
+        }
+        self._opening = self._facts()
+
+    def state_dict(self) -> dict[str, Any]:
+        facts = {"opening": self._opening, "latest": self._facts()}
+        return {"place": self._place, "data": self._data, **facts}
+
+    def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
+        """Equal for jobs that differ only in their seed, which may also draw or split the data."""
+        shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
+        rates = numbers_in(self.schedule.lr)
+        size = self._size if self._data_is_whole else ""  # A part's size differs by rank.
+        facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
+        return xxhash.xxh3_64_hexdigest(_text((*facts, max_grad_norm)).encode())
+
+    def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
+        """Refuses another recipe. True if the script has fitted its schedule to another batch."""
+        opening, latest = saved["opening"], saved["latest"]
+        # A script that makes a second Job from the same optimizer brings the latest values.
+        changes = {
+            name: f"{name} was {opening[name]}, and is now {value}"
+            for name, value in self._opening.items()
+            if name in opening and value not in (opening[name], latest.get(name))
+        }
+        if other_batch:
+            changes |= self._changed_values(opening, latest)
+        refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
+        refused = [change for name, change in changes.items() if name not in refitted]
+        if saved["data"] != self._data and (self._data_is_whole or saved["place"] == self._place):
+            refused.append(f"the dataset was {saved['data']}, and is now {self._data}")
+        if refused:
+            raise InputError(
+                f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
+                "the weights from an export, and train under a new job name"
+            )
+        if not refitted:
+            self._opening |= {name: opening[name] for name in self._opening.keys() & opening}
+        return bool(refitted)
+
+    def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
+        """0.2.0 knew a function by its values. Only steps that are past may be asked for again."""
+        reached, changes = float(latest.get("the scheduler's last_epoch", 0)), {}
+        for name, was in opening.items():
+            function, is_value, step = name.partition(" at step ")
+            is_past = is_value and function in self._functions and int(step) <= reached
+            if is_past and (value := _text(self._functions[function](int(step)))) != was:
+                changes[name] = f"{name} was {was}, and is now {value}"
+        return changes
+
+    def _facts(self) -> Facts:
+        optimizer, scheduler = self.schedule.optimizer, self.schedule.scheduler
+        facts = {"the optimizer": type(optimizer).__name__}
+        facts["the scheduler"] = type(scheduler).__name__ if scheduler else "none"
+        for number, group in enumerate(optimizer.param_groups):
+            options = {name: value for name, value in group.items() if name not in _NOT_RECIPE}
+            options["lr"] = options.pop("initial_lr", group.get("lr"))
+            if self.schedule.lr:
+                del options["lr"]
+            options["dtype"] = sorted({str(parameter.dtype) for parameter in group["params"]})
+            facts |= _leaves(f"parameter group {number}", options)
+        if scheduler:
+            facts |= _leaves("the scheduler", scheduler.state_dict())
+        return facts | self._numbers
+
+
+def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:
+    if isinstance(value, Mapping) and all(isinstance(key, str) for key in value):
+        for key, item in value.items():
+            yield from _leaves(f"{name}'s {key}", item)
+    elif isinstance(value, list | tuple) and any(isinstance(item, Mapping) for item in value):
+        for number, item in enumerate(value):
+            yield from _leaves(f"{name} {number}", item)
+    else:
+        yield name, _text(value)
+
+
+def _text(value: object) -> str:
+    match value:
+        case Tensor() | np.ndarray() | np.generic():
+            return _text(value.tolist())
+        case float() | int() if not isinstance(value, bool):
+            return f"{value:.12g}"  # Machines may differ in the last digits.
+        case list() | tuple():
+            return f"[{', '.join(map(_text, value))}]"
+        case set() | frozenset():
+            return _text(sorted(map(_text, value)))
+        case Mapping():
+            return _text(list(value.items()))
+    return str(value)
+
+
+def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
+    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
+        yield from _functions(f"{name}'s part {number}", inner)
+    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        if isinstance(function, FunctionType | partial):
+            yield f"{name}'s function {number}", function
+
+
+def _size(data: Any) -> str:
+    try:
+        return f"{len(data):,} items"
+    except (TypeError, NotImplementedError):
+        return "a stream"
+
+
+def _hash(data: object) -> str:
+    """Reads no sample, as that may be slow, random, or move the dataset's own generator."""
+    return xxhash.xxh32_hexdigest(b"".join(_contents(data, _DEPTH)))
+
+
+def _contents(value: object, depth: int) -> Iterator[bytes]:
+    match value:
+        case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
+            rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
+            yield _text(rows[:: 1 + len(rows) // _VALUES]).encode()
+        case np.ndarray() if value.dtype.kind in "biuf":
+            yield value.flat[:: 1 + value.size // _VALUES].tobytes()
+        case range():
+            yield repr(value).encode()
+        case Dataset() | Mapping() if depth:
+            for item in islice((value if isinstance(value, Mapping) else vars(value)).values(), 64):
+                yield from _contents(item, depth - 1)
+        case list() | tuple() if depth:
+            for item in value[:: 1 + len(value) // _ITEMS]:
+                if isinstance(item, str | int | float):
+                    # Of a path, only the name: its folder may differ between machines.
+                    yield _text(item).rpartition("/")[2].encode(errors="replace")
+                yield from _contents(item, depth - 1)

@@ -1,0 +1,168 @@
+"""The learning rate: the owner's schedule, which counts data, times a factor for the batch size."""
+
+import math
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from copy import deepcopy
+from dataclasses import dataclass
+from operator import lt
+from typing import Any, Literal, TypeAlias, get_args
+
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, LRScheduler, OneCycleLR
+
+from cotune.core.errors import CotuneError, InputError
+from cotune.torch.saving.functions import ignores_argument
+
+Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
+# A rule's name, or a function of the batch over the owner's own batch.
+Scaling: TypeAlias = Rule | Callable[[float], float]
+
+
+@dataclass
+class Schedule:
+    optimizer: Optimizer
+    lr: Callable[[int], float] | None
+    scheduler: LRScheduler | None
+    scaling: Scaling
+    # A step at the owner's accumulation: in samples, or in micro-batches if their size is unknown.
+    own_batch: int
+    batch_is_in_samples: bool
+    # The last update had a lower rate than the one before, in some group.
+    has_fallen: bool = False
+    _position: int | None = None
+    # Each group's rate in the last update; and as the job left it, with its value at the time.
+    _used: tuple[float, ...] = ()
+    _left: tuple[tuple[Any, float], ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.lr is not None and self.scheduler is not None:
+            raise InputError("pass lr or scheduler, not both")
+        if self.lr is not None and not callable(self.lr):
+            raise InputError(
+                "lr must be a function of the samples seen; set a constant in the optimizer"
+            )
+        groups = self.optimizer.param_groups
+        if self.lr is not None and any(group.get("lr") is None for group in groups):
+            raise InputError("lr cannot be set, as the optimizer chooses its own rate")
+        if self.lr is not None and len({float(group["lr"]) for group in groups}) > 1:
+            raise InputError(
+                "lr would give all parameter groups one rate; pass a scheduler instead"
+            )
+        if not callable(self.scaling) and self.scaling not in get_args(Rule):
+            raise InputError(f"lr_scaling must be a function or one of {', '.join(get_args(Rule))}")
+        if self.scaling == "auto":
+            self.scaling = "gain" if isinstance(self.optimizer, torch.optim.SGD) else "sqrt"
+        if self.scheduler is not None:
+            options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
+            self._as_written = deepcopy((self.scheduler.state_dict(), options))
+        self._lr_ignores_samples = self.lr is not None and ignores_argument(self.lr)
+
+    @property
+    def decays(self) -> bool:
+        """By a scheduler's kind. Of a function, or a rate set by hand, only its course can tell."""
+        scheduler, kind = self.scheduler, type(self.scheduler)
+        if scheduler is None:
+            # Any scheduler leaves this key, also one that the script steps by itself.
+            return self.lr is None and any("initial_lr" in group for group in self._groups)
+        if kind is LinearLR:
+            return bool(vars(scheduler)["end_factor"] < vars(scheduler)["start_factor"])
+        return kind not in (LambdaLR, ConstantLR)
+
+    @property
+    def is_set_by_script(self) -> bool:
+        """Before an update: its rate comes from a count that the job does not keep."""
+        return self._lr_ignores_samples or any(
+            group["lr"] is not left or float(left) != value
+            for group, (left, value) in zip(self._groups, self._left, strict=False)
+        )
+
+    @property
+    def _groups(self) -> list[dict[str, Any]]:
+        """An optimizer that chooses its own rate has None."""
+        return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
+
+    def factor(self, ratio: float, noise_scale: float | None) -> float:
+        """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""
+        if callable(self.scaling):
+            return self.scaling(ratio)
+        if self.scaling == "none":
+            return 1.0
+        if self.scaling == "linear":
+            return ratio
+        if self.scaling == "gain" and noise_scale is not None:
+            # Linear while the gradient is mostly noise, and flat once it is not.
+            return (1 + noise_scale) / (1 + noise_scale / ratio)
+        return math.sqrt(ratio)
+
+    @contextmanager
+    def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
+        """Scales the rates for one update, and gives the first group's base rate.
+
+        They are put back afterwards, as most schedulers compute each rate from the last.
+        `match` is a further factor, which must not raise the decay.
+        """
+        if getattr(self.scheduler, "last_epoch", None) != self._position:
+            raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
+        groups = self._groups
+        if self.lr is not None:
+            rate = self.lr(samples_seen)
+            for group in groups:
+                group["lr"] = rate
+        bases = [group["lr"] for group in groups]
+        before, self._used = self._used, tuple(map(float, bases))
+        self.has_fallen = any(map(lt, self._used, before))
+        factors = {"lr": factor * match, "weight_decay": 1 / match}
+        scaled = [
+            (group, key, group[key])
+            for group in groups
+            for key in factors
+            if factors[key] != 1 and group.get(key)
+        ]
+        for group, key, base in scaled:
+            group[key] = base * factors[key]
+        try:
+            yield float(bases[0]) if bases else math.nan
+        finally:
+            for group, key, base in scaled:
+                group[key] = base
+            self._leave_rates()
+
+    def advance(self, before: float, after: float, may_overrun: bool = False) -> None:
+        """Steps the scheduler once for each of the owner's own batches that has now passed."""
+        if self.scheduler is not None:
+            steps = _whole(after) - _whole(before)
+            if may_overrun and isinstance(self.scheduler, OneCycleLR):
+                # Other workers pad an epoch otherwise, and a step past its end is an error.
+                steps = min(steps, self.scheduler.total_steps - self.scheduler.last_epoch)
+            for _ in range(steps):
+                self.scheduler.step()
+            self._position = getattr(self.scheduler, "last_epoch", None)
+            self._leave_rates()
+
+    def replay(self, batches: float) -> None:
+        """Drops a checkpoint's schedule for the script's own, as it stands after `batches`."""
+        assert self.scheduler is not None
+        state, groups = deepcopy(self._as_written)
+        self.scheduler.load_state_dict(state)
+        for group, options in zip(self.optimizer.param_groups, groups, strict=True):
+            group.update(options)
+        with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
+            self.advance(0, batches, may_overrun=True)
+
+    def note_position(self) -> None:
+        """Call it once the schedule has been put elsewhere, as by a restore."""
+        self._position, self._used = getattr(self.scheduler, "last_epoch", None), ()
+        self._leave_rates()
+
+    def _leave_rates(self) -> None:
+        for group in self._groups:
+            if type(group["lr"]) is float:
+                group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
+        self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)
+
+
+def _whole(batches: float) -> int:
+    return math.floor(round(batches, 4))

@@ -1,0 +1,184 @@
+"""Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
+
+import math
+from dataclasses import dataclass, field, replace
+from typing import Literal
+
+import msgspec
+
+from cotune.core.configuration import Setting
+from cotune.torch.saving.state import Progress
+from cotune.torch.update.clipping import Clipping
+from cotune.torch.update.gradients import Gradients
+from cotune.torch.update.lookahead import Lookahead
+from cotune.torch.update.schedule import Schedule
+from cotune.torch.update.tally import Tally
+
+# The smoothed loss forgets over about 1 / (1 - LOSS_DECAY) micro-batches a worker.
+LOSS_DECAY = 0.98
+# No target is reached on the luck of the first few batches.
+SETTLED_LOSS_WEIGHT = 0.25
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """What became of a step. It is the same on every worker.
+
+    applied: the weights moved.
+    skipped: they did not, as a gradient was not finite or nothing counted; the data is passed.
+    aborted: workers came or went, or the job is going back; it will offer the data again.
+    """
+
+    outcome: Literal["applied", "skipped", "aborted"]
+    step: int
+    setting: Setting
+    epoch: int
+    samples_seen: int
+    # The mean over all workers; NaN unless the step was applied.
+    loss: float = math.nan
+    # Of the mean gradient, before clipping. At 2 bits and below, or streaming, an estimate.
+    grad_norm: float = math.nan
+    # The schedule's rate for the first parameter group, and the batch size's factor on it.
+    lr: float = math.nan
+    lr_factor: float = math.nan
+    non_finite_ranks: tuple[int, ...] = ()
+
+    @property
+    def applied(self) -> bool:
+        return self.outcome == "applied"
+
+
+@dataclass
+class Updater:
+    gradients: Gradients
+    schedule: Schedule
+    max_grad_norm: float | None
+    workers: int
+    # The accumulation for which the owner chose the learning rate and the schedule.
+    own_accumulation: int
+    # The script can count updates, of which a larger batch leaves fewer in the job's budget.
+    script_may_count: bool = False
+    # The step's batch over its setting's, which is less if workers are slow or absent.
+    share: float = 1.0
+    clipping: Clipping = field(init=False)
+    lookahead: Lookahead = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        """After a restore: forget what no checkpoint holds."""
+        self.clipping = Clipping(self.max_grad_norm)
+        self.lookahead = Lookahead(self.schedule.optimizer)
+        self.schedule.note_position()
+
+    def update(
+        self, progress: Progress, tally: Tally, skipped: StepResult, match: float = 1.0
+    ) -> StepResult:
+        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
+
+        A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
+        down and the rate up, which cancels unless the optimizer divides by the gradient's size.
+        """
+        total, bits = self.gradients.total, skipped.setting.gradient_bits
+        count = tally.count * match
+        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, bits, skipped.step)
+        if math.isinf(grad_norm):
+            return replace(skipped, grad_norm=grad_norm)
+        self.gradients.hand_to_optimizer(tally.used)
+
+        own = self.own_accumulation
+        noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
+        accumulation = skipped.setting.accumulation * self.share
+        factor = self.schedule.factor(accumulation / own, noise_scale)
+        progress.counts_steps |= self.script_may_count and self.schedule.is_set_by_script
+        with self.schedule.applied(progress.samples_seen, factor, match) as lr:
+            self.lookahead.step(bits)
+        progress.rate_has_fallen |= self.schedule.has_fallen
+        self.gradients.take_back()
+        return replace(
+            skipped,
+            outcome="applied",
+            loss=tally.loss / tally.count,
+            grad_norm=grad_norm,
+            lr=lr,
+            lr_factor=factor,
+        )
+
+    def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
+        """Moves the schedule and the counts of samples on by a step."""
+        each = tally.micro_batches / self.workers
+        self._advance_schedule(progress, tally, accumulation if tally.more else each)
+        progress.samples += round(tally.samples)
+        progress.samples_seen += round(tally.count)
+
+    def _advance_schedule(self, progress: Progress, tally: Tally, accumulation: float) -> None:
+        """It counts in the batch that it was written for, whatever a resume has made of that."""
+        progress.schedule_batch = progress.schedule_batch or self.schedule.own_batch
+        scale = self.schedule.own_batch / progress.schedule_batch
+        batches = accumulation / self.own_accumulation * scale
+        # After smaller batches, an epoch's rest may come as several short micro-batches.
+        ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1
+        if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
+            batches = tally.samples / progress.schedule_batch
+        before = progress.batches_seen
+        progress.batches_seen += batches
+        if not tally.more:  # In a plain loop, an epoch's short last step is a step.
+            progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
+        self.schedule.advance(before, progress.batches_seen, scale != 1)
+
+    def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
+        """Cuts the last step short, to end where the owner's own batches would."""
+        if goal.max_steps:
+            most = math.ceil(
+                round((goal.max_steps - progress.batches_seen) * self.own_accumulation, 2)
+            )
+            if 0 < most < setting.accumulation:
+                setting = msgspec.structs.replace(setting, accumulation=most)
+        max_samples = goal.max_samples
+        batch = self.schedule.own_batch if self.schedule.batch_is_in_samples else None
+        if batch is None and progress.batches_seen:
+            batch = round(progress.samples / progress.batches_seen)
+        if not max_samples or not batch:
+            return setting
+        left = max(1, math.ceil((max_samples - progress.samples) / batch))
+        accumulation = min(setting.accumulation, left * self.own_accumulation)
+        return msgspec.structs.replace(setting, accumulation=accumulation)
+
+
+def smooth_loss(progress: Progress, loss: float, micro_batches_each: float) -> None:
+    kept = LOSS_DECAY**micro_batches_each
+    progress.loss_sum = kept * progress.loss_sum + (1 - kept) * loss
+    progress.loss_weight = kept * progress.loss_weight + (1 - kept)
+
+
+@dataclass(frozen=True)
+class Goal:
+    """The job ends at whichever comes first."""
+
+    target_loss: float | None
+    max_samples: int | None
+    epochs: int | None
+    stops_at_target: bool
+    # In the owner's own batches.
+    max_steps: int | None = None
+
+    @property
+    def script_judges(self) -> bool:
+        return self.target_loss is not None and not self.stops_at_target
+
+    def reached_target(self, progress: Progress) -> bool:
+        """By the training loss, which says nothing of a target that the script judges."""
+        if self.target_loss is None or self.script_judges:
+            return False
+        if progress.loss_weight < SETTLED_LOSS_WEIGHT:
+            return False
+        return progress.loss_sum / progress.loss_weight <= self.target_loss
+
+    def met(self, progress: Progress) -> bool:
+        return (
+            self.reached_target(progress)
+            or progress.samples >= (self.max_samples or math.inf)
+            or progress.own_steps >= (self.max_steps or math.inf)
+            or progress.epoch >= (self.epochs or math.inf)
+        )

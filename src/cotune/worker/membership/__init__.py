@@ -1,0 +1,1 @@
+"""Who is in a job: finding its lead, being one, and leaving."""

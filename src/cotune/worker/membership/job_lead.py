@@ -1,0 +1,433 @@
+"""What the lead does besides training: it starts generations, decides rounds and ends the job."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from cotune.core.configuration import Setting
+from cotune.core.entries import Ending, Manifest, outcome_of
+from cotune.core.jobs import StartCause
+from cotune.core.measurements import Measurement
+from cotune.core.messages import ORIGIN, Report, Update
+from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
+from cotune.transport.uplink import Uplink
+from cotune.worker.context import Context
+from cotune.worker.core import lead as ledger_side
+from cotune.worker.core.handover import Inventory
+from cotune.worker.core.measuring import measure
+from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
+from cotune.worker.core.parts import parts_of
+from cotune.worker.core.pod_choice import PodChoice
+from cotune.worker.core.pulse import TICK_S, Doubt
+from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.round import Sequel
+from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
+from cotune.worker.core.round_messages import (
+    Cut,
+    Finished,
+    Objection,
+    Orders,
+    Ready,
+    Setback,
+    Start,
+    Stop,
+    Uploaded,
+)
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.core.round_uploads import Uploads
+from cotune.worker.membership.gathering import Gathering
+from cotune.worker.tasks import Tasks
+from cotune.worker.trainer import Applied, HasOwnPart
+
+# How often a job that cannot go on says what it is waiting for.
+REMINDER_S = 30.0
+# How long a job that has failed waits for the ledger to record that.
+LAST_WORD_S = 2.0
+
+_log = logging.getLogger(__name__)
+
+
+class JobLead:
+    """`last` began this worker's last generation. `doubt` is its own, about the others."""
+
+    def __init__(
+        self, context: Context, fingerprint: int, last: Start | None, doubt: Callable[[], Doubt]
+    ) -> None:
+        place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
+        self._placement, self._spec, self._holdings = place, context.spec, context.holdings
+        self._clock, self._doubt = asyncio.get_running_loop().time, doubt
+        ticket, workers, live = place.ticket, place.workers, context.holdings.live
+        kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
+        self._lead = kind(ticket.control_interval)
+        self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
+        self._pods = last.pods if last else (UNKNOWN_POD,) * workers
+        self._launch = 1 + self._randomness.getrandbits(30)
+        self._roster = Roster(
+            self._clock(),
+            workers,
+            context.least,
+            fingerprint,
+            self._randomness.getrandbits(62),
+            gone=set(range(workers)) - {place.rank, *last.crew[1:]} if last else (),
+            committed=live.position if live else ORIGIN,
+        )
+        self._gathering = Gathering(self._roster, place.rank, self._review, self._on_uploaded)
+        self.attend = self._gathering.attend
+        self._health = Health(self._spec.default.accumulation)
+        # The crew for which a generation was last requested, or that is in it.
+        self._muster: Muster | None = None
+        self._closed_at, self._whole_at = math.inf, self._clock()
+        self._recorded = asyncio.Event()
+        self._enter(generation=0, restored_step=0, crew=())
+        self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
+        # It outlasts the worker's own tasks, so that the ledger can hear why they stopped.
+        self._calls = Tasks()
+        self._calls.outcome.add_done_callback(lambda done: self._tasks.settle(done.exception()))
+        if ticket.controllers:
+            self._calls.start(self._uplink.run())
+
+    def _enter(
+        self, generation: int, restored_step: int, crew: tuple[int, ...], saving: bool = False
+    ) -> None:
+        self._generation, self._restored_step, self._crew = generation, restored_step, crew
+        self._uploads = Uploads(generation, self._trainer.shards)
+        self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch, self._pods)
+        self._pod_choice = PodChoice(self._spec, [self._pods[rank] for rank in crew])
+        self._vote: Ready | None = None
+        self._setback = Setback(())
+        self._cut: Cut | None = None
+        self._relay_cut: Callable[[Cut], None] | None = None
+        # Why the generation is to end at a commit, and whether that commit has gone out.
+        self._regroup: tuple[StartCause, str] | None = None
+        self._stopping, self._saving = False, saving
+        # The lead has applied the last step; and so has every rank.
+        self._trained = self._all_trained = self._reached = False
+        self._last_step = 0
+        # The step that is to be decided next is streamed.
+        self._streams = False
+
+    @property
+    def running(self) -> int:
+        """The generation that is under way, or 0."""
+        return self._generation if self._roster.running else 0
+
+    @property
+    def connected(self) -> set[int]:
+        return self._roster.connected
+
+    @property
+    def is_ending(self) -> bool:
+        return self._roster.closed or self._roster.ending is not None
+
+    async def close(self) -> None:
+        for timer in self._timers:
+            timer.cancel()
+        try:
+            if self._roster.ending:
+                await self._gathering.see_off()
+            if isinstance(self._roster.ending, Stop) and self._lead.holds_generation:
+                failed = Ending("failed", self._roster.ending.why)
+                self._perform(self._lead.finish(self._clock(), failed))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
+        finally:
+            self._roster.ending = self._roster.ending or Stop("its lead has given way")
+            self._gathering.close()
+            await self._calls.stop()
+
+    def end_job(self, ending: Finished | Stop) -> None:
+        self._gathering.post(self._roster.end_job(ending))
+
+    def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
+        self._relay_cut = relay
+        if self._cut:
+            relay(self._cut)
+
+    def decide(self, vote: Ready) -> Sequel | Objection | None:
+        """Every worker is ready. Nothing here waits, least of all for the controller."""
+        step, now = vote.stamp.step, self._clock()
+        opening = step == self._restored_step
+        if vote.stamp.generation != self.running:
+            return None
+        if vote.digest is None:
+            why = f"the workers' weights differ after step {step if opening else step - 1}"
+            if not opening:
+                self.end_job(Stop(why))
+            return Objection(vote.stamp, why)
+        if opening and (self._saving or self._trained):
+            unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
+            orders = Orders(last=self._saving, settle=True)
+            sequel = Sequel(self._lead.announce(step + 1), unsaved, orders)
+        elif self._regroup and self._stopping:  # Every worker has applied the last step.
+            self._end_generation(*self._regroup)
+            return None
+        elif self._trained:
+            self._all_trained = True
+            self._review_uploads()
+            return Sequel(self._lead.announce(step), snapshot=False)
+        else:
+            self._vote, self._roster.committed = vote, (self._generation, step)
+            saves = self._placement.keeps_checkpoints and not (opening or self._regroup)
+            sequel = self._lead.decide(
+                now, step, self._placement.checkpoint_every if saves else None
+            )
+            sequel = sequel._replace(orders=self._orders(now, sequel, opening))
+        if sequel.snapshot:
+            self._uploads.expect(step)
+        return sequel
+
+    def _orders(self, now: float, sequel: Sequel, opening: bool) -> Orders:
+        setting = sequel.configuration.setting
+        streamed, self._streams = self._streams, setting.streams
+        if unites := streamed and not (setting.streams and self._spec.may_stream):
+            self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
+        self._stopping = bool(self._regroup) and not opening
+        orders = replace(
+            sequel.orders, last=self._stopping, plain=self._pod_choice.order(setting), settle=unites
+        )
+        if not self._trainer.elastic:
+            return orders
+        quotas = self._quotas.of(setting.accumulation, setting.streams)
+        timed = self._spec.mode != "observe" and self._quotas.wants_timing(now)
+        return replace(orders, quotas=quotas, timed=timed)
+
+    def applied(
+        self,
+        setting: Setting,
+        step_s: float,
+        update_s: float,
+        applied: Applied,
+        vote: Ready | None,
+    ) -> None:
+        """The lead has applied the step that was decided last. A streamed one brings a `vote`."""
+        self._vote = vote or self._vote
+        assert self._vote
+        if applied.needs_one_model:
+            self._spec = self._spec.as_one_model()
+        self._trained, self._reached = applied.finished, applied.reached
+        parts = parts_of(self._vote, len(self._crew), step_s, update_s)
+        measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied.signals)
+        self._recorder.measured(measurement)
+        self._pod_choice.observe(setting, parts)
+        self._perform(self._lead.committed(self._clock(), measurement))
+        self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.accumulation / 10)
+        if not self._roster.running:
+            return
+        self._share_setback(measurement)
+        wait = self._lead.would_repeat_setting and not applied.finished
+        if why := self._health.diverged(measurement, wait):
+            self._on_divergence(why)
+        elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
+            self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
+        elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
+            self._last_step = measurement.step
+            self._uploads.expect(measurement.step)
+
+    def _share_setback(self, measurement: Measurement) -> None:
+        earlier = self._setback.steps
+        steps = (*earlier[-NON_FINITE_LIMIT:], measurement) if self._lead.weights_in_doubt else ()
+        if steps or earlier:
+            self._setback = Setback(steps)
+            self._gathering.post(self._roster.share(self._setback))
+
+    def _on_divergence(self, why: str) -> None:
+        if self._health.hopeless or not self._placement.ticket.controllers:
+            self.end_job(Stop(why))
+        else:
+            self._end_generation("diverged", why)
+
+    def _end_generation(self, cause: StartCause, why: str) -> None:
+        self._gathering.post(self._roster.end_generation(cause, why))
+        self._perform(self._lead.end_generation(self._clock()))
+
+    def _review(self) -> None:
+        """Call whenever a rank may have come, gone or answered."""
+        roster = self._roster
+        if roster.running and self._placement.ticket.controllers and not self._uplink.connected:
+            return  # No other generation could begin, and this one may yet go on.
+        self._gathering.post(roster.review(self._clock()))
+        if not roster.running:
+            return self._request_generation()
+        if roster.leaving and not (self._saving or roster.closed):
+            # After a step without a finite loss, the next few show whether the weights are sound.
+            if not self._lead.weights_in_doubt:
+                why = f"ranks {sorted(roster.leaving)} are being ended"
+                self._end_generation("pre-empted", why)
+        elif (joiners := sorted(roster.joiners)) and not (self._saving or roster.closed):
+            self._regroup = self._regroup or ("rejoined", f"ranks {joiners} have joined")
+            if self._trained:
+                self._end_generation(*self._regroup)
+
+    def _is_mustered(self) -> bool:
+        muster, answers = self._muster, self._roster.gathered(self._clock())
+        return bool(
+            muster and muster.answers == answers and muster.saving == self._is_asked_to_save
+        )
+
+    @property
+    def _is_asked_to_save(self) -> bool:
+        return bool(self._roster.leaving)
+
+    def _request_generation(self) -> None:
+        now, place, trainer = self._clock(), self._placement, self._trainer
+        answers = self._roster.gathered(now)
+        if not answers or place.rank not in answers or self._is_mustered():
+            return
+        own_shard = isinstance(trainer, HasOwnPart)
+        personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
+        held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
+        muster = self._muster = Muster(
+            place.rank, answers, held, self._pods, self._spec, self._launch, self._is_asked_to_save
+        )
+        self._lead.inherit(muster.setbacks)
+        cause = self._roster.cause
+        if len(muster.setbacks) >= NON_FINITE_LIMIT:
+            cause = "diverged"
+        elif muster.saving and cause != "diverged":
+            cause = "pre-empted"
+        self._roster.cause = cause
+        token = muster.launch << ledger_side.TOKEN_BITS
+        token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
+        unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
+        self._perform(
+            self._lead.request_generation(
+                now, muster.spec, cause, token, muster.after, muster.held, unopposed, whole
+            )
+        )
+
+    def _begin(self, begin: ledger_side.Begin) -> None:
+        muster, roster = self._muster, self._roster
+        if not (muster and self._is_mustered()):  # So this generation stays unused.
+            self._muster = None
+            return self._perform(self._lead.end_generation(self._clock()))
+        generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
+        if muster.saving and step <= self._lead.checkpoint_step:
+            return self._release(step)
+        self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
+        self._enter(generation, step, muster.crew, muster.saving)
+        if muster.saving:
+            self._lead.hurry()
+        elif carried and carried.finished:
+            self._trained, self._reached = True, carried.reached
+            self._last_step = step * self._placement.keeps_checkpoints
+        self._health.begin(self._lead.checkpoint_step)
+        self._recorder.record(RecipeDeclared, generation, muster.spec.default, muster.spec.harmless)
+        if generation > 1:
+            self._recorder.record(Regrouped, generation, roster.cause, roster.why, muster.absent)
+        level = logging.INFO if roster.cause == "first" else logging.WARNING
+        words = "generation %d resumes after step %d, with %d workers: %s"
+        _log.log(level, words, generation, step, len(muster.crew), roster.why)
+        self._gathering.post(roster.start(muster.starts(roster.call, begin)))
+
+    def _release(self, saved_step: int | None) -> None:
+        self._gathering.post(self._roster.release(saved_step))
+        self._perform(self._lead.end_generation(self._clock()))
+
+    def _on_uploaded(self, report: Uploaded) -> None:
+        self._uploads.add(report)
+        self._review_uploads()
+
+    def _review_uploads(self) -> None:
+        if not self._roster.running:
+            return
+        match self._uploads.conclude():
+            case Manifest() as manifest:
+                self._perform(self._lead.uploaded(self._clock(), manifest))
+            case Uploaded(step=step, error=error) if step == self._last_step:
+                return self.end_job(Stop(self._unsaved(step, error)))
+            case Uploaded(step=step, error=error):
+                _log.error("%s", self._unsaved(step, error))
+                self._perform(self._lead.uploaded(self._clock(), None))
+                if self._saving:
+                    return self._release(None)
+        if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
+            self._roster.closed, self._closed_at = True, self._clock()
+            ending = Ending(outcome_of(self._spec.target_loss, self._reached))
+            self._perform(self._lead.finish(self._clock(), ending))
+
+    def _unsaved(self, step: int, why: str) -> str:
+        newest = self._lead.checkpoint_step
+        left = f"its newest checkpoint is of step {newest}" if newest else "it has no checkpoint"
+        return f"step {step} is not saved, and {left}: {why}"
+
+    def _on_leader(self) -> None:
+        self._perform(self._lead.connected(self._clock()))
+
+    def _on_update(self, update: Update) -> None:
+        self._perform(self._lead.receive(self._clock(), update))
+
+    async def _watch(self) -> None:
+        roster = self._roster
+        while True:
+            await asyncio.sleep(TICK_S)
+            if self.is_ending or not roster.may_lose_some:
+                doubt = Doubt.NONE
+            elif roster.running:
+                doubt = self._doubt()
+            else:
+                has_run = any(newest_of(roster.answers))
+                doubt = Doubt.TROUBLE if roster.leaving else Doubt(Doubt.IDLE * has_run)
+            self._gathering.probe(doubt)
+            self._review()
+
+    async def _keep_time(self) -> None:
+        patience, remind_at = self._placement.patience, self._clock() + REMINDER_S
+        while True:
+            await asyncio.sleep(self._placement.ticket.control_interval)
+            now, roster = self._clock(), self._roster
+            missing = roster.missing(now)
+            self._whole_at = self._whole_at if missing else now
+            self._perform(self._lead.tick(now, not missing))
+            if now - self._closed_at > patience:
+                why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
+                is_saved = self._lead.checkpoint_step >= self._last_step
+                self.end_job(Finished() if is_saved else Stop(f"its end may not be saved: {why}"))
+            elif not roster.closed and now - self._whole_at > patience:
+                self.end_job(Stop(f"ranks {missing} have been out of reach for {patience:g} s"))
+            elif not roster.running and (
+                why_not := self._lead.superseded(*newest_of(roster.answers))
+            ):
+                self.end_job(Stop(why_not.text))
+            if now >= remind_at:
+                remind_at = now + REMINDER_S
+                self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
+
+    def _say_what_is_awaited(self, ranks: list[int]) -> None:
+        if self._roster.closed:
+            _log.warning("waiting for a controller to record the job's end")
+        elif ranks:
+            _log.warning("waiting for ranks %s", ranks)
+        elif self._roster.gathered(self._clock()):
+            _log.warning("waiting for a controller to let the job start; see `cotune status`")
+
+    def _perform(self, work: Iterable[ledger_side.Work]) -> None:
+        for item in work:
+            match item:
+                case Report():
+                    self._uplink.send(item)
+                case ledger_side.Begin():
+                    self._begin(item)
+                case ledger_side.Regroup("undone", why):
+                    self._regroup = "undone", why
+                case ledger_side.Regroup(cause, why) if self._roster.running:
+                    self._end_generation(cause, why)
+                case ledger_side.Cut(version, grant):
+                    self._cut = Cut(version, grant)
+                    if self._relay_cut and self._roster.running:
+                        self._relay_cut(self._cut)
+                case ledger_side.Acknowledged(manifest):
+                    self._recorder.record(
+                        CheckpointAcknowledged, manifest.generation, manifest.step
+                    )
+                    if self._saving and self._roster.running:
+                        self._release(manifest.step)
+                case ledger_side.Dismissed(reason):
+                    self._recorded.set()
+                    well = reason.code == "finished" and self._roster.closed
+                    self.end_job(Finished() if well else Stop(reason.text))
+                case ledger_side.Alarm(reason):
+                    _log.error("refusing the controller's word: %s", reason.text)

@@ -1,0 +1,106 @@
+"""Finds the job's lead, takes its place if this worker is next, and gives way to a better one."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Callable
+
+from cotune.core.backoff import pauses
+from cotune.core.tickets import Address
+from cotune.transport import Channel
+from cotune.worker.context import Context
+from cotune.worker.core.pulse import Doubt
+from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.membership.job_lead import REMINDER_S, JobLead
+from cotune.worker.membership.meeting import Door
+
+_FIRST_PAUSE_S = 0.02
+_LONGEST_PAUSE_S = 1.0
+# How often a lead that lacks some ranks looks for another lead, and so tells rank 0 of itself.
+_LOOK_AROUND_S = 1.0
+
+_log = logging.getLogger(__name__)
+
+
+class Succession:
+    """`lead` is set while this worker leads. `doubt` is the worker's own, about the others."""
+
+    def __init__(
+        self,
+        context: Context,
+        fingerprint: int,
+        doubt: Callable[[], Doubt],
+        on_resigned: Callable[[], None],
+    ) -> None:
+        self._context, self._placement = context, context.placement
+        self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
+        self.door = Door(context.placement, self._whereabouts, self._attend)
+        self.lead: JobLead | None = None
+        self._start: Start | None = None
+        # The rank and door of the lead, if one has been found; and the last that was.
+        self._followed: tuple[int, Address] | None = None
+        self._last = 0
+
+    @contextlib.asynccontextmanager
+    async def serving(self) -> AsyncIterator[None]:
+        with contextlib.closing(await self.door.open()):
+            try:
+                yield
+            finally:
+                if self.lead:
+                    await self.lead.close()
+
+    def started(self, start: Start) -> None:
+        self._start = start
+        self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
+
+    async def reach(self) -> Channel | None:
+        """A channel to the lead; None if there has been none for too long."""
+        clock = asyncio.get_running_loop().time
+        deadline, remind_at = clock() + self._placement.patience, clock() + REMINDER_S
+        waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
+        self._followed = None
+        while clock() < deadline:
+            chosen = self._whereabouts() if self.lead else await self.door.choose(self._last)
+            if chosen and chosen.door == self.door.address and not self.lead:
+                self._take_the_lead()
+            elif chosen and chosen.role == "leads":
+                with contextlib.suppress(OSError):
+                    channel = await self.door.call(chosen.door)
+                    self._followed, self._last = (chosen.rank, chosen.door), chosen.rank
+                    return channel
+            if clock() > remind_at:
+                lead, failure = self._placement.lead, self.door.failure
+                _log.warning("waiting for the job's lead at %s: %r", lead, failure)
+                remind_at = clock() + REMINDER_S
+            await asyncio.sleep(next(waits))
+        return None
+
+    def _whereabouts(self) -> Whereabouts:
+        rank, door = self._placement.rank, self.door.address
+        if self.lead:
+            return Whereabouts(rank, door, "leads", (rank, door), self.lead.running)
+        if self._followed:
+            return Whereabouts(rank, door, "follows", self._followed)
+        is_heir = rank == 0 or (self._start and rank in self._start.heirs)
+        return Whereabouts(rank, door, "seeks" if is_heir else "waits")
+
+    async def _attend(self, channel: Channel, hello: Hello) -> None:
+        if self.lead:
+            await self.lead.attend(channel, hello)
+
+    def _take_the_lead(self) -> None:
+        if self._start:
+            _log.warning("rank %d takes the lead from rank %d", self._placement.rank, self._last)
+        self.lead = JobLead(self._context, self._fingerprint, self._start, self._doubt)
+        self._context.tasks.start(self._lead_until_outdone(self.lead))
+
+    async def _lead_until_outdone(self, lead: JobLead) -> None:
+        chosen = None
+        while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
+            await asyncio.sleep(_LOOK_AROUND_S)
+            chosen = await self.door.choose(skip=lead.connected)
+            chosen = None if lead.is_ending else chosen
+        self.lead, self._last = None, chosen.rank
+        self._on_resigned()
+        await lead.close()

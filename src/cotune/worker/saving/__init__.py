@@ -1,0 +1,1 @@
+"""A job's state outside its trainer: copies, checkpoints, and handing it on."""

@@ -1,0 +1,98 @@
+"""Brings one worker to the state that a generation starts from, and serves it to the others."""
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Position
+from cotune.history.events import PodWeightsHeld
+from cotune.storage.checkpoints import Pacer
+from cotune.worker.context import Context
+from cotune.worker.core.handover import copied_shards
+from cotune.worker.core.round_messages import Start
+from cotune.worker.saving.relay import Relay
+from cotune.worker.saving.shards import Shards
+from cotune.worker.trainer import ANY_STEP, HasOwnPart, Streams
+
+
+class Opening:
+    def __init__(self, context: Context) -> None:
+        self._placement, self._trainer = context.placement, context.trainer
+        self._holdings, self._recorder = context.holdings, context.recorder
+        self.relay = Relay(context)
+        # The trainer has been told to load another state, and is waiting for so many shards of it.
+        self._restoring, self._awaited = False, 0
+
+    async def take_up(self, start: Start, shards: Shards, pacer: Pacer | None) -> int:
+        """Returns the digest."""
+        carried, live, checkpoint = start.carried, self._holdings.live, start.checkpoint
+        stored = checkpoint.shards if checkpoint and not carried else ()
+        is_live = carried and carried.shards is None
+        holds_it = carried and is_live and live and live.position == carried.position
+        digest = await self._trainer.resume() if holds_it else 0
+        # Pods that were apart either each stream on, or all take one pod's own weights.
+        stays_apart = bool(carried and is_live and carried.apart)
+        unites = bool(holds_it and live and live.apart and not stays_apart)
+        if carried and unites and not any(start.sources):
+            await self.record_pod_weights(carried.position)
+
+        async def read(index: int) -> bytes:
+            if carried is None:
+                return await shards.download(stored[index])
+            if holds_it:
+                return await self._make(index, carried.position, stays_apart)
+            return self._holdings.read_copy(index)
+
+        self.relay.start(start.sources, read, stored, pacer)
+        if holds_it and not (unites or any(start.sources)):
+            return digest
+        self._restoring, self._start = True, start
+        count = len(start.sources) + (self._placement.rank in start.keepsakes)
+        digest = await self._trainer.restore(self._fetch if count else None, count)
+        self._restoring = False
+        self._holdings.live = carried if carried and carried.shards is None else None
+        if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
+            self._holdings.drop_copy()
+        return digest
+
+    def opened(self, keeps_copy: bool) -> None:
+        """Every worker holds the state."""
+        self.relay.close()
+        if not keeps_copy:
+            self._holdings.drop_copy()
+
+    def interrupted(self) -> None:
+        if self._restoring and not self._awaited:
+            self._holdings.live = None
+
+    async def copy(self, plan: Plan) -> None:
+        """This rank's part of the state after the last step. The old copy goes first, for room."""
+        holdings, count = self._holdings, self._trainer.shards
+        live, shared = holdings.live, count - isinstance(self._trainer, HasOwnPart)
+        assert live
+        holdings.drop_copy()
+        for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
+            shard = await self._make(index, live.position)
+            holdings.add_to_copy(live.position, live.apart, index, shard)
+
+    async def record_pod_weights(self, position: Position) -> None:
+        """So that `cotune check` knows them again, should a generation start from them."""
+        assert isinstance(self._trainer, Streams)
+        if self._placement.history:
+            digest = await self._trainer.pod_digest()
+            self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
+
+    async def _make(self, index: int, position: Position, of_pod: bool = False) -> bytes:
+        trainer = self._trainer
+        if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
+            return trainer.bundle(position[1], {self._placement.rank: await trainer.own_part()})
+        if of_pod and isinstance(trainer, Streams):
+            return await trainer.pod_snapshot(index)
+        return await trainer.snapshot(index)
+
+    async def _fetch(self, index: int) -> bytes:
+        start, rank = self._start, self._placement.rank
+        if index == len(start.sources):
+            assert isinstance(self._trainer, HasOwnPart)
+            return self._trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]})
+        self._awaited += 1
+        shard = await self.relay.get(index)
+        self._awaited -= 1
+        return shard
