@@ -149,7 +149,7 @@ def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
     check_uneven_workers_give_the_stock_weights(ranks)
-    check_local_steps_keep_the_events_and_the_schedule(ranks)
+    check_streaming_keeps_the_events_and_the_schedule(ranks)
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
 
 
@@ -170,7 +170,7 @@ def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
     assert_alike(ranks[0]["resumed"], ranks[0]["unbroken"])
 
 
-def check_local_steps_keep_the_events_and_the_schedule(ranks):
+def check_streaming_keeps_the_events_and_the_schedule(ranks):
     for case in LOCAL:
         ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
         for what in ("heard", "saved", "place", "rate"):

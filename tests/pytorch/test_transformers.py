@@ -240,7 +240,7 @@ def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
     check_uneven_workers_give_the_stock_weights(ranks)
-    check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, tmp_path / "runs")
+    check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, tmp_path / "runs")
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
     for case in ("tokens", "lora"):
         check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case)
@@ -265,7 +265,7 @@ def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
     assert_alike(ranks[0]["resumed"], ranks[0]["stock tokens"])
 
 
-def check_local_steps_keep_the_events_and_save_what_the_pods_agree_on(ranks, folder):
+def check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, folder):
     for case in LOCAL:
         ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
         assert (ours["heard"], ours["saved"]) == (stock["heard"], stock["saved"])
