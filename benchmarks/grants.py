@@ -17,8 +17,8 @@ import random
 import time
 
 import numpy as np
+from sharing import connect_pair
 
-from benchmarks.sharing import connect_pair
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.history.check.rates import BINDING_SHARE, BURST_INTERVALS

@@ -23,7 +23,7 @@ What failed:
 
 - `two-towers` at its best rate for one seed, unclipped, ended at 0.431, 0.434 and 0.484. It got a lower rate and clipping.
 - `unet-shapes` ended at 0.119, 0.132 and 0.125, too unsteady to judge 2%. It got 100 more steps, clipping, and 2% of
-  wrong labels. Those put a floor of about 0.09 under the loss, so part of the steadiness is only a larger denominator.
+  wrong labels. Those put a floor of about 0.1 under the loss, so part of the steadiness is only a larger denominator.
 - `translator` in 600 steps ended at 1.266, 1.297 and 1.293, so it has 800. Label smoothing's floor is about 1.1.
 - `graph-charges` with 12 elements ended within 5% of its noise, where harm would hardly show. It has 32.
 
