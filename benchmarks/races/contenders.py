@@ -10,10 +10,10 @@ from .suite import PEERS, stored, swept
 
 HELP = (
     f"{', '.join(PEERS)}; peers, for those of them that are swept and can matter; joint, which is"
-    " cotune with default options; fixed:BITS:ACCUMULATION[:LOCAL_STEPS]. To the last two add"
+    " cotune with default options; fixed:BITS:ACCUMULATION[:LANDING]. To the last two add"
     " +OPTION=VALUE for each further option of the Job, and then @FOLDER for another checkout"
 )
-_OURS = re.compile(r"joint|fixed:\d+(\.\d+)?(:\d+){1,2}")
+_OURS = re.compile(r"joint|fixed:\d+(\.\d+)?:\d+(:(\d+|on-time|split|late))?")
 # cotune is stopped at this many times the owner's compute; a pin sooner, as most are poor.
 GIVE_UP = {"joint": 30, "fixed": 6}
 # A peer whose estimated time is more than this many times the best one's is not worth running.
@@ -52,7 +52,7 @@ def cotune_options(contender, compute_s):
     name, *given = contender.partition("@")[0].split("+")
     kind, *pin = name.split(":")
     job = {key: _value(value) for key, value in (each.split("=", 1) for each in given)}
-    job |= {"pin": [float(pin[0]), *map(int, pin[1:])]} if pin else {}
+    job |= {"pin": [float(pin[0]), *map(_value, pin[1:])]} if pin else {}
     return {"job": job, "give_up_s": round(GIVE_UP[kind] * compute_s, 1)}
 
 
