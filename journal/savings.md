@@ -15,7 +15,7 @@ All are simulated, one seed each. The error is of the time saved, or of the untu
 | race a twin second for second, at the planner's pace | -6% to +208% on the 4 scenarios used so far; then +92% to +4,321% on 5 others | the other jobs end or give way. Under a cap, the planner also multiplied a ceiling's pace by the link's crowding: 43 s for a round of 10.9 s |
 | the twin has the links to itself, **and** harm is at its worst | -118% to -31% (15 jobs) | it said that Larkspur's jobs lost time, when they saved 11 minutes or more |
 | the worse of those two cases | -77% to +61% (25 jobs) | the planner's capacity falls to a third while ceilings bind |
-| **the same, with capacity as the monitors see it** | median -57%, from -86% to +4% (24 jobs, 8 scenarios) | chosen |
+| **the same, with capacity as the monitors see it** | median -57%, from -86% to +4% (24 jobs, 8 scenarios) | chosen for 0.2.0 |
 
 The first guess was to show a range, from the second row to the third. A high end that can be 44 times
 the truth is what people would quote, so it went. The price is that the claim is usually about half of the truth,
@@ -24,10 +24,12 @@ and less in a crowded fleet. The last change was made after seeing these scenari
 With every job untuned, jobs took 2 to 18 times as long as with one untuned. The fleet's total is a
 sum of single jobs' claims, so it says nothing of that.
 
-## Errors of the chosen design
+## Errors of that design
 
 These are on the recordings before the corpus. On the corpus the claim can also be too high, so it no longer says that it
-errs low: see [the figures](../docs/figures.md#savings).
+errs low: see [the figures](figures-0.2.0.md#savings).
+
+At that release:
 
 ```sh
 python benchmarks/savings.py scenarios/{small,dozen,larkspur}.toml \
@@ -45,3 +47,31 @@ live job crossed a plateau, the tuner took that for three stalls and went back t
 of 543 s where 450 s had been forecast.
 
 A setting that the tuner leaves as stalled is credited with no progress for its whole stay in the case of worst harm.
+
+## A range after all
+
+One number was still false precision. Three live jobs were told 138, 56 and 53 s where 244, 144 and 143 were measured,
+and one was told "-3.6% batches" though it ended 1.4% worse. Three things changed.
+
+- **A job with no target is charged no extra batches.** It runs its budget whatever the harm, so the worst case of harm
+  took time off its saving that it never spent.
+- **People are shown a range,** with every doubt against the saving and then for it. The old cases did not bound the truth
+  even together: in `small.toml`, a saving of 500 s lay under 798 to 1,310 s, and one of 1,262 s over 363 to 823 s. So a
+  round's time gets an error of 15%, and another batch 25% more. Those three jobs chose the second constant.
+- **Harm under 6% has no figure,** as that is the error of the workers' test.
+
+The cost is width. In a crowded fleet of jobs with targets, the range is three times the truth wide, as nobody knows what
+the owner's setting would have needed, or how the others would have given way. A lone job with a budget gets 0.4.
+[The figures](../docs/figures.md#savings) are of other cases than these.
+
+## Advice
+
+Live training, one run of each, alone on a capped link of a busy machine. The gain is the share of the time saved.
+
+| design | truth in range | what went wrong |
+| --- | --- | --- |
+| the saving's own errors; runs of about half a minute | 0 of 2 | gains of -23 and -6% against 27 to 65%. The machine's load may explain that, so later runs had a slower link |
+| the same | 3 of 11 | four times it advised `max_accumulation` to a script that counts steps, which keeps its batch. A job that waited for 12% of its time was told "up to 51%" |
+| **an untried round is off by up to 1.5 times; no batch beats its computing; no batch for such scripts** | 5 of 10, on other models | two gains were 5 and 12 points above the range. All three for `clicks` fell short, and two were losses of 40%; the cause is not known |
+
+In those first two sets, the time saved was in its range for 5 jobs of 6, and so was the forecast.

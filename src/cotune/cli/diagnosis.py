@@ -40,7 +40,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
     elif explanation.frozen and not has_ended:
         yield "Tuning is frozen; `cotune unfreeze` lets the tuner choose."
     if explanation.advice:
-        yield f"What would help{' next time' * has_ended}, by forecast:"
+        yield f"What would help{' next time' * has_ended}, by a rough forecast:"
         yield from map(_advice_line, explanation.advice)
 
 
