@@ -1,5 +1,6 @@
 """What the real tuner says it saved, held against simulated runs, and as an operator sees it."""
 
+import re
 from unittest import mock
 
 import pytest
@@ -14,7 +15,10 @@ from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.simulation import Simulation
-from tests.lab.scenario.samples import background, sample
+from tests.lab.scenario.samples import RECORDING, background, sample
+
+# Four times as long, so that the job is past its warm-up when the rung of 1 bit stalls.
+LONGER = re.sub(r"(?m)^([\d.]+,\d+),(\d+)", lambda m: f"{m[1]},{4 * int(m[2]) - 3}", RECORDING)
 
 
 class Run:
@@ -23,7 +27,7 @@ class Run:
     def __init__(self, folder, mode):
         spec, self.events = ReplayJob.spec, []
         with mock.patch.object(ReplayJob, "spec", lambda job: replace(spec(job), mode=mode)):
-            scenario = sample(folder, rest=background((0, 0.75)))
+            scenario = sample(folder, rest=background((0, 0.75)), recording=LONGER)
             simulation = Simulation(scenario, "joint", self.events.append)
             simulation.run()
         self.controller, self.now = simulation.control.controller, simulation.world.clock.now

@@ -7,11 +7,12 @@ from msgspec import msgpack
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
-from cotune.tuning.arrays import Grid
+from cotune.tuning.arrays import Grid, knobs
 from cotune.tuning.failures import Failure, suspicion
 from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
 from cotune.tuning.levers import Levers
 from cotune.tuning.policies import make_policy
+from cotune.tuning.slowdown import BATCHING, Points, Prior
 from cotune.tuning.trace import MOST_BLOCKS, Trace
 from tests.tuning.toy import OFFERED, Model, Student, spec
 
@@ -221,3 +222,24 @@ def test_a_divergence_counts_against_each_setting_that_it_spans_but_a_retreat(fi
     assert {
         (each.bits, each.accumulation) for each in np.array(GRID.settings)[barred > 0]
     } == blamed
+
+
+@pytest.mark.parametrize(("rests_at", "steps"), [(0.0, 800), (0.005, 800), (0.1, 40), (0.5, 200)])
+def test_a_slow_start_or_a_rest_is_no_stall(rests_at, steps):
+    student = Student(Model(steps=450))
+    student.train(COARSE, until=rests_at)
+    student.model = student.model._replace(stalls=lambda setting: 0.0)
+    student.train(COARSE, steps=steps)
+    assert not student.belief.memory.failures
+    student.train(COARSE, steps=300)
+    assert [each.kind for each in student.belief.memory.failures][:1] == ["stalled"]
+
+
+@pytest.mark.parametrize(("noise_scale", "grows"), [(math.nan, False), (1, False), (500, True)])
+def test_the_critical_batch_of_a_long_run_grows_only_on_evidence(noise_scale, grows):
+    def critical_batch(batches):
+        columns = np.array([[0, math.log(batches), noise_scale, math.nan, 2]]).T
+        return math.exp(-Prior(Points(knobs([SAFE]), *columns)).mean[BATCHING, 0])
+
+    assert critical_batch(500) > critical_batch(50)
+    assert (critical_batch(100_000) > 1.01 * critical_batch(500)) == grows

@@ -5,8 +5,10 @@ from cotune.core.configuration import Setting
 from cotune.core.jobs import LinkSpec, RungCost
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.tuning.arrays import Grid
+from cotune.tuning.board import Board, Seat
 from cotune.tuning.forecast import LinkForecast
 from cotune.tuning.granting import priorities
+from cotune.tuning.outlook import Outlook
 from cotune.tuning.queueing import Demand, implied_capacity, solve
 from cotune.tuning.timing import Timing
 from tests.tuning.toy import spec
@@ -114,3 +116,29 @@ def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_codi
     costs = (RungCost(4.0, 8.0, 0.1, 0.0), RungCost(0.5, 8.0, 0.4, 0.0))
     predicted = timed(Setting(4.0, 1), [(0.5, 0.0, 0.05, 0.5)], costs=costs)
     assert sum(predicted(Setting(0.5, 1))) == pytest.approx(1.2)
+
+
+@pytest.mark.parametrize("half_s", [3, 8, 15])
+@pytest.mark.parametrize("monitored", [True, False])
+def test_the_forecast_takes_the_mean_of_fast_waves_and_follows_their_end(half_s, monitored):
+    loads = ([0.5] * half_s + [0.99] * half_s) * (150 // half_s) + [0.1] * 40
+    forecast, free = LinkForecast(LinkSpec(0, 100.0)), []
+    for second, load in enumerate(loads):
+        if monitored:
+            forecast.observe_sample(second, LinkSample(0, 1.0, 100 * load, 0.0), 0.0)
+        else:
+            forecast.observe_transfers(second, 100 * (1 - load), 1.0, 1.0)
+        free.append(forecast.capacity(second))
+    during = free[150:-40]
+    assert min(during) > 5 and max(during) < min(1.6 * min(during), 35) and free[-1] > 75
+
+
+@pytest.mark.parametrize("price", [0.1, 3.0, 30.0])
+def test_no_price_makes_it_pay_to_send_as_much_for_the_same_progress_but_more_slowly(price):
+    grid, ones = Grid([Setting(4.0, size) for size in (1, 2, 4)]), np.ones(3)
+    unbarred = dict.fromkeys(Outlook._fields, 0 * ones) | {"recipe": 0, "recipe_work_s": 0.0}
+    useless = {"own_s": grid.accumulation, "sent_bytes": ones, "progress_left": 1.0}
+    board = Board(
+        [Seat("job", grid, ones[:1], ones < 0, Outlook(**unbarred | useless), float)], None
+    )
+    assert board.costs(ones[:1] / 10, price * ones[:1], slice(None)).argmin() == 0

@@ -185,7 +185,7 @@ def test_bad_micro_batches_neither_spoil_most_steps_nor_pass_for_divergence(seed
 
 def test_a_job_that_only_gives_bad_steps_goes_back_to_its_own_batch_and_is_called_diverged():
     run = Run(declared(**ANY_BATCH), CONGESTED_S)
-    assert run.train(60)[-1].accumulation == 32
+    assert run.train(80)[-1].accumulation == 32
     run.bad_share = 1.0
     with pytest.raises(AssertionError, match="training diverged"):
         run.train(15)

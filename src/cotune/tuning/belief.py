@@ -97,9 +97,6 @@ class Belief:
             if check.rounds_left <= 0:
                 memory.check, self.family.news = None, math.inf
 
-    def check_losses(self) -> None:
-        self._unseen += self.hazards.check(self.has_free_exchange)
-
     def restart(self, cause: StartCause, step: int, given: Configuration | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         failure = self.hazards.restarted(cause, given)

@@ -16,6 +16,8 @@ from cotune.tuning.timing import is_free
 RULED_OUT = 1e3
 # Outweighs any gain in time, but not a failure of the owner's own setting.
 AS_WRITTEN = 10.0
+# A price holds only near the present plan, and must never outweigh a bar.
+_LONGEST_PRICED = np.log(4)
 
 
 @dataclass
@@ -109,9 +111,12 @@ class Board:
         round_s = queueing.round_time(
             self.own_s[rows], self.hidden_s[rows], pace[rows, None] * sent
         )
-        prices = (price / self.value)[rows, None]
-        cost = costs(self.log_rounds[rows], round_s, sent, prices) + self.charges[rows]
         recipe, each = self.recipe[rows], np.arange(len(sent))
+        # A slower setting sends for longer, or a job could dodge the price by making no progress.
+        time = self.log_rounds[rows] + np.log(round_s)
+        longer = np.exp(np.minimum(time - time[each, self.choice[rows], None], _LONGEST_PRICED))
+        prices = (price / self.value)[rows, None] * longer
+        cost = costs(self.log_rounds[rows], round_s, sent, prices) + self.charges[rows]
         at_recipe = self.choice[rows] == recipe
         cost[each, recipe] -= AS_WRITTEN * is_free(
             round_s[each, recipe], self.recipe_work_s[rows], at_recipe

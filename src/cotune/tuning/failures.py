@@ -1,6 +1,6 @@
 """Settings that stalled or diverged, and what that says about the others.
 
-A cause is a corner of the grid: so few bits or fewer, a batch so large or so small, so many local
+A cause is a corner of the grid: so few bits or fewer, a batch so large, so many local
 steps, or several of those at once. Other failures support a cause that explains them too. A loss
 seen to fall further, under a setting that the cause would have broken, speaks against it.
 """
@@ -70,13 +70,9 @@ def _causes(settings: tuple[Setting, ...]) -> tuple[Mask, Reals]:
     for knob in BITS, ACCUMULATION, LOCAL_STEPS:
         values = np.unique(knobs[:, knob])
         beyond = knobs[:, knob] >= values[1:, None]
-        # Precise rungs seldom fail, and small batches more seldom than large ones.
+        # Precise rungs seldom fail.
         weights = 1 / (1 + np.exp(-2 * values[1:]) / 4) if knob == BITS else np.ones(len(beyond))
-        if knob == ACCUMULATION:
-            beyond, weights = np.vstack([beyond, ~beyond]), np.r_[weights, weights / 3] / 2
-            weights /= 2 * weights.sum() + 1e-9
-        else:
-            weights /= weights.sum() + 1e-9
+        weights /= weights.sum() + 1e-9
         options = np.vstack([np.ones(len(settings), bool), beyond])
         masks = (masks[:, None] & options).reshape(-1, len(settings))
         prior = np.outer(prior, np.r_[1.0, weights]).ravel()

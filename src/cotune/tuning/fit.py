@@ -54,7 +54,6 @@ class Fit:
         self.roughness: float = before.roughness if before else math.sqrt(_SMOOTHEST * _ROUGHEST)
         # Floats round, so even a loss with no noise is not exact.
         self._noise = seen.loss_variance + (1e-4 * self.curves.scales[seen.recipe]) ** 2
-        self._strays = np.ones(len(seen.loss))
         parts = before.condition(prior)[0] if before else prior.parts()
         for remaining in reversed(range(2 if before else 6)):
             linear = self._linearise(parts)
@@ -101,7 +100,7 @@ class Fit:
         smooth[losses, losses] += same_recipe * (
             by_cell @ curves.bends @ by_cell.T + self._levels()
         )
-        smooth[losses, losses] += np.diag((self._noise * self._strays)[has_loss])
+        smooth[losses, losses] += np.diag(self._noise[has_loss])
         bias = np.hypot(SIGNAL_BIAS, _SIGNAL_SHARE * seen.slowdown[told])
         shared = seen.same_recipe * (1 + 1.0 * seen.same_setting) / 2
         chance = np.diag(SIGNAL_STEPS / seen.slowdown_count[told]) / 4
@@ -134,9 +133,6 @@ class Fit:
         pulls = (is_member * weights) @ linear.by_cell
         wanted = pulls @ (curves.bends + self.roughness**2 * curves.ripples)
         curves.offsets += np.clip(wanted - curves.offsets, -1.0, 1.0)
-        # Student's weights: a spike in the loss is not taken for a change of pace.
-        squared = (weights * self._strays[has_loss]) ** 2 * self._noise[has_loss]
-        self._strays[has_loss] = np.maximum((squared + 3) / 4, 1.0)
         new, _ = self.condition(self._prior)
         return Parts(parts.mean + np.clip(new.mean - parts.mean, -1.0, 1.0), new.variance)
 

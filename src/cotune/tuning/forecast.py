@@ -10,11 +10,10 @@ from cotune.core.measurements import LinkSample
 
 # The level is the mean since the last lasting change, over at most this long.
 _MEMORY_S = 60.0
-# Free capacity that is off by this share of the level, and this share of the link, has moved.
+# Free capacity that is off by this share of itself, and this share of the link, has moved.
 _MOVED_SHARE, _MOVED_SHARE_OF_LINK = 0.12, 0.01
-# A move is lasting once it has outlasted the link's usual spikes, within these bounds.
-_PATIENCE_S = (2.0, 12.0)
-_SPIKE_MARGIN = 2.0
+# A move is lasting once it has outlasted the link's spikes by this much, within these bounds.
+_SPIKE_MARGIN, _PATIENCE_S = 1.5, (2.0, 30.0)
 _SPIKES_FORGOTTEN_S = 300.0
 _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
@@ -23,7 +22,7 @@ _TRANSFERS_MEMORY_S, _TELLING_BUSY = 3.0, 0.4
 
 
 class LinkMemory(Struct, array_like=True):
-    # Free capacity by the link's monitor, and the time that it is the mean over.
+    # Free capacity, and the time that it is the mean over.
     level: float = math.nan
     level_s: float = 0.0
     spike_s: float = 0.0
@@ -32,29 +31,28 @@ class LinkMemory(Struct, array_like=True):
 
 
 class LinkForecast:
-    """Follows lasting changes, and averages over spikes, whose usual length it learns."""
+    """Follows lasting changes, and averages over spikes and waves, whose length it learns."""
 
     def __init__(self, link: LinkSpec, memory: LinkMemory | None = None) -> None:
         self._link = link
         self.memory = memory or LinkMemory()
-        self.changed_at = -math.inf
-        self._sampled_at = -math.inf
+        self.changed_at = self._sampled_at = -math.inf
         self._evidence = 0.0
-        # The (seconds, free capacity) of samples that have all been off the level in one direction.
-        self._excursion: deque[tuple[float, float]] = deque()
-        self._level_before_change = math.nan
+        # The (time, free capacity) of samples, as far back as its patience goes.
+        self._recent: deque[tuple[float, float]] = deque()
+        # The last move: where to, and which way. And when it last turned, and the time before.
+        self._moved_to, self._way, self._turns = math.inf, 0, (-math.inf, -math.inf)
 
     def monitored(self, now: float) -> bool:
         return now - self._sampled_at < _STALE_AFTER_S
 
     def capacity(self, now: float) -> float:
-        link, memory = self._link, self.memory
-        free = memory.level if self.monitored(now) or math.isnan(memory.implied) else memory.implied
+        link, free = self._link, self.memory.level
         if math.isnan(free):
             free = _USUAL_FREE_SHARE * link.capacity
         return min(max(free, _LEAST_FREE_SHARE * link.capacity), link.fleet_cap or link.capacity)
 
-    def observe_transfers(self, implied: float, busy: float, seconds: float) -> None:
+    def observe_transfers(self, now: float, implied: float, busy: float, seconds: float) -> None:
         """`busy` is the sum of the shares of their time that jobs spent crossing the link."""
         memory, implied = self.memory, min(implied, self._link.capacity)
         # Brief transfers ride on the link's burst allowance, and say little about long ones.
@@ -63,58 +61,46 @@ class LinkForecast:
         if math.isnan(memory.implied):
             memory.implied = implied
         memory.implied *= (implied / memory.implied) ** (weight / self._evidence)
+        if not self.monitored(now):
+            self._observe(now, seconds, memory.implied)
 
     def observe_sample(self, now: float, sample: LinkSample, fleet_rate: float) -> None:
         """`fleet_rate` stands in where the counters do not tell the fleet's bytes apart."""
-        if sample.seconds <= 0:
-            return
-        link, memory = self._link, self.memory
-        ours = fleet_rate if sample.fleet_bytes is None else sample.fleet_bytes / sample.seconds
-        others = max(sample.total_bytes / sample.seconds - ours, 0.0)
-        free = max(link.capacity - others, 0.0)
-        self._sampled_at = now
-        memory.spike_s *= math.exp(-sample.seconds / _SPIKES_FORGOTTEN_S)
-        if self._excursion and self._side(free) != self._side(self._excursion[0][1]):
-            self._end_spike()
-        if self._side(free) == 0:
-            self._average(sample.seconds, free)
-            return
-        self._excursion.append((sample.seconds, free))
-        least, most = _PATIENCE_S
-        if self._excursion_s >= min(max(_SPIKE_MARGIN * memory.spike_s, least), most) - 1e-3:
-            self._follow_change(now)
+        if sample.seconds > 0:
+            ours = fleet_rate if sample.fleet_bytes is None else sample.fleet_bytes / sample.seconds
+            others = max(sample.total_bytes / sample.seconds - ours, 0.0)
+            self._sampled_at = now
+            self._observe(now, sample.seconds, max(self._link.capacity - others, 0.0))
 
-    @property
-    def _excursion_s(self) -> float:
-        return sum(seconds for seconds, _ in self._excursion)
-
-    def _side(self, free: float) -> int:
-        gap = free - self.memory.level
-        slack = _MOVED_SHARE * self.memory.level + _MOVED_SHARE_OF_LINK * self._link.capacity
-        return (gap > slack) - (gap < -slack)
-
-    def _average(self, seconds: float, free: float) -> None:
-        memory = self.memory
+    def _observe(self, now: float, seconds: float, free: float) -> None:
+        memory, recent = self.memory, self._recent
+        memory.spike_s *= math.exp(-seconds / _SPIKES_FORGOTTEN_S)
+        self._time_spikes(now, free)
+        patience_s = min(max(_SPIKE_MARGIN * memory.spike_s, _PATIENCE_S[0]), _PATIENCE_S[1])
+        recent.append((now, free))
+        while now - recent[0][0] > patience_s - 1e-3:
+            recent.popleft()
         memory.level_s = min(memory.level_s + seconds, _MEMORY_S)
         if math.isnan(memory.level):
             memory.level = free
         memory.level += (free - memory.level) * min(1.0, seconds / memory.level_s)
+        if {self._side(each, memory.level) for _, each in recent} in ({1}, {-1}):
+            memory.level = sum(each for _, each in recent) / len(recent)
+            memory.level_s, self.changed_at = patience_s, now
 
-    def _end_spike(self) -> None:
-        self.memory.spike_s = max(self.memory.spike_s, self._excursion_s)
-        while self._excursion:
-            self._average(*self._excursion.popleft())
+    def _time_spikes(self, now: float, free: float) -> None:
+        """A spike is the shorter of two spells between turns of the load."""
+        if not math.isfinite(self._moved_to):
+            self._moved_to = free
+        way = self._side(free, self._moved_to)
+        if way and way != self._way:
+            before, last = self._turns
+            if (spell_s := min(now - last, last - before)) < _PATIENCE_S[1]:
+                self.memory.spike_s = max(self.memory.spike_s, spell_s)
+            self._turns = last, now
+        if way:
+            self._moved_to, self._way = free, way
 
-    def _follow_change(self, now: float) -> None:
-        memory = self.memory
-        # The first sample may straddle the change.
-        if len(self._excursion) > 1:
-            self._excursion.popleft()
-        before, memory.level_s = memory.level, 0.0
-        while self._excursion:
-            self._average(*self._excursion.popleft())
-        lasted_s = now - self.changed_at
-        if self._side(self._level_before_change) == 0 and lasted_s < 2 * _PATIENCE_S[1]:
-            # The last change was itself a spike.
-            memory.spike_s = max(memory.spike_s, lasted_s)
-        self._level_before_change, self.changed_at = before, now
+    def _side(self, free: float, level: float) -> int:
+        slack = _MOVED_SHARE * level + _MOVED_SHARE_OF_LINK * self._link.capacity
+        return (free - level > slack) - (free - level < -slack)

@@ -13,11 +13,8 @@ from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
 from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory
-from cotune.tuning.stalls import Losses, lowest_falling
+from cotune.tuning.stalls import LONGEST_REST, Losses, lowest_falling
 
-# Healthy runs of the corpus rest for up to this share of their length so far. So that is what
-# finding a stall costs.
-_LONGEST_REST = 0.3
 # A setting this likely to fail is named as a suspect.
 _SUSPECT = 0.8
 
@@ -26,8 +23,6 @@ class Hazards:
     def __init__(self, spec: JobSpec, grid: Grid, family: Family, memory: JobMemory) -> None:
         self._spec, self._grid, self._family, self._memory = spec, grid, family, memory
         self._checked_at = 0
-        # The settings of a stretch in which the loss seems to have stood still.
-        self._flat: set[Setting] = set()
         for failure in memory.failures:
             family.blame(failure)
 
@@ -39,20 +34,19 @@ class Hazards:
     def has_diverged(self, setting: Setting) -> bool:
         return (setting, "diverged") in ((f.setting, f.kind) for f in self._memory.failures)
 
-    def check(self, has_free_exchange: bool) -> bool:
-        """Judge the newest losses. Returns whether a setting came under suspicion, or out of it."""
+    def check(self, has_free_exchange: bool) -> None:
+        """Judge the newest losses."""
         spec, memory, setting = self._spec, self._memory, self._memory.setting
         gap = 2 + (0 if memory.on_trial_s else memory.step / 30)
         if setting is None or abs(memory.step - self._checked_at) < gap:
-            return False
-        self._checked_at, losses, flat_before = memory.step, self.losses, self._flat
+            return
+        self._checked_at, losses = memory.step, self.losses
         may_level_off = spec.finite or spec.target_loss is None or has_free_exchange
         if spec.needs_evidence(setting) and losses.has_blown_up():
             if not self.has_diverged(setting):
                 self._fail(setting, "diverged", losses.best)
         elif not (may_level_off and self._is_as_written(setting)):
-            self._check_for_stall(setting, losses)
-        return self._flat != flat_before
+            self._check_for_stall(losses)
 
     def restarted(self, cause: StartCause, given: Configuration | None) -> Failure | None:
         """What a restart counts against, if anything. The job was last `given` that version."""
@@ -71,12 +65,12 @@ class Hazards:
     def charges(self) -> Reals:
         """What each setting's chance of failing adds to the logarithm of the job's time."""
         chance = self._family.suspicion_of(self._grid)
-        return _LONGEST_REST * self.losses.patience * chance / (1.1 - chance)
+        return LONGEST_REST * self.losses.patience * chance / (1.1 - chance)
 
     def ruled_out(self) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
         memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
-        suspects = (self._flat | self._left_unproven()) - {memory.setting}
+        suspects = self._left_unproven() - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
         for failure in memory.failures:
             # Only the rung can be to blame, and a coarser one would be no better.
@@ -91,13 +85,8 @@ class Hazards:
         """Why each setting that is ruled out, or nearly so, is."""
         failures = [*self._family.heritage.failures, *self._memory.failures]
         direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
-        chance, names = (
-            self._family.suspicion_of(self._grid),
-            " and ".join(map(str, sorted(direct))),
-        )
-        why = (
-            f"may share the fault of {names}" if names else "was in use while the loss stood still"
-        )
+        chance = self._family.suspicion_of(self._grid)
+        why = f"may share the fault of {' and '.join(map(str, sorted(direct)))}"
         for index in np.flatnonzero(self.ruled_out() + (chance > _SUSPECT)):
             setting = self._grid.settings[index]
             yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
@@ -111,24 +100,20 @@ class Hazards:
         own = self._spec.default
         return setting != own and replace(setting, bits=own.bits) == own
 
-    def _check_for_stall(self, present: Setting, losses: Losses) -> None:
-        memory, family = self._memory, self._family
-        # Rough curves rest for longer, and at a precise rung a rest is far likelier than a stall.
-        least_share = min(family.fit.roughness if family.fit else 0.0, _LONGEST_REST)
-        if present.bits >= HARMLESS_BITS:
-            least_share = _LONGEST_REST
-        stall, spent = losses.find_stall(self._spec.target_loss, least_share), Counter[Setting]()
-        for block in memory.trace.blocks[stall.onset :] if stall else ():
-            spent[block.setting] += block.batches
-        self._flat = set(spent)
+    def _check_for_stall(self, losses: Losses) -> None:
+        memory, stall = self._memory, losses.find_stall(self._spec.target_loss)
         last_failed = max((each.step for each in memory.failures), default=0)
-        if stall and stall.is_sure and abs(memory.step - last_failed) > 2 * FEWEST_ROUNDS:
-            # Those rounds made no progress, so the fit must not take them for the curve's end.
-            del memory.trace.blocks[stall.onset :]
-            memory.trace.revise([])
-            for setting, batches in spent.items():
-                if batches * 4 >= spent.total() and not family.has_passed(setting, stall.loss):
-                    self._fail(setting, "stalled", stall.loss)
+        if stall is None or abs(memory.step - last_failed) <= 2 * FEWEST_ROUNDS:
+            return
+        spent = Counter[Setting]()
+        for block in memory.trace.blocks[stall.onset :]:
+            spent[block.setting] += block.batches
+        # Those rounds made no progress, so the fit must not take them for the curve's end.
+        del memory.trace.blocks[stall.onset :]
+        memory.trace.revise([])
+        for setting, batches in spent.items():
+            if batches * 4 >= spent.total() and not self._family.has_passed(setting, stall.loss):
+                self._fail(setting, "stalled", stall.loss)
 
     def _left_unproven(self) -> set[Setting]:
         """Those that may have stalled unnoticed: they were run past a stall, with no fall seen."""

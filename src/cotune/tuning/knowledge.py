@@ -84,7 +84,7 @@ class Knowledge:
         if not self._levers.learning:
             return
         for belief in self.beliefs.values():
-            belief.check_losses()
+            belief.hazards.check(belief.has_free_exchange)
         due = {each.family for each in self.beliefs.values() if each.family.urgency >= 1}
         budget = MOST_FITTED
         for family in sorted(due, key=lambda each: (-each.urgency, min(each.histories))):

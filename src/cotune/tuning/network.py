@@ -81,7 +81,7 @@ class Network:
         for forecast, (capacity, busy, weight) in zip(self._forecasts.values(), links, strict=True):
             if math.isnan(capacity):
                 continue
-            forecast.observe_transfers(capacity, busy, seconds)
+            forecast.observe_transfers(now, capacity, busy, seconds)
             if forecast.monitored(now):
                 log_yield += weight * math.log(capacity / forecast.capacity(now))
                 total += weight

@@ -13,8 +13,6 @@ from cotune.tuning.damping import MoveBudget
 
 # Bounds the time of a pass. The next pass goes on where this one stopped.
 _MOST_ROUNDS = 10
-# One move makes a job's rounds at most this many times as long.
-_LONGEST_LEAP = 6.0
 
 
 class Move(NamedTuple):
@@ -57,9 +55,6 @@ class Planner:
         fewest_local = seat.grid.local_steps.min(where=seat.grid.local_steps > 1, initial=np.inf)
         # A round cannot be cut short, so local steps are not multiplied by more than 4 at once.
         jumps |= seat.grid.local_steps > 4 * max(seat.grid.local_steps[present], fewest_local / 4)
-        # Nor is a job tied to rounds so long that it could not follow the load.
-        work_s = seat.outlook.own_s + seat.outlook.hidden_s
-        jumps |= work_s > _LONGEST_LEAP * self.congestion.round_s[row]
         return np.asarray(costs - costs[present] + jumps * RULED_OUT / 10)
 
     def move(self, row: int, new: int, urgent: bool = False) -> bool:

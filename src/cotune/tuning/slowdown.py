@@ -31,6 +31,8 @@ SPREAD = 1.15
 # The critical batch is this after 100 batches, and grows as this power of the progress; or, to
 # within this much in its logarithm, it is this many times the reported noise scale.
 _USUAL_BATCH, _BATCH_POWER, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 5.0, 0.6, 0.8, 2.0
+# It gets this far in the 500 batches that the corpus covers, and further as signals bear it out.
+_GROWS_UNAIDED_TO = _USUAL_BATCH * 5**_BATCH_POWER
 # A setting is this much better or worse than its parts say, for the whole run.
 _LUCK = 0.05
 # Half of what is measured lasts. The rest fades over this much phase, or this much of a knob.
@@ -135,8 +137,10 @@ def expected(parts: Parts, points: Points) -> tuple[Reals, Reals]:
 
 def _critical_batch(points: Points) -> tuple[Reals, Reals]:
     """Its logarithm, and the doubt about that. A surprising signal counts for less."""
-    usual = np.log(_USUAL_BATCH) + _BATCH_POWER * (points.phase - np.log(100))
-    surprise = np.log1p(_BATCH_PER_NOISE * points.noise_scale) - usual
+    most = np.log(_USUAL_BATCH) + _BATCH_POWER * (points.phase - np.log(100))
+    reported = np.log1p(_BATCH_PER_NOISE * points.noise_scale)
+    usual = np.minimum(np.fmax(reported, np.log(_GROWS_UNAIDED_TO)), most)
+    surprise = reported - usual
     trust = SPREAD**2 / (SPREAD**2 + _SIGNAL_SPREAD**2 + surprise**2 / 4)
     trust, surprise = np.nan_to_num(trust), np.nan_to_num(surprise)
     return usual + trust * surprise, SPREAD * np.sqrt(1 - trust)

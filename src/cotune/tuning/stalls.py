@@ -19,16 +19,16 @@ _HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7
 _STEEPEST_POWER = 0.25
 # No slope must beat that one by these log odds.
 _LOG_ODDS = 4.0
-# Runs often sit still in warm-up, which is over by this step, and rest for a tenth as long later.
-WARM_UP_STEPS = 100
+# Runs often sit still in warm-up. It is usually over by this step, and all but surely by that one.
+_WARM_UP_STEPS, _LONGEST_WARM_UP = 100, 1000
+# Later, healthy runs of the corpus rest for up to this share of what went before.
+LONGEST_REST = 0.4
 
 
 class Stall(NamedTuple):
     # The first block that made no progress.
     onset: int
     loss: float
-    # False while it is only more likely than not.
-    is_sure: bool
 
 
 class Losses:
@@ -56,8 +56,9 @@ class Losses:
             return 0
         steps, lowest = sum(block.steps for block in self._trace.stay), self._loss - self._margin
         if lowest[0] < self.best:
-            return steps * (steps < 1.5 * WARM_UP_STEPS * self.patience)
-        is_patient = steps < max(WARM_UP_STEPS, self._steps.sum()) / 4 * self.patience
+            # Each wait is as long as all before it, so one of them outlasts any hump.
+            return steps * (steps < max(1.5 * _WARM_UP_STEPS, self._steps.sum() - steps))
+        is_patient = steps < max(_WARM_UP_STEPS, self._steps.sum()) / 4 * self.patience
         return steps * bool(is_patient and lowest[-1] > self.best)
 
     def has_blown_up(self) -> bool:
@@ -65,13 +66,15 @@ class Losses:
         lowest = self._loss - self._margin
         fall = lowest[0] - self.best if len(lowest) else 0.0
         is_up = lowest[-len(self._trace.stay) - 1 :] > self.best + fall / 2
-        return bool(fall > abs(self.best) / 10 and is_up[-1] and not is_up[0])
+        return bool(fall > abs(self.best) / 10 and is_up[-1] and not is_up.all())
 
-    def find_stall(self, target: float | None, least_share: float) -> Stall | None:
-        """A stall is sure only once it has lasted for `least_share` of the run."""
+    def find_stall(self, target: float | None) -> Stall | None:
         phase, loss, steps, samples = self._phase, self._loss, self._steps, self._samples
         # Under a decaying rate, progress slows by design.
-        if steps.sum() < WARM_UP_STEPS / 2 or self._trace.is_cooling or self.awaited_steps():
+        if steps.sum() < 2 * _WARM_UP_STEPS or self._trace.is_cooling or self.awaited_steps():
+            return None
+        has_set_out = loss[0] - self.best > abs(loss[0] - (target or 0.0)) / 4
+        if not has_set_out and steps.sum() < _LONGEST_WARM_UP:
             return None
         # Each row is one candidate for the onset.
         order = np.arange(len(loss))
@@ -83,19 +86,18 @@ class Losses:
         slope = np.minimum(slope, _STEEPEST_POWER * np.abs(loss))
         if target is not None:  # The owner thinks it within reach.
             slope = np.maximum(
-                slope, (steps.cumsum() > WARM_UP_STEPS) * (loss - target) / (2 * phase)
+                slope, (steps.cumsum() > _WARM_UP_STEPS) * (loss - target) / (2 * phase)
             )
         healthy, ripple = _HEALTHY_SHARE * slope, BLOCK_PHASE / 4 * slope[:, None]
         fall, spread = _line(phase, loss, after / (self._noise + ripple**2))
-        is_long = after @ steps > WARM_UP_STEPS / 10 * self.patience
-        is_long &= after @ samples > least_share * samples.sum()
         log_odds = healthy * (healthy * spread / 2 - fall) * (fall < healthy * spread / 4)
-        is_sure = is_long & (log_odds > _LOG_ODDS)
-        if not log_odds.max(initial=0.0) > 0.5:
+        rest = after @ samples
+        log_odds *= rest > LONGEST_REST * self.patience * (samples.sum() - rest)
+        onset = int(log_odds.argmax())
+        if not log_odds[onset] > _LOG_ODDS:
             return None
-        onset = int(np.where(is_sure | ~is_sure.any(), log_odds, 0.0).argmax())
         level = min(np.average(loss[onset:], weights=samples[onset:]), self.best)
-        return Stall(int(self._index[onset]), float(level), bool(is_sure[onset]))
+        return Stall(int(self._index[onset]), float(level))
 
 
 def lowest_falling(trace: Trace) -> dict[Setting, float]:
