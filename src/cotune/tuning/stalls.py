@@ -71,10 +71,11 @@ class Losses:
     def find_stall(self, target: float | None) -> Stall | None:
         phase, loss, steps, samples = self._phase, self._loss, self._steps, self._samples
         # Under a decaying rate, progress slows by design.
-        if steps.sum() < 2 * _WARM_UP_STEPS or self._trace.is_cooling or self.awaited_steps():
+        if steps.sum() < _WARM_UP_STEPS / 2 or self._trace.is_cooling or self.awaited_steps():
             return None
         has_set_out = loss[0] - self.best > abs(loss[0] - (target or 0.0)) / 4
-        if not has_set_out and steps.sum() < _LONGEST_WARM_UP:
+        is_early = max(steps.sum(), self._trace.progress) < 2 * _WARM_UP_STEPS
+        if is_early or (not has_set_out and steps.sum() < _LONGEST_WARM_UP):
             return None
         # Each row is one candidate for the onset.
         order = np.arange(len(loss))
