@@ -38,4 +38,26 @@ If a lapsed job returns, all jobs on the link are cut until they fit its cap aga
 
 A second launch asks the first to stop, and reads `waiting-for-copy` until it has, or its lease has lapsed. It
 does not wait if one of its workers comes from the first, or if the ceiling is as high as the link, which two
-copies cannot pass either. So on a capped link, losing rank 0's machine and every worker costs two minutes.
+copies cannot pass either.
+
+## A vacant door
+
+A power cut stalled all 16 jobs for 124 to 149 s, since no leader had seen their leads hang up. A shorter lease would
+only move the overlap of two copies from 120 s to sooner, so the fix is more evidence.
+
+A generation needs all its workers, and each listens at its door for as long as it lives. The ledger keeps four doors
+of each generation, on as many machines, and the lead that waits calls them. If a machine answers that nothing listens
+there, or the new crew has that very address, the generation is over. The job calls, and not the controller, which
+would otherwise dial addresses that jobs name. Addresses are numeric, as a name may pass to a replacement.
+
+| case (live training, two workers, one busy machine; `tests/cluster/test_power_cut.py`) | relaunch to its last of 12 steps |
+| --- | --- |
+| with no door to call | 115 s |
+| the controllers stop, then all ranks, and both start again | 1.9 to 2.3 s |
+| the old lead is frozen, and another old worker is gone | 1.3 to 1.5 s |
+
+Those are three runs each, with PyTorch already imported. The first version dropped doors that listen on all addresses,
+which are all those of rank 0's machine, and so still waited for the lease in the last case.
+
+What is left: if all four machines stay silent, the launch cannot be told from a second copy beside one that is cut off,
+and waits out the lease. A firewall that answers with a reset, where it could drop, passes for a vacant door.

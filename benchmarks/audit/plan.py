@@ -22,9 +22,7 @@ OUTAGE_S = 13.0, 18.0
 FULL_FROM, FULL_UNTIL = 0.5, 0.58
 # A disk is lost only if its kin are all serving, as the docs require, within this long.
 DISK_PATIENCE_S = 8.0
-# A job that dies while no replica leads may not start again until its lease has lapsed.
-LEASE_S = 120.0
-PATIENCE_S = LEASE_S + 90.0
+PATIENCE_S = 90.0
 TOO_LATE = "the job has already finished"
 
 

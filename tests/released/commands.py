@@ -47,6 +47,9 @@ class Commands:
     def __exit__(self, *_):
         self("down")
 
+    def jobs(self):
+        return json.loads(self("status", "--json"))["fleet"]["jobs"]
+
     def job(self, name):
         return json.loads(self("explain", name, "--json"))["job"]
 

@@ -13,6 +13,7 @@ from cotune.core.configuration import Position, Reason
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
+from cotune.core.tickets import Address
 
 ORIGIN: Position = (0, 0)
 
@@ -24,6 +25,7 @@ MEASUREMENTS_PER_REPORT = 500
 LEDGER_BEHIND = "ledger-behind"
 # The characters in any text that a job sends.
 MAX_TEXT = 256
+MAX_DOORS = 4
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
@@ -45,6 +47,8 @@ class GenerationRequest(Struct, frozen=True):
     # What the workers hold: their last committed step, and an earlier copy.
     live: Position | None = None
     copy: Position | None = None
+    # Where a few of them listen.
+    doors: tuple[Address, ...] = ()
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -94,6 +98,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     evicted: int = 0
     # The job may not run. With the code LEDGER_BEHIND, another leader may yet let it.
     refusal: Reason | None = None
+    # Of the generation `evicted`. The lead that waits may find one of them vacant, and say so.
+    doors: tuple[Address, ...] = ()
 
 
 class Presence(Struct, frozen=True, tag=True):

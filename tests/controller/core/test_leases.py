@@ -7,7 +7,9 @@ from cotune.controller.core.lease import EXIT_GRACE_S, LEASE_S
 from cotune.controller.core.status import fleet_status
 from cotune.controller.core.work import Cancel
 from cotune.core.configuration import Grant
+from cotune.core.tickets import Address
 from cotune.history.check import check
+from cotune.worker.core.lead import Knock
 from tests.controller.core.world import FAST, SAFE, World, fleet_of
 
 CAP = 100
@@ -169,6 +171,33 @@ def test_a_restart_does_not_wait_if_a_worker_survives_or_no_two_could_pass_the_g
     again = world.submit(after=survivor)
     world.settle()
     assert again.configuration.generation == 2
+
+
+@pytest.mark.parametrize("port", [1, 3])
+def test_a_relaunch_waits_only_until_it_finds_a_door_of_the_first_vacant(world, port):
+    doors = Address("192.0.2.1", 1), Address("192.0.2.2", 2)
+    cut_off(world, world.start(doors=doors))
+    world.elect()
+    again = world.submit(doors=(Address("192.0.2.1", port),))
+    run(world, 2)
+    if port == 3:  # Otherwise it listens at one itself.
+        run(world, 30)
+        assert not again.configuration
+        assert set(again.heard_of(Knock)) == {Knock(1, door) for door in doors}
+        again.do(again.lead.vacated(world.now, 1))
+        world.settle()
+    assert again.configuration.generation == 2
+
+
+def test_a_vacant_door_of_an_earlier_generation_frees_nothing(world):
+    first = world.start()
+    first.request("lost-worker", after=1)
+    run(world, 2)
+    cut_off(world, first)
+    again = world.submit()
+    again.do(again.lead.vacated(world.now, 1))
+    run(world, 30)
+    assert not again.configuration
 
 
 def test_an_observed_job_gets_its_share_back_when_others_leave(world):

@@ -113,10 +113,14 @@ class Runner:
             elif isinstance(item, Dismissed):
                 self.stopped, self.configuration = item.reason.code, None
 
-    def request(self, cause="first", after=0):
+    def request(self, cause="first", after=0, doors=()):
         self.configuration = None
         token = next(self.world.tokens)
-        self.do(self.lead.request_generation(self.world.now, self.spec, cause, token, after))
+        self.do(
+            self.lead.request_generation(
+                self.world.now, self.spec, cause, token, after, doors=doors
+            )
+        )
 
     def step(self, times=1, seconds=1.0, loss=2.0, skipped=False):
         for _ in range(times):
@@ -192,11 +196,11 @@ class World:
         for runner in self.runners:
             runner.do(runner.lead.connected(self.now))
 
-    def submit(self, name="job", after=0, **changes):
+    def submit(self, name="job", after=0, doors=(), **changes):
         """`after` is the generation that a surviving worker was in."""
         runner = Runner(self, spec_of(name, **changes))
         self.runners.append(runner)
-        runner.request(after=after)
+        runner.request(after=after, doors=doors)
         return runner
 
     def start(self, name="job", **changes):

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
+from cotune.core.messages import MAX_DOORS, MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
 
 MAX_LIVE_JOBS = 4096
 MAX_OFFERED = 1024
@@ -70,6 +70,9 @@ def report_fault(job: str, report: Report) -> str | None:
         if any(generation > request.after for generation, _ in held):
             return "its workers hold a state of a generation that none was in"
         counts += (count for position in held for count in position)
+        is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in request.doors)
+        if len(request.doors) > MAX_DOORS or not all(is_sound):
+            return "its workers' addresses are out of range"
     texts = [report.ending.why] if report.ending else []
     manifests = [report.checkpoint] if report.checkpoint else []
     if entry := report.entry:

@@ -108,7 +108,7 @@ class Author:
             return None
         job.generation_opened(now, step)
         record = _appended(job, "generation", configuration, carried=origin.carried)
-        return replace(record, spec=spec, token=request.token)
+        return replace(record, spec=spec, token=request.token, doors=request.doors)
 
 
 def keeping(configuration: Configuration, reason: Reason) -> Decision:

@@ -215,15 +215,16 @@ class Job:
         )
 
     def update(self, resend: bool = False, refusal: Reason | None = None) -> Update:
-        saved = self.saved
+        saved, evicts = self.saved, self.request and self.evicting
         return Update(
             saved.entry,
             saved.token,
             self.saved_trace.position,
             resend,
             self.testimony.number,
-            self.generation if self.request and self.evicting else 0,
+            self.generation if evicts else 0,
             CANCELLED if saved.cancelled else refusal,
+            self.latest.doors if evicts else (),
         )
 
     # What its leads do.

@@ -29,6 +29,7 @@ from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
+from cotune.core.tickets import Address
 
 FORMAT = 1
 KEPT_ENTRIES = 64
@@ -73,6 +74,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     entry: Entry | None = None
     # From the request that began the newest generation.
     token: int | None = None
+    doors: tuple[Address, ...] = ()
     # The newest version under which a round is known to have committed.
     confirmed: Configuration | None = None
     # The setting of the newest such version that was not risky.

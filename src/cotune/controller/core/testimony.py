@@ -31,4 +31,4 @@ class Testimony:
         kept = record.checkpoints
         if entry.checkpoint and entry.checkpoint not in kept:
             kept = (entry.checkpoint,)  # Earlier ones may have been collected since.
-        return replace(record, spec=spec, entry=entry, checkpoints=kept, token=None)
+        return replace(record, spec=spec, entry=entry, checkpoints=kept, token=None, doors=())

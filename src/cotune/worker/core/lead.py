@@ -30,6 +30,7 @@ from cotune.core.messages import (
     Report,
     Update,
 )
+from cotune.core.tickets import Address
 from cotune.worker.core.backlog import Backlog
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
@@ -71,6 +72,13 @@ class Cut(Struct, frozen=True):
     grant: Grant
 
 
+class Knock(Struct, frozen=True):
+    """Call `vacated` if nothing listens at this door of an earlier launch."""
+
+    generation: int
+    door: Address
+
+
 class Acknowledged(Struct, frozen=True):
     checkpoint: Manifest
 
@@ -88,7 +96,7 @@ class Alarm(Struct, frozen=True):
 
 
 # A `Report` is to be sent to the leading replica, or dropped if there is none.
-Work: TypeAlias = Report | Begin | Regroup | Cut | Acknowledged | Dismissed | Alarm
+Work: TypeAlias = Report | Begin | Regroup | Cut | Knock | Acknowledged | Dismissed | Alarm
 
 
 class Lead:
@@ -104,7 +112,7 @@ class Lead:
         self._request: GenerationRequest | None = None
         # The newest entry seen. Its number never decreases.
         self._entry: Entry | None = None
-        self._generation = self._left = 0
+        self._generation = self._left = self._vacated = 0
         # Of all the requests that it has made.
         self._tokens: set[int | None] = set()
         # Of the request that began the generation of `_entry`.
@@ -169,6 +177,7 @@ class Lead:
         held: tuple[Position | None, Position | None] = (None, None),
         unopposed: bool = True,
         whole: bool = True,
+        doors: tuple[Address, ...] = (),
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -181,7 +190,7 @@ class Lead:
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
-        self._request = GenerationRequest(after, token, spec, cause, *held)
+        self._request = GenerationRequest(after, token, spec, cause, *held, doors)
         return self._follow_ledger(now) or self._report(now)
 
     def superseded(self, after: int, launch: int) -> Reason | None:
@@ -336,7 +345,16 @@ class Lead:
             work += self._witness(now, entry, update.token)
         if update.resend:
             work += self.connected(now)
+        if (request := self._request) and update.evicted > self._vacated:
+            if set(update.doors) & set(request.doors):  # No two can listen at one address.
+                return work + self.vacated(now, update.evicted)
+            work += (Knock(update.evicted, door) for door in update.doors)
         return work
+
+    def vacated(self, now: float, generation: int) -> list[Work]:
+        """A worker of this generation is gone, so it is over."""
+        is_news, self._vacated = generation > self._vacated, max(generation, self._vacated)
+        return self._report(now) if is_news else []
 
     def _contradiction(self, update: Update) -> str | None:
         known, entry = self._entry, update.entry
@@ -449,7 +467,7 @@ class Lead:
                     generation=self._generation,
                     announced=self._announced,
                     phase=self._phase,
-                    left=self._left,
+                    left=max(self._left, self._vacated),
                     ending=self._ending,
                     taken=self._taken.version if self._taken else 0,
                     committed=self._committed_version,
@@ -477,6 +495,7 @@ class SoloLead(Lead):
         held: tuple[Position | None, Position | None] = (None, None),
         unopposed: bool = True,
         whole: bool = True,
+        doors: tuple[Address, ...] = (),
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

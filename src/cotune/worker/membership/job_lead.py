@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -42,6 +43,7 @@ from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, HasOwnPart
+from cotune.worker.vacancy import knock, landmarks
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
@@ -293,11 +295,8 @@ class JobLead:
         token = muster.launch << ledger_side.TOKEN_BITS
         token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
-        self._perform(
-            self._lead.request_generation(
-                now, muster.spec, cause, token, muster.after, muster.held, unopposed, whole
-            )
-        )
+        crew = muster.after, muster.held, unopposed, whole, landmarks(place, answers)
+        self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
     def _begin(self, begin: ledger_side.Begin) -> None:
         muster, roster = self._muster, self._roster
@@ -356,6 +355,9 @@ class JobLead:
 
     def _on_leader(self) -> None:
         self._perform(self._lead.connected(self._clock()))
+
+    def _on_vacated(self, generation: int) -> None:
+        self._perform(self._lead.vacated(self._clock(), generation))
 
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))
@@ -419,6 +421,9 @@ class JobLead:
                     self._cut = Cut(version, grant)
                     if self._relay_cut and self._roster.running:
                         self._relay_cut(self._cut)
+                case ledger_side.Knock(generation, door):
+                    tell = partial(self._on_vacated, generation)
+                    self._calls.start(knock(self._placement.ticket, door, tell))
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step

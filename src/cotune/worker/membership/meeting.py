@@ -101,6 +101,12 @@ class Door:
             self._said_to_lead, self.known[other.lead[0]] = other.lead
 
 
+async def try_door(ticket: Ticket, door: Address) -> None:
+    """Raises `OSError` unless one of the job's workers answers there."""
+    async with asyncio.timeout(_PROBE_S):
+        (await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)).close()
+
+
 def seen_from(first: Address, address: Address) -> Address:
     """Workers that listen everywhere are on rank 0's machine, and are reached as `first` is."""
     return Address(first.host, address.port) if address.host == EVERYWHERE else address
