@@ -23,3 +23,18 @@ On one machine both designs share the same cores, so this understates the gain: 
 with the job, and the store's does not. That has not been measured on separate machines.
 
 The price is one more copy of the checkpoint in memory until all have restored, and a second port.
+
+## Within the grant
+
+A restart's downloads ran at 1.24 times the grant for 18 s. The pacer saw bytes only as they were read, behind four
+buffers for each of three downloads. Measured on loopback, as the most bytes that had crossed and were not yet paid for:
+
+| change, each on top of the last | median | peak |
+| --- | --- | --- |
+| none | 174 kB | 229 kB |
+| pay for what the kernel has received | 36 kB | 223 kB |
+| one download at a time, under a grant of less than 16 MB/s | 2 kB | 63 kB |
+| buffers in proportion to the grant | 3 kB | 40 kB |
+
+Under a grant of 200 kB/s, the worst 4 s fell from 1.29 times the grant to 1.00, and the worst second from 2.1 to 1.1,
+for the same total time. The first 40 to 60 kB still come at once: at 50 kB/s, one second has 1.4 to 2 times the grant.

@@ -24,6 +24,7 @@ _MSG_ERRQUEUE = 0x2000
 _STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
 # Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt and bytes_sent.
 _INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ")
+_BYTES_RECEIVED = struct.Struct("=128xQ")
 _TIMESPEC = struct.Struct("@ll")
 # Of struct sock_extended_err: ee_data, the offset of the last byte acknowledged.
 _EXTENDED_ERROR = struct.Struct("=12xI")
@@ -83,6 +84,12 @@ def info(sock: socket.socket) -> Info:
     raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _INFO.size).ljust(_INFO.size, b"\0")
     segment, rtt_us, retransmissions, packets, least_rtt_us, payload_bytes = _INFO.unpack(raw)
     return Info(segment, rtt_us / 1e6, least_rtt_us / 1e6, retransmissions, packets, payload_bytes)
+
+
+def received(sock: socket.socket) -> int:
+    """Bytes that have arrived, read or not."""
+    raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _BYTES_RECEIVED.size)
+    return int(_BYTES_RECEIVED.unpack(raw.ljust(_BYTES_RECEIVED.size, b"\0"))[0])
 
 
 def unacknowledged(sock: socket.socket) -> int:

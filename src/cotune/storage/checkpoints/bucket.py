@@ -10,11 +10,14 @@ import contextlib
 import hashlib
 import html
 import io
+import math
 import re
+import select
 import socket
 import time
 from collections.abc import AsyncIterator, Mapping
 from email.utils import mktime_tz, parsedate_tz
+from functools import partial
 from http import HTTPStatus
 from typing import Any, Protocol
 from urllib.parse import quote, urlencode
@@ -26,18 +29,21 @@ from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Unknown, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
-from cotune.transport.tcp import limit_unsent
+from cotune.transport.tcp import limit_unsent, received
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
 # TLS's handshake and HTTP's headers.
 REQUEST_OVERHEAD_BYTES = 3072
 
-_PIECE_BYTES = 1 << 20
+PIECE_BYTES = 1 << 20
 _TLS_RECORD_OVERHEAD_BYTES = 22
-_PACED_PIECE_BYTES = (16 << 10) - _TLS_RECORD_OVERHEAD_BYTES
+_RECORD_BYTES = (16 << 10) - _TLS_RECORD_OVERHEAD_BYTES
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
+# For each of the buffers that a download fills before the pacer has seen it.
+_UNREAD_BYTES = 4 << 10
+_FULL_SOCKET_S = 0.001
 _KEYS_AT_ONCE = 1000
 _CLOCK_SLACK_S = 60.0
 # A message may quote a name, so only phrases count there.
@@ -58,43 +64,25 @@ class Pacer(Protocol):
         """Wait until this many bytes may cross the spine."""
 
 
-class _PacedConnector(aiohttp.TCPConnector):
-    """asyncio's TLS would hold half a megabyte, which the pacer has let through or not yet seen."""
-
-    async def connect(self, *args: Any, **options: Any) -> aiohttp.connector.Connection:
-        connection = await super().connect(*args, **options)
-        transport: Any = connection.transport
-        if transport is None or transport.is_closing():
-            return connection
-        transport.set_write_buffer_limits(1)
-        if transport.get_extra_info("sslcontext"):
-            transport.set_read_buffer_limits(_UNSENT_BYTES)
-            # The plain transport beneath holds 64 kB more, and has no public name.
-            transport._ssl_protocol._transport.set_write_buffer_limits(0)
-        return connection
-
-
-class _Pieces(aiohttp.payload.AsyncIterablePayload):
-    """aiohttp would write 64 kB before it looks whether any has left."""
-
-    async def write_with_length(self, writer: Any, content_length: int | None) -> None:
-        async for piece in self._value:
-            await writer.write(piece)
-            await writer.drain()
-
-
 class Bucket:
     def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
         self.endpoint = endpoint
         self._access, self._pacer, self._dscp = access, pacer, dscp
-        self._piece_bytes = _PACED_PIECE_BYTES if pacer else _PIECE_BYTES
         # How far the endpoint's clock is ahead of ours.
         self._ahead_s = 0.0
+
+    def _buffer_bytes(self, least: int) -> int:
+        """What is held between the pacer and the wire crosses in a burst, so follows the grant."""
+        return (
+            min(PIECE_BYTES, max(self._pacer.quantum // 4, least)) if self._pacer else PIECE_BYTES
+        )
 
     async def put(self, key: str, data: bytes) -> None:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
-            async with self._request("PUT", key, {}, headers, _Pieces(self._pace(data, silence))):
+            opened: list[socket.socket] = []
+            body = self._pace(data, silence, opened)
+            async with self._request("PUT", key, {}, headers, body, opened):
                 pass
 
     async def byte_at(self, key: str, place: int) -> bytes:
@@ -106,18 +94,22 @@ class Bucket:
             return await response.read()
 
     async def get(self, key: str) -> bytes:
-        data = io.BytesIO()
+        data, size = io.BytesIO(), self._buffer_bytes(_UNREAD_BYTES)
         try:
             async with self._request("GET", key) as response, asyncio.timeout(SILENCE_S) as silence:
-                async for chunk in response.content.iter_chunked(self._piece_bytes):
+                sock, paid = _read_sparingly(response, size) if self._pacer else None, 0
+                async for chunk in response.content.iter_chunked(size):
                     data.write(chunk)
-                    await self._progress(len(chunk), silence)
+                    # Buffers fill ahead of the reader, and what they hold has crossed too.
+                    while (owed := max(_arrived(sock), data.tell()) - paid) > 0:
+                        paid += owed
+                        await self._progress(owed, silence)
         except _CUT_OFF:
             await self._raise_if_lost(key, data.tell())
             raise
         return data.getvalue()
 
-    async def list(self, prefix: str) -> list[str]:
+    async def names(self, prefix: str) -> list[str]:
         keys, query = [], {"list-type": "2", "prefix": prefix}
         while True:
             page = await self._ask("GET", query)
@@ -142,7 +134,7 @@ class Bucket:
             size = int(response.headers.get("Content-Length", 0))
         try:
             # What was sent just before the hang-up may not have arrived.
-            for place in (reached, reached + 2 * _PIECE_BYTES):
+            for place in (reached, reached + 2 * PIECE_BYTES):
                 await self.byte_at(key, min(place, size - 1))
         except _CUT_OFF:
             raise Final("no node that it can reach has all of its blocks") from None
@@ -164,7 +156,9 @@ class Bucket:
         query: Mapping[str, str] = {},
         headers: Mapping[str, str] = {},
         body: object = None,
+        opened: list[socket.socket] | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Its socket is added to `opened`."""
         await self._charge(REQUEST_OVERHEAD_BYTES)
         path = quote(f"{self._access.bucket}/{key}".rstrip("/"))
         query_text = urlencode(sorted(query.items()), quote_via=quote)
@@ -174,7 +168,7 @@ class Bucket:
             now = time.time() + ahead_s
             headers = signed_headers(self._access, method, url, headers, now)
         async with (
-            self._session() as session,
+            self._session([] if opened is None else opened) as session,
             session.request(
                 method, url, headers=headers, data=body, allow_redirects=False
             ) as reply,
@@ -188,9 +182,16 @@ class Bucket:
                 raise failure
             yield reply
 
-    async def _pace(self, data: bytes, silence: asyncio.Timeout) -> AsyncIterator[Any]:
-        for start in range(0, len(data), self._piece_bytes):
-            piece = memoryview(data)[start : start + self._piece_bytes]
+    async def _pace(
+        self, data: bytes, silence: asyncio.Timeout, opened: list[socket.socket]
+    ) -> AsyncIterator[Any]:
+        rest = memoryview(data)
+        while rest:
+            # Or asyncio's buffers would take half a megabyte, to leave in one burst later.
+            while self._pacer and not _takes_more(opened[-1]):
+                await asyncio.sleep(_FULL_SOCKET_S)
+            piece = rest[: self._buffer_bytes(_RECORD_BYTES)]
+            rest = rest[len(piece) :]
             await self._progress(len(piece), silence)
             yield piece
 
@@ -201,33 +202,56 @@ class Bucket:
         silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
 
     async def _charge(self, size: int) -> None:
-        if self._pacer:
-            for start in range(0, size, _PACED_PIECE_BYTES):
-                await self._pacer.spend(
-                    min(_PACED_PIECE_BYTES, size - start) + _TLS_RECORD_OVERHEAD_BYTES
-                )
+        while self._pacer and size > 0:
+            size -= (piece := min(size, self._buffer_bytes(_RECORD_BYTES)))
+            records = math.ceil(piece / _RECORD_BYTES)
+            await self._pacer.spend(piece + records * _TLS_RECORD_OVERHEAD_BYTES)
 
-    def _session(self) -> aiohttp.ClientSession:
+    def _session(self, opened: list[socket.socket]) -> aiohttp.ClientSession:
         credentials = self._access.credentials
         tls = context(credentials, False) if credentials else True
-        connector = _PacedConnector if self._pacer else aiohttp.TCPConnector
         return aiohttp.ClientSession(
-            connector=connector(socket_factory=self._socket, ssl=tls),
+            connector=aiohttp.TCPConnector(socket_factory=partial(self._socket, opened), ssl=tls),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
-            read_bufsize=self._piece_bytes,
+            read_bufsize=self._buffer_bytes(_UNREAD_BYTES),
         )
 
-    def _socket(self, address_info: Any) -> socket.socket:
+    def _socket(self, opened: list[socket.socket], address_info: Any) -> socket.socket:
         family, kind, protocol, *_ = address_info
-        sock = socket.socket(family, kind, protocol)
+        opened.append(sock := socket.socket(family, kind, protocol))
         if self._dscp and family == socket.AF_INET:
             sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, self._dscp << 2)
         if self._pacer:
             limit_unsent(sock, _UNSENT_BYTES)
             # The store sends as much as this buffer holds before the pacer has seen any of it.
-            if (quantum := self._pacer.quantum) < _PIECE_BYTES:
-                sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(quantum, _UNSENT_BYTES))
+            if (quantum := self._pacer.quantum) < PIECE_BYTES:
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(quantum, _UNREAD_BYTES))
         return sock
+
+
+def _takes_more(sock: socket.socket) -> bool:
+    if sock.fileno() < 0:
+        raise ConnectionResetError("it hung up")
+    poll = select.poll()
+    poll.register(sock, select.POLLOUT)
+    return bool(poll.poll(0))
+
+
+def _read_sparingly(response: aiohttp.ClientResponse, size: int) -> socket.socket | None:
+    """Returns its socket, unless all has arrived."""
+    transport: Any = response.connection and response.connection.transport
+    if transport is None or transport.is_closing():
+        return None
+    if transport.get_extra_info("sslcontext"):
+        transport.set_read_buffer_limits(size)
+    sock: socket.socket | None = transport.get_extra_info("socket")
+    return sock
+
+
+def _arrived(sock: socket.socket | None) -> int:
+    with contextlib.suppress(OSError):  # It is closed once all has arrived.
+        return received(sock) if sock else 0
+    return 0
 
 
 def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:

@@ -15,7 +15,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.bucket import Bucket, Pacer
+from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket, Pacer
 from cotune.storage.checkpoints.contents import (
     FOLDER,
     RECORDS,
@@ -68,7 +68,7 @@ class Store:
         patience: float = PATIENCE_S,
     ) -> None:
         self._folder = access.prefix + FOLDER
-        self._patience = patience
+        self._patience, self._pacer, self._turn = patience, pacer, asyncio.Lock()
         self._buckets = [Bucket(access, endpoint, pacer, dscp) for endpoint in access.endpoints]
         self._witnesses = Witnesses(access, pacer, dscp) if access.is_garage else None
         # Spreads a job's ranks over the endpoints. The global generator is the user's.
@@ -115,13 +115,16 @@ class Store:
 
     async def is_refused_anywhere(self) -> bool:
         """By an endpoint that answers."""
-        lists = (bucket.list(f"{self._folder}/0/0/") for bucket in self._buckets)
+        lists = (bucket.names(f"{self._folder}/0/0/") for bucket in self._buckets)
         answers = await asyncio.gather(*lists, return_exceptions=True)
         return any(isinstance(answer, Final) for answer in answers)
 
     async def get(self, shard: Shard) -> bytes:
         """The very bytes that were put. A missing or corrupt copy is passed over for another."""
-        return await self._get(shard.key, shard.digest)
+        # Each download fills its buffers in a burst, and one at a time can fill a small grant.
+        is_slow = self._pacer and self._pacer.quantum < PIECE_BYTES
+        async with self._turn if is_slow else contextlib.nullcontext():
+            return await self._get(shard.key, shard.digest)
 
     async def get_record(self, contents: Contents) -> bytes:
         """The newest."""
@@ -138,7 +141,9 @@ class Store:
 
     async def contents(self, patient: bool = True) -> Contents:
         try:
-            keys = await self._anywhere("list checkpoints", lambda b: b.list(self._folder), patient)
+            keys = await self._anywhere(
+                "list checkpoints", lambda b: b.names(self._folder), patient
+            )
         except NoBucket:
             keys = []
         return Contents(keys)
