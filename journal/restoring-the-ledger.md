@@ -25,6 +25,7 @@ These were compared by reasoning; only the last was built.
 ## What each part gains
 
 - **The filed record** brings back the checkpoints, the outcome and the generation, so no number is used twice.
+- **A seal on it**, from the cluster's secret. A job can write to its bucket, and could otherwise give itself a grant.
 - **Holding the lead's update** until the record is filed, for 2 s at most, closes the gap in which a job could hear of a
   checkpoint that only the ledger knew. It costs a listing and two small writes for each checkpoint.
 - **Looking before a launch** stops a finished job from starting again at step 1. The price is that a launch waits for the

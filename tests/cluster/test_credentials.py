@@ -98,7 +98,7 @@ async def test_a_job_is_unreadable_until_revoked_and_its_work_outlasts_the_secre
         tap.flip = way, len(WEIGHTS) // 2
         with pytest.raises(StoreError):
             await attempt(await tapped_store(ticket.store, tap))
-    assert shard.key.replace("/3/", "/4/") not in await store._buckets[0].list("")
+    assert shard.key.replace("/3/", "/4/") not in await store._buckets[0].names("")
 
     kept = await Store(other.store).put(1, 1, WEIGHTS)
     listening = asyncio.create_task(LiveJob(ticket).uplink.run())

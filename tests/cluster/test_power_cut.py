@@ -1,6 +1,5 @@
 """On a capped link, a relaunch waits for the earlier launch only while that may be sending."""
 
-import contextlib
 import os
 import signal
 import time
@@ -11,7 +10,7 @@ from cotune.cluster import create_cluster
 from cotune.controller.core.lease import LEASE_S
 from cotune.core.jobs import FleetSpec, LinkSpec
 from tests.pytorch.launching import free_port
-from tests.released.commands import Commands
+from tests.released.commands import Commands, launched
 from tests.released.train import STEPS_AN_EPOCH, train
 
 # Each step sleeps, and none is saved.
@@ -28,23 +27,6 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@contextlib.contextmanager
-def launched(launcher, options):
-    workers = [launcher.start(rank, train, options) for rank in (0, 1)]
-    try:
-        yield workers
-    finally:
-        for worker in workers:
-            worker.kill()
-
-
-def await_job(cluster, job, holds):
-    deadline = time.monotonic() + LEASE_S
-    while not any(each["name"] == job and holds(each) for each in cluster.jobs()):
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
-
-
 def assert_no_lease_lapsed(cluster, job, relaunch):
     """Only a lapse, which takes this long, could otherwise have let it start."""
     began = time.monotonic()
@@ -56,7 +38,7 @@ def assert_no_lease_lapsed(cluster, job, relaunch):
 def test_after_a_power_cut(cluster, tmp_path):
     launcher = cluster.launcher(tmp_path, "cut")
     with launched(launcher, ENDLESS):
-        await_job(cluster, "cut", lambda job: job["step"])
+        cluster.await_job("cut", lambda job: job["step"])
         cluster("down")
     cluster("up", "--detach")
     assert_no_lease_lapsed(cluster, "cut", lambda: launcher.run(train, SHORT)[0])
@@ -65,12 +47,12 @@ def test_after_a_power_cut(cluster, tmp_path):
 def test_beside_a_silent_launch_until_one_of_its_workers_is_seen_to_be_gone(cluster, tmp_path):
     launcher = cluster.launcher(tmp_path, "silent")
     with launched(launcher, ENDLESS) as first:
-        await_job(cluster, "silent", lambda job: job["step"])
+        cluster.await_job("silent", lambda job: job["step"])
         for worker in first:
             os.kill(worker.process.pid, signal.SIGSTOP)
         launcher.environment["COTUNE_PORT"] = free_port()
         with launched(launcher, SHORT) as second:
-            await_job(cluster, "silent", lambda job: job["state"] == "waiting-for-copy")
+            cluster.await_job("silent", lambda job: job["state"] == "waiting-for-copy")
             time.sleep(3)
             assert cluster.job("silent")["state"] == "waiting-for-copy"
             first[1].kill()

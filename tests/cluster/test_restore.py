@@ -7,7 +7,7 @@ import subprocess
 import pytest
 import torch
 
-from tests.released.commands import Commands
+from tests.released.commands import Commands, launched
 from tests.released.train import STEPS_AN_EPOCH, train
 
 EXACT = {"pin": (32, 1)}
@@ -57,6 +57,23 @@ def test_a_relaunch_goes_on_from_the_last_checkpoint(restored, job, tmp_path):
     lead, _ = cluster.launcher(tmp_path, job).run(train, EXACT | {"epochs": 5})
     assert lead["steps"] == list(range(LAST + 1, LAST + STEPS_AN_EPOCH + 1))
     assert cluster.export(job, tmp_path / "old", "--step", LAST) == (LAST, True, ends[job])
+
+
+def test_a_job_that_trains_through_a_restore_is_adopted_and_saved_again(restored, tmp_path):
+    cluster, options = restored[0], EXACT | {"epochs": 1000, "checkpoint_every": 0.5}
+
+    def saves_past(step):
+        return cluster.await_job("running", lambda job: max(job["checkpoints"], default=0) > step)
+
+    with launched(cluster.launcher(tmp_path, "running"), options):
+        before = saves_past(0)["checkpoints"][-1]
+        cluster("backup", tmp_path / "backup")
+        lost = saves_past(before + 10)["checkpoints"][-1]
+        cluster.restore(tmp_path / "backup")
+        cluster.await_job("running", lambda job: job["state"] in ("running", "ledger-behind"))
+        adopted = json.loads(cluster("adopt", "running", "--json"))["checkpoint"]
+        assert adopted >= lost
+        assert saves_past(adopted)["generation"] == 1
 
 
 def test_a_name_that_never_had_a_ticket_is_unknown(restored, tmp_path):

@@ -1,17 +1,19 @@
 """The `cotune` command on a cluster of its own, which may be one that a release left."""
 
+import contextlib
 import json
 import re
 import shutil
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 from cotune.cluster import create_cluster
 from cotune.core.tickets import read_ticket
 from tests.pytorch.launching import Launcher
-from tests.released.train import weights_in
+from tests.released.train import train, weights_in
 
 
 def cotune(*arguments):
@@ -32,6 +34,16 @@ def unpack(name, folder):
     file.write_text(re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", file.read_text()))
 
 
+@contextlib.contextmanager
+def launched(launcher, options):
+    workers = [launcher.start(rank, train, options) for rank in (0, 1)]
+    try:
+        yield workers
+    finally:
+        for worker in workers:
+            worker.kill()
+
+
 class Commands:
     def __init__(self, folder):
         self.folder = folder
@@ -47,8 +59,13 @@ class Commands:
     def __exit__(self, *_):
         self("down")
 
-    def jobs(self):
-        return json.loads(self("status", "--json"))["fleet"]["jobs"]
+    def await_job(self, name, holds):
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
+            for job in json.loads(self("status", "--json"))["fleet"]["jobs"]:
+                if job["name"] == name and holds(job):
+                    return job
+        raise TimeoutError(self("status"))
 
     def job(self, name):
         return json.loads(self("explain", name, "--json"))["job"]

@@ -9,6 +9,7 @@ from datetime import datetime
 from email.utils import formatdate
 
 import pytest
+import torch
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -24,6 +25,7 @@ from cotune.core.errors import InputError
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
+from cotune.torch.saving import snapshots
 from rigs.cluster import eventually
 from tests.controller.core.world import OPEN, SAFE, WHY
 
@@ -239,7 +241,9 @@ def shards_in(endpoint):
 def collector_of(store, **listeners):
     quiet = dict.fromkeys(collector.Listeners._fields, lambda *_: None)
     access = store()._buckets[0]._access
-    return collector.Collector(lambda _: access, collector.Listeners(**quiet | listeners))
+    return collector.Collector(
+        collector.Stores(lambda _: access, b"key"), collector.Listeners(**quiet | listeners)
+    )
 
 
 async def collect(store, record):
@@ -337,6 +341,52 @@ def test_a_ledger_that_is_behind_the_store_is_told_and_deletes_nothing():
         for stale in (JobRecord(), record_of(early, generation=7, number=50)):
             assert (await collect(store, stale)).record == filed
         assert endpoints[0].objects == before
+
+    run(test)
+
+
+def test_a_record_that_the_cluster_did_not_seal_for_this_job_is_passed_over():
+    async def test(store, endpoints):
+        await collect(store, filed := record_of(Manifest(1, 5, (await store().put(1, 5, DATA),))))
+        for key, job, step in (b"another", "job", 70), (b"key", "another", 80):
+            forged = record_of(Manifest(1, step, ()))
+            await store().put_record(
+                forged.edition, collector.Stores(None, key).sealed(job, forged)
+            )
+        assert (await collect(store, JobRecord())).record == filed
+
+    run(test)
+
+
+def test_only_a_whole_snapshot_is_offered_and_never_as_acknowledged():
+    state = {"parts": {"model": {"a": torch.ones(3), "b": torch.zeros(2)}}}
+    shards = [
+        *(snapshots.pack(state, index, 2) for index in (0, 1)),
+        snapshots.bundle(1, {0: b"own"}),
+    ]
+
+    async def test(store, endpoints):
+        async def upload(step, parts):
+            return Manifest(1, step, tuple([await store().put(1, step, part) for part in parts]))
+
+        await collect(store, record_of(await upload(5, shards)))
+        whole = await upload(10, shards)
+        for missing in range(3):
+            await upload(20 + missing, shards[:missing] + shards[missing + 1 :])
+        await upload(30, [DATA])
+        findings = await collector_of(store).survey("job", JobRecord())
+        assert findings.strays == (whole,)
+        record = findings.merged(JobRecord())
+        newest, stray = (findings.locate("job", record, step) for step in (None, 10))
+        assert (newest.step, newest.acknowledged, stray.acknowledged) == (5, True, False)
+        assert findings.refusal(record) is None
+
+        keys = [shard.key for shard in whole.shards]
+        del endpoints[0].objects[keys[0]]
+        assert await store(patience=0).describe(whole.position, keys) is None
+        set_moods(endpoints, "forbidding", "forbidding", "forbidding")
+        with pytest.raises(StoreError):
+            await store(patience=0).describe(whole.position, keys)
 
     run(test)
 

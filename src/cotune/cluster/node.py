@@ -59,6 +59,7 @@ async def _run(cluster: Cluster, node: Node) -> None:
 
 def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any, Any, None]:
     from cotune.cluster.metrics import NodeMetrics
+    from cotune.controller.collector import Stores
     from cotune.controller.replica import ReplicaPlan, run_replica
 
     # A missing S3 key should fail now, not at the first collection.
@@ -75,7 +76,7 @@ def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any
         all_http=tuple(each.web for each in cluster.file.controllers),
         http_credentials=cluster.web_certificates(number),
         revocations=register,
-        store_for=cluster.store_access,
+        stores=Stores(cluster.store_access, cluster.lasting_key("records")),
         history=cluster.history,
         more_metrics=nodes,
     )

@@ -5,8 +5,9 @@ It looks before it writes or deletes, since a restored ledger may be the one tha
 
 import asyncio
 import contextlib
+import hmac
 from collections.abc import Callable, Iterable
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import structlog
 from msgspec.structs import replace
@@ -16,18 +17,39 @@ from cotune.controller.core.findings import Findings
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
 from cotune.core.errors import CotuneError
-from cotune.core.tickets import StoreAccess
+from cotune.core.tickets import StoreAccess, derive_key
+from cotune.storage.checkpoints import StoreError
 from cotune.storage.checkpoints.contents import Contents
 from cotune.storage.checkpoints.store import Store
 
-StoreFinder: TypeAlias = Callable[[str], StoreAccess]
-
 _RETRY_S = 30.0
 _JOBS_AT_ONCE = 8
+_SEAL_BYTES = 32
 # A new leader looks at one job at a time, with this pause; or the longer while the store is away.
 _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
 
 _log = structlog.get_logger()
+
+
+class Stores(NamedTuple):
+    """Where jobs' checkpoints are."""
+
+    access: Callable[[str], StoreAccess]
+    # A job can write to its own bucket, so a record counts only with a seal made from this.
+    key: bytes
+
+    def sealed(self, job: str, record: JobRecord) -> bytes:
+        content = records.deflate(records.encode(record))
+        return self._seal(job, content) + content
+
+    def opened(self, job: str, data: bytes) -> JobRecord | None:
+        seal, content = data[:_SEAL_BYTES], data[_SEAL_BYTES:]
+        if hmac.compare_digest(seal, self._seal(job, content)):
+            return records.decode(f"of job {job!r} in the store", content, JobRecord)
+        return None
+
+    def _seal(self, job: str, content: bytes) -> bytes:
+        return hmac.digest(derive_key(self.key, job), content, "sha256")
 
 
 class Listeners(NamedTuple):
@@ -43,8 +65,8 @@ class Listeners(NamedTuple):
 class Collector:
     """The controller asks again to empty a job, but may never to trim one."""
 
-    def __init__(self, store_for: StoreFinder, listeners: Listeners) -> None:
-        self._store_for, self._tell = store_for, listeners
+    def __init__(self, stores: Stores, listeners: Listeners) -> None:
+        self._stores, self._tell = stores, listeners
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
         self._busy: set[str] = set()
@@ -69,7 +91,7 @@ class Collector:
             while True:
                 await asyncio.sleep(_REVIEW_PAUSE_S)
                 with contextlib.suppress(CotuneError):
-                    contents, findings = await _survey(self._store(job), record)
+                    contents, findings = await self._survey(job, record)
                     break
                 await asyncio.sleep(_REVIEW_RETRY_S)
             self._tell.surveyed(job, findings)
@@ -79,10 +101,12 @@ class Collector:
 
     async def survey(self, job: str, record: JobRecord) -> Findings:
         """With every whole snapshot, for an operator to choose from."""
-        return (await _survey(self._store(job), record, thorough=True))[1]
+        with contextlib.suppress(StoreError):  # A later record may replace the one being read.
+            return (await self._survey(job, record, thorough=True))[1]
+        return (await self._survey(job, record, thorough=True))[1]
 
     def _store(self, job: str) -> Store:
-        return Store(self._store_for(job), patience=0)
+        return Store(self._stores.access(job), patience=0)
 
     async def _serve(self) -> None:
         while True:
@@ -113,7 +137,7 @@ class Collector:
 
     async def _trim(self, job: str, record: JobRecord) -> None:
         store = self._store(job)
-        contents, findings = await _survey(store, record)
+        contents, findings = await self._survey(job, record)
         self._tell.surveyed(job, findings)
         if findings.record or not any(record.edition):
             return self._filed(job)
@@ -124,7 +148,7 @@ class Collector:
                 doomed += keys
         try:
             if record.edition not in contents.records:
-                await store.put_record(record.edition, records.deflate(records.encode(record)))
+                await store.put_record(record.edition, self._stores.sealed(job, record))
             self._filed(job)
             for edition, keys in contents.records.items():
                 doomed += keys if edition < record.edition else ()
@@ -135,29 +159,36 @@ class Collector:
         if job not in self._due:
             self._tell.filed(job)
 
+    async def _survey(
+        self, job: str, ours: JobRecord, thorough: bool = False
+    ) -> tuple[Contents, Findings]:
+        store = self._store(job)
+        contents = await store.contents()
+        theirs = await self._later_record(job, contents, ours)
+        record, spared = theirs or ours, set(contents.spared)
+        kept = {each.position for each in record.checkpoints}
+        if theirs or not contents.records:
+            # No record is sure to be the last one, so any later snapshot may be a checkpoint.
+            for position in contents.snapshots.keys() - spared:
+                if position > max(kept, default=(0, 0)):
+                    await store.spare(position)
+                    spared.add(position)
+        wanted = (
+            contents.snapshots.keys() - kept if thorough else filter(record.may_acknowledge, spared)
+        )
+        strays = [await store.describe(each, contents.snapshots[each]) for each in sorted(wanted)]
+        return contents, Findings(
+            theirs, tuple(filter(None, strays)), frozenset(contents.snapshots)
+        )
 
-async def _survey(
-    store: Store, ours: JobRecord, thorough: bool = False
-) -> tuple[Contents, Findings]:
-    contents, theirs = await store.contents(), None
-    edition = max(contents.records, default=None)
-    if edition and edition > ours.edition:
-        theirs = records.decode("in the store", await store.get_record(contents), JobRecord)
-        # Archiving keeps only the last, and files no new edition.
-        gone = sum(each.position not in contents.snapshots for each in theirs.checkpoints[:-1])
-        theirs = replace(theirs, checkpoints=theirs.checkpoints[gone:])
-    record = theirs or ours
-    kept = {each.position for each in record.checkpoints}
-    newest = max(kept, default=(0, 0))
-    spared = set(contents.spared)
-    if theirs or not edition:
-        # No record is sure to be the last one, so any later snapshot may have been acknowledged.
-        for position in contents.snapshots.keys() - spared:
-            if position > newest:
-                await store.spare(position)
-                spared.add(position)
-    wanted = (
-        contents.snapshots.keys() - kept if thorough else filter(record.may_acknowledge, spared)
-    )
-    strays = [await store.describe(each, contents.snapshots[each]) for each in sorted(wanted)]
-    return contents, Findings(theirs, tuple(filter(None, strays)), frozenset(contents.snapshots))
+    async def _later_record(
+        self, job: str, contents: Contents, ours: JobRecord
+    ) -> JobRecord | None:
+        for edition in sorted(filter(ours.edition.__lt__, contents.records), reverse=True):
+            data = await self._store(job).get_record(contents.records[edition])
+            if (theirs := self._stores.opened(job, data)) and theirs.edition == edition:
+                # Archiving keeps only the last, and files no new edition.
+                kept = theirs.checkpoints
+                gone = sum(each.position not in contents.snapshots for each in kept[:-1])
+                return replace(theirs, checkpoints=kept[gone:])
+        return None

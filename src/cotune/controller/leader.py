@@ -3,13 +3,13 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import structlog
 from msgspec.structs import replace
 
-from cotune.controller.collector import Collector, Listeners, StoreFinder
+from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.findings import Findings
@@ -55,19 +55,19 @@ class Leader:
         fleet: FleetSpec,
         metrics: Metrics,
         send: Callable[[Send], None],
-        store_for: StoreFinder | None,
+        stores: Stores | None,
         record: Callable[[Event], None],
     ) -> None:
         self.term = term
         self._metrics, self._send, self._record = metrics, send, record
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
-        self.controller = Controller(fleet, policy, term.values, now(), bool(store_for))
+        self.controller = Controller(fleet, policy, term.values, now(), bool(stores))
         errors = metrics.errors.labels("collection")
         listeners = Listeners(
             self._surveyed, self._release, self.controller.emptied, lambda _: errors.inc()
         )
-        self._collector = Collector(store_for, listeners) if store_for else None
+        self._collector = Collector(stores, listeners) if stores else None
         # By job: what waits for its record to be filed, and the timer that ends the wait.
         self._held: dict[str, tuple[list[Send], asyncio.TimerHandle]] = {}
         self._recent = Recent(now())
@@ -80,7 +80,7 @@ class Leader:
         tasks = [asyncio.create_task(self._tick())]
         if collector := self._collector:
             upkeep = collector.run(), collector.review(self.controller.to_review())
-            tasks += map(asyncio.create_task, upkeep)
+            tasks += (asyncio.create_task(self._supervise(work)) for work in upkeep)
         try:
             return await self.term.ended()
         finally:
@@ -145,13 +145,19 @@ class Leader:
         values = self.term.values
         return [records.decode(key, values[key], Entry) for key in keys if key in values]
 
+    async def _supervise(self, work: Awaitable[None]) -> None:
+        try:
+            await work
+        except Exception:  # No launch could begin without it.
+            self._fail()
+
     async def _survey(self, job: str) -> Findings | None:
         if self._collector is None:
             return None
         try:
             findings = await self._collector.survey(job, self.controller.record(now(), job))
         except StoreError as error:
-            raise InputError(f"the store must be asked first, and it {error}") from None
+            raise InputError(f"the store may know more of job {job!r}, but: {error}") from None
         if findings.record:
             self._surveyed(job, findings)
         return findings
@@ -196,10 +202,13 @@ class Leader:
         except InputError:
             raise
         except Exception:
-            # The controller's state is now in doubt, but the ledger's is not.
-            self._metrics.errors.labels("controller").inc()
-            _log.exception("controller_failed")
-            self._resign()
+            self._fail()
+
+    def _fail(self) -> None:
+        """The controller's state is now in doubt, but the ledger's is not."""
+        self._metrics.errors.labels("controller").inc()
+        _log.exception("controller_failed")
+        self._resign()
 
     def _perform(self, work: Work) -> None:
         match work:

@@ -11,7 +11,7 @@ from pathlib import Path
 import structlog
 from prometheus_client.registry import Collector
 
-from cotune.controller.collector import StoreFinder
+from cotune.controller.collector import Stores
 from cotune.controller.core.status import FleetStatus, fleet_status
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
@@ -48,7 +48,7 @@ class ReplicaPlan:
     # For HTTPS.
     http_credentials: Credentials | None = None
     revocations: Revocations = field(default_factory=Revocations)
-    store_for: StoreFinder | None = None
+    stores: Stores | None = None
     history: Path | None = None
     more_metrics: Collector | None = None
 
@@ -105,7 +105,7 @@ class _Replica:
         plan, switchboard = self._plan, self._switchboard
         try:
             leader = Leader(
-                term, plan.fleet, self._metrics, switchboard.send, plan.store_for, self._record
+                term, plan.fleet, self._metrics, switchboard.send, plan.stores, self._record
             )
             switchboard.lead(leader)
             self._note_election(leader)

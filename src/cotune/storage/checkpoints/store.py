@@ -47,6 +47,8 @@ GRACE_S = 10.0
 _FIRST_PAUSE_S = 0.1
 _LONGEST_PAUSE_S = 2.0
 _WARN_EVERY_S = 30.0
+_READS_OF_A_STRAY = 2
+_MAX_RECORD_BYTES = 4 << 20
 _UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
 
 T = TypeVar("T")
@@ -124,16 +126,17 @@ class Store:
         # Each download fills its buffers in a burst, and one at a time can fill a small grant.
         is_slow = self._pacer and self._pacer.quantum < PIECE_BYTES
         async with self._turn if is_slow else contextlib.nullcontext():
-            return await self._get(shard.key, shard.digest)
+            return await self._get(shard.key, shard.digest, lambda bucket: bucket.get(shard.key))
 
-    async def get_record(self, contents: Contents) -> bytes:
-        """The newest."""
-        return await self._get(*min(hashed(contents.records[max(contents.records)]).items()))
+    async def get_record(self, keys: Iterable[str]) -> bytes:
+        key, digest = min(hashed(keys).items())
+        return await self._get(key, digest, lambda bucket: bucket.read(key, 0, _MAX_RECORD_BYTES))
 
-    async def _get(self, key: str, digest: str) -> bytes:
+    async def _get(
+        self, key: str, digest: str, read: Callable[[Bucket], Awaitable[bytes]]
+    ) -> bytes:
         async def get_verified(bucket: Bucket) -> bytes:
-            data = await bucket.get(key)
-            if await _digest(data) != digest:
+            if await _digest(data := await read(bucket)) != digest:
                 raise Corrupt("its copy is corrupt")
             return data
 
@@ -154,8 +157,15 @@ class Store:
         async def read(key: str, start: int, stop: int) -> bytes:
             return await self._anywhere(f"read {key}", lambda b: b.read(key, start, stop))
 
-        shards = await whole_shards(hashed(keys), read)
-        return Manifest(*position, shards) if shards else None
+        for _ in range(_READS_OF_A_STRAY):
+            try:
+                shards = await whole_shards(hashed(keys), read)
+            except StoreError:
+                # It has been collected meanwhile, or was cut short; or else this raises too.
+                await self.contents()
+            else:
+                return Manifest(*position, shards) if shards else None
+        return None
 
     async def delete(self, keys: Iterable[str], patient: bool = True) -> None:
         if old := tuple(keys):

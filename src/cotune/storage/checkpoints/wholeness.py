@@ -1,4 +1,4 @@
-"""Whether a snapshot is whole, from its shards alone. `torch/snapshots.py` has their layout."""
+"""Whether a snapshot is whole, from its shards alone. `cotune.torch` lays them out."""
 
 import json
 from collections.abc import Awaitable, Callable, Mapping
@@ -40,6 +40,6 @@ async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard,
         [header] = headers
         # In format 1 no rank had a part of its own.
         is_whole = (len(shared), len(own)) == (header["shards"], int(header["format"] != 1))
-    except (ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError, RecursionError):
         return None
     return (*shared, *own) if is_whole else None

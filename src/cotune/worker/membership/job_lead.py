@@ -41,9 +41,9 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.membership.gathering import Gathering
+from cotune.worker.membership.vacancy import knock, landmarks
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, HasOwnPart
-from cotune.worker.vacancy import knock, landmarks
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0

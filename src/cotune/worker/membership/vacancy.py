@@ -11,7 +11,7 @@ from cotune.core.messages import MAX_DOORS
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards, listening_address
 from cotune.worker.core.round_messages import Present
-from cotune.worker.meeting import seen_from, try_door
+from cotune.worker.membership.meeting import seen_from, try_door
 from cotune.worker.placement import Placement
 
 
