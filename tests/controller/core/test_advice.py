@@ -1,13 +1,17 @@
 """What `explain` says holds a job back, and which option would help."""
 
+import dataclasses
+
 import pytest
 
 from cotune.cli.operate_views import show_explanation
+from cotune.controller.core.advice import options_for
 from cotune.controller.core.status import explain
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.torch.limits import Limits
 from cotune.tuning.policy import Assessment
-from tests.controller.core.world import SAFE, Wishful, World
+from tests.controller.core.world import SAFE, Wishful, World, spec_of
 
 CHOSEN, COARSE, LARGE = Setting(4, 1), Setting(0.5, 1), Setting(4, 8)
 ROUND_S = {CHOSEN: 6.0, COARSE: 1.0, LARGE: 12.0, SAFE: 40.0}
@@ -57,6 +61,14 @@ def test_no_larger_batch_is_advised_to_a_script_that_counts_steps(capsys):
     told, _ = explained(capsys, counts=True)
     assert [each.option for each in told.advice] == ["min_bits=0.5"]
     assert "count of steps" in dict(told.passed_over)[LARGE]
+
+
+def test_the_options_that_are_named_do_allow_the_setting():
+    limits = Limits(1, None, None, None, None, None)
+    spec = limits.vouch(spec_of("job", offered=limits.offered(), finite=True))
+    for setting in spec.offered:
+        allowing = dataclasses.replace(limits, **options_for(spec, setting))
+        assert setting in allowing.offered() and not allowing.vouch(spec).needs_evidence(setting)
 
 
 def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys):

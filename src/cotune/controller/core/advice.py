@@ -35,8 +35,8 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
         options["min_bits"] = setting.bits
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
-    if setting.local_steps > max(each.local_steps for each in safe):
-        options["max_local_steps"] = setting.local_steps
+    if setting.streams and not any(each.streams for each in safe):
+        options["max_local_steps"] = 2
     return options
 
 
