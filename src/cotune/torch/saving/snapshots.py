@@ -21,13 +21,18 @@ from safetensors import SafetensorError
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints.weights import MODEL_FILE, MODEL_PREFIX, as_safetensors, model_file
+from cotune.storage.checkpoints.weights import (
+    HEADER,
+    MODEL_FILE,
+    MODEL_PREFIX,
+    OWN,
+    as_safetensors,
+    model_file,
+)
 from cotune.torch.contents import raw
 from cotune.torch.saving.trees import as_tensor, flatten, rebuild
 
 FORMAT = 2
-HEADER = "header"
-OWN = "own/"
 # Ranks that make different shards agree on these tensors. All others go with the header.
 SPREAD = (MODEL_PREFIX, "parts.optimizer.", "stream.weights.")
 
