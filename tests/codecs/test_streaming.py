@@ -266,12 +266,11 @@ def watch(match, shares, noise, steps, seed=0):
 @pytest.mark.parametrize("noise", [0, 1, 100])
 def test_the_match_is_the_ratio_of_a_pods_gradient_to_the_mean(shares, noise):
     match = Match(2000)
-    assert match.rate(0) == match.norm_share(0) == 1
+    assert match.rate(0) == 1
     watch(match, dict(enumerate(shares)), noise, range(200))
     for pod, share in enumerate(shares):
         ratio = ((1 + noise / share) / (1 + noise)) ** 0.5
         assert match.rate(pod) == pytest.approx(ratio, rel=0.06)
-        assert match.norm_share(pod) == pytest.approx(1 / ratio, rel=0.06)
 
 
 def test_a_joiner_follows_the_match_and_a_bad_step_teaches_it_nothing():

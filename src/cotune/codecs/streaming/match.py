@@ -1,4 +1,4 @@
-"""The matched rate, and the share for clipping, from a few uncoded coordinates of the gradient.
+"""The matched rate, from a few uncoded coordinates of the gradient.
 
 A pod's gradient is noisier than the mean, so Adam and its kind would take shorter steps on it. The
 spread between the pods gives the mean's noise, and a pod with a share w of the batch has 1/w of it.
@@ -28,7 +28,6 @@ class Match:
         # For each pick, running means of the mean gradient's square and of its noise.
         self._squares = np.zeros((2, len(self._picks)))
         self._rates: dict[int, float] = {}
-        self._norm_shares: dict[int, float] = {}
 
     def sample(self, gradient: Floats, step: int) -> Floats:
         """Of the pod's mean gradient before clipping. It is empty on most steps."""
@@ -40,7 +39,7 @@ class Match:
         if any(len(each) not in (0, len(self._picks)) for each in samples.values()):
             raise ValueError(f"a sample of the gradient must have {len(self._picks)} values")
         if len(pods) < 2:
-            self._rates, self._norm_shares = {}, {}
+            self._rates = {}
             return
         if not all(len(samples.get(pod, ())) and np.isfinite(samples[pod]).all() for pod in pods):
             return
@@ -51,30 +50,23 @@ class Match:
         self._squares[self._squares < FORGOTTEN] = 0
         mean, noise = self._squares[:, self._squares.any(axis=0)]
         for pod in pods if len(mean) else ():
-            own, least = mean + noise * (1 / shares[pod] - 1), shares[pod]
+            own = mean + noise * (1 / shares[pod] - 1)
             # `fsum` is exact, so no processor's order of adding matters.
             kept = (math.fsum((mean / own).tolist()) + 1) / (len(own) + 1)
-            norm_kept = math.fsum(mean.tolist()) / math.fsum(own.tolist())
-            self._rates[pod] = 1 / math.sqrt(max(kept, least))
-            self._norm_shares[pod] = math.sqrt(max(norm_kept, least))
+            self._rates[pod] = 1 / math.sqrt(max(kept, shares[pod]))
 
     def rate(self, pod: int) -> float:
-        """Multiplies a normalising optimizer's rate."""
+        """How much larger this pod's gradient is than the mean, in root mean square."""
         return self._rates.get(pod, 1.0)
-
-    def norm_share(self, pod: int) -> float:
-        """The mean gradient's norm over this pod's."""
-        return self._norm_shares.get(pod, 1.0)
 
     def state(self) -> bytes:
         """For a worker that joins."""
-        squares = self._squares.tobytes()
-        return msgspec.msgpack.encode((FORMAT, squares, self._rates, self._norm_shares))
+        return msgspec.msgpack.encode((FORMAT, self._squares.tobytes(), self._rates))
 
     def load(self, state: bytes) -> None:
-        layout = tuple[int, bytes, dict[int, float], dict[int, float]]
-        version, squares, rates, norm_shares = msgspec.msgpack.decode(state, type=layout)
+        layout = tuple[int, bytes, dict[int, float]]
+        version, squares, rates = msgspec.msgpack.decode(state, type=layout)
         if version != FORMAT or len(squares) != self._squares.nbytes:
             raise ValueError("the matched rate's state is of another format or model")
         self._squares = np.frombuffer(squares).reshape(2, -1).copy()
-        self._rates, self._norm_shares = rates, norm_shares
+        self._rates = rates
