@@ -86,7 +86,8 @@ class Knowledge:
         for belief in self.beliefs.values():
             belief.hazards.check(belief.has_free_exchange)
         due = {each.family for each in self.beliefs.values() if each.family.urgency >= 1}
-        budget = MOST_FITTED
+        # The last fit may overrun this, but a pass never makes two large ones.
+        budget = MOST_FITTED // 2
         for family in sorted(due, key=lambda each: (-each.urgency, min(each.histories))):
             if budget > 0:
                 budget -= max(family.refit(), MOST_FITTED // 8)
