@@ -40,4 +40,6 @@ scenario moves by 2 to 3% with any change at all.
 have up to 10% of noise. Both flatter the rivals. Runs of the corpus are 50 to 3,000 steps long, and the shortest end
 before a trial could pay.
 
+Trials made only out of doubt have since been deleted: see [tuner-parts.md](tuner-parts.md).
+
 **Not built.** A rung for each tensor; a table already costs only its touched rows.

@@ -60,3 +60,5 @@ on a hump begins the climb again, so a job now holds its setting there; that too
 `best-fixed` to between 1.15 and 1.35, depending on the run. A higher prior for plateaus helps those cases and
 allows more repeats in true stalls: at 0.004 the made-up plateau took 1.86 with 17 repeats over eleven
 scenarios, and at 0.03 it took 1.06 with 29. It is 0.03.
+
+The test has since been made more patient, and the charge after a flat stretch is gone: see [tuner-parts.md](tuner-parts.md).
