@@ -33,12 +33,18 @@ class Books:
         # The stock trainer restores its counters only after `on_fit_start`.
         self._counters: dict[str, Any] = {}
         self._latest: dict[str, Any] | None = None
-        self._is_checked = False
+        self._is_checked = self.is_frozen = False
         self.asker = _Asker(self)
 
     def outdate(self) -> None:
         """Call it whenever hooks have run."""
+        if not self.is_frozen:
+            self._latest = None
+
+    def freeze(self) -> None:
+        """Until the next commit. Only some ranks may hear an epoch begin before a signal's save."""
         self._latest = None
+        self._latest, self.is_frozen = deepcopy(self.state_dict()), True
 
     def state_dict(self) -> dict[str, Any]:
         """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
@@ -74,7 +80,7 @@ class Books:
         # A stop was a pause, unless the run has converged and nobody asks to go on.
         has_converged = self._own_step is None and any(map(_has_converged, trainer.callbacks))
         trainer.should_stop = saved["should_stop"] and (self.has_begun or has_converged)
-        self.was_restored, self._latest = True, None
+        self.was_restored, self.is_frozen, self._latest = True, False, None
         if self.has_begun:
             self.restore_counters()
             loop.forget_restart()

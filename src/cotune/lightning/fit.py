@@ -138,6 +138,7 @@ class FitLoop(_FitLoop):
                 # Now, so that a checkpoint after this step holds it.
                 if result and (job.progress.epoch != result.epoch or job.progress.finished):
                     self._end_epoch()
+                    books.freeze()
                 books.outdate()
                 if trainer.received_sigterm:
                     raise SIGTERMException

@@ -64,6 +64,7 @@ class StepLoop(_TrainingEpochLoop):
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
                         job.stop_in_step()
+                        self._outdate_books()
                         return None
             if not step.committed:  # This worker had no batch, or its last was None.
                 self.commit_if_whole()
@@ -116,9 +117,9 @@ class StepLoop(_TrainingEpochLoop):
             return
         job, trainer = self._job, self.trainer
         self._result = self.step.commit()
-        trainer.fit_loop.books.outdate()
         if self._result.outcome == "aborted":
             return
+        self._outdate_books()
         if not self._result.applied:
             job.fill_gradients(self._result)
             self._before_update(trainer.optimizers[0])
@@ -181,6 +182,11 @@ class StepLoop(_TrainingEpochLoop):
 
     def _broadcast_sigterm_tensor(self) -> None:
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
+
+    def _outdate_books(self) -> None:
+        books = self.trainer.fit_loop.books  # type: ignore[attr-defined]
+        books.is_frozen = False
+        books.outdate()
 
     def _batches_done(self, job: Hosted, epoch: int) -> int:
         if epoch == job.progress.epoch:

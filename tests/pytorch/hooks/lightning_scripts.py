@@ -231,6 +231,7 @@ def check(seed, first, second, paused, stock):
     rest = second[start + 1 :]
     assert_same(rest, stock[-len(rest) :])
     assert_same(first[: len(stock) - len(rest)], stock[: -len(rest)])
+    assert rest[0][1].get("batch") != 0, "it took an epoch's first batch without beginning it"
     held = "weights", "epochs", "validations", "updates"
     for opening in second[1], second[start]:
         assert_same([_only(opening, *held)], [_only(rest[0], *held)])
