@@ -70,6 +70,7 @@ group's store twice a second. Stopping the job instead would have recorded it as
 - `on_fit_start` saw the restored rate, and could have overruled it.
 - In 1 of 90 scripts, only rank 0 heard an epoch begin before a signal's save. The checkpoint is now made as an epoch ends,
   and kept until the next commit.
+- A signal's step was offered to one rank only, which then waited in a validation inside it, and the save missed its
+  grace. Ranks now first meet in the store. If one has not come in 5 s, the validation waits for the step's end.
 
-The same unevenness remains for a hook that meets in the process group as an epoch begins, or a validation inside a
-step: a signal just then can miss its save.
+The same unevenness remains for a hook of the script's that meets in the process group as an epoch begins.

@@ -3,7 +3,9 @@
 import inspect
 import os
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
+from types import SimpleNamespace
 
 import lightning.pytorch as pl
 import numpy as np
@@ -15,7 +17,7 @@ from torch.nn.functional import cross_entropy
 from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
-from cotune.lightning import Trainer
+from cotune.lightning import Trainer, meeting
 from cotune.lightning.books import Books
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
@@ -295,6 +297,17 @@ def test_it_validates_before_and_after_a_fit_that_has_nothing_left_to_do(tmp_pat
         assert trainer.validate(module, points(16)) != before
     assert (weights(module) == stock["weights"]).all()
     assert trainer.job.outcome == "finished"
+
+
+def test_a_rank_that_comes_late_to_a_meeting_hears_that_it_is_off(monkeypatch):
+    store = torch.distributed.HashStore()
+    monkeypatch.setattr(meeting, "_get_default_store", lambda: store)
+    trainer = SimpleNamespace(world_size=2, strategy=SimpleNamespace(broadcast=lambda _: "one"))
+    ranks = [meeting.Meeting(trainer) for _ in range(2)]
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(lambda rank: rank.all_come(7), ranks)) == [True, True]
+    monkeypatch.setattr(meeting, "_PATIENCE_S", 0.01)
+    assert [rank.all_come(7) for rank in ranks] == [False, False]
 
 
 class Manual(Module):

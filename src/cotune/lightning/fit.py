@@ -18,6 +18,7 @@ from lightning.pytorch.utilities.seed import isolate_rng
 
 from cotune.core.errors import InputError
 from cotune.lightning.books import Books
+from cotune.lightning.meeting import Meeting
 from cotune.lightning.steps import StepLoop
 from cotune.torch.hosts import Hosted, require_same_workers
 
@@ -128,7 +129,7 @@ class FitLoop(_FitLoop):
             steps.follow(job)
         self.on_run_start()
         self.forget_restart()
-        books.has_begun = True
+        books.has_begun, steps.meeting = True, Meeting(trainer)
         signals: Any = trainer._signal_connector
         with signals.ending_all(lambda: job.is_waiting), self.held, steps.optimizer_events():
             steps.finish_validation()

@@ -11,6 +11,7 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import InputError
+from cotune.lightning.meeting import Meeting
 from cotune.torch import Step, StepResult
 from cotune.torch.hosts import Hosted, swapped
 
@@ -19,6 +20,7 @@ class StepLoop(_TrainingEpochLoop):
     """The stock `advance` runs each micro-batch. The last one of a step commits it."""
 
     step: Step[Any]
+    meeting: Meeting
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
         super().__init__(trainer, min_steps, max_steps)
@@ -50,16 +52,18 @@ class StepLoop(_TrainingEpochLoop):
         fetcher: Any = _Fetcher(step, self)
         trainer = self.trainer
         is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
-        meeting = [each for each in trainer.callbacks if isinstance(each, Checkpoint | Timer)]
+        collective = [each for each in trainer.callbacks if isinstance(each, Checkpoint | Timer)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             # They meet in the process group, so each worker must call them as often as the others.
-            for each in meeting:
+            for each in collective:
                 self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
             while step.has_more:
                 try:
                     self.advance(fetcher)
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
+                if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
+                    is_in_step = self.meeting.all_come((job.progress.step, self.batch_idx))
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
@@ -71,7 +75,7 @@ class StepLoop(_TrainingEpochLoop):
                 self.update_lr_schedulers("step", update_plateau_schedulers=False)
                 if self.has_ended_epoch:
                     self.update_lr_schedulers("epoch", update_plateau_schedulers=False)
-                for each in meeting:
+                for each in collective:
                     each.on_train_batch_end(
                         trainer, trainer.lightning_module, None, None, self.batch_idx
                     )
@@ -184,7 +188,7 @@ class StepLoop(_TrainingEpochLoop):
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
 
     def _outdate_books(self) -> None:
-        books = self.trainer.fit_loop.books  # type: ignore[attr-defined]
+        books = self.trainer.fit_loop.books
         books.is_frozen = False
         books.outdate()
 
