@@ -12,6 +12,7 @@ import pytest
 
 from cotune.cli.operate import parse_steps
 from cotune.cluster import create_cluster, issue_ticket, wait_until_ready
+from cotune.cluster.files import lock_holder
 from cotune.controller.web import authorization
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
@@ -39,10 +40,15 @@ def test_a_wrong_range_of_steps(text):
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def nodes():
+    return []
+
+
+@pytest.fixture
+def cluster(tmp_path, nodes):
     links = tuple(LinkSpec(pod, 1e9, monitored=False) for pod in (0, 1))
     cluster = create_cluster(tmp_path / "cluster", FleetSpec(links, 0.2, "untuned"))
-    nodes = [
+    nodes += [
         subprocess.Popen(cluster.command(node), start_new_session=True) for node in cluster.nodes
     ]
     try:
@@ -55,7 +61,7 @@ def cluster(tmp_path):
 
 
 @synchronous
-async def test_a_night_with_a_job_whose_loss_looks_wrong(cluster, tmp_path):
+async def test_a_night_with_a_job_whose_loss_looks_wrong(cluster, nodes, tmp_path):
     cotune = partial(run_command, cluster)
 
     async def launch(ticket):
@@ -108,7 +114,15 @@ async def test_a_night_with_a_job_whose_loss_looks_wrong(cluster, tmp_path):
     assert (ticket.job, twin.begun.configuration.effective_step) == (made["job"], 11)
     assert await Store(ticket.store).get(twin.begun.checkpoint.shards[0]) == b"weights"
 
-    await cotune("export", NAME, tmp_path / "out")
+    # An export waits out an outage of the store.
+    stores = cluster.nodes_of("store")
+    for node in stores:
+        os.killpg(lock_holder(cluster.lock(node)), signal.SIGKILL)
+    exporting = asyncio.create_task(cotune("export", NAME, tmp_path / "out"))
+    await asyncio.sleep(1)
+    assert not exporting.done()
+    nodes += (subprocess.Popen(cluster.command(node), start_new_session=True) for node in stores)
+    await exporting
     assert (tmp_path / "out" / "0.shard").read_bytes() == b"weights"
     with pytest.raises(InputError, match="not an empty folder"):
         await cotune("export", NAME, tmp_path / "out")

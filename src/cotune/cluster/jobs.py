@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import tempfile
+import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -14,7 +17,7 @@ from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
-from cotune.controller.client import NoLeader, Operator
+from cotune.controller.client import NoLeader, Operator, StoreAway
 from cotune.controller.core.findings import Located
 from cotune.controller.core.status import Explanation, FleetStatus
 from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
@@ -23,13 +26,16 @@ from cotune.core.configuration import Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
-from cotune.storage.checkpoints.store import Store
+from cotune.storage.checkpoints.store import PATIENCE_S, Store
 from cotune.storage.checkpoints.weights import MODEL_FILE, model_file
 
 # Long enough for a failover. With no leader, the nodes' health is what the operator needs to see.
 _STATUS_PATIENCE_S = 3.0
 # Before every generation of the new job, so that its own checkpoints count as later.
 _FORKED_GENERATION = 0
+_RETRY_S = 1.0
+
+T = TypeVar("T")
 
 
 class Overview(Struct, frozen=True):
@@ -96,11 +102,11 @@ async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
     """Returns the step of the checkpoint that the job would now restart from."""
     asker = operator(cluster)
     with contextlib.suppress(InputError):
-        found = await asker.ask(FindCheckpoint(job, step), Located)
+        found = await _find(cluster, job, step)
         # A job never goes back past a checkpoint, so it must not get one that cannot be read.
         for shard in () if found.acknowledged else found.shards:
             await Store(cluster.store_access(job)).get(shard)
-    await asker.command(Adopt(job, step))
+    await _patiently(lambda: asker.command(Adopt(job, step)))
     return max((await asker.ask(Explain(job, 0, 0), Explanation)).job.checkpoints, default=None)
 
 
@@ -114,7 +120,7 @@ async def fork(
 ) -> Fork:
     """The new job gets its own copy, so it depends neither on the source's key nor on its life."""
     asker = operator(cluster)
-    manifest = await asker.ask(FindCheckpoint(source, step), Located)
+    manifest = await _find(cluster, source, step)
     name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
     if name in fleet.archived or any(job.name == name for job in fleet.jobs):
@@ -129,7 +135,7 @@ async def fork(
         raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
     origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
     copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
-    await asker.command(Seed(name, copy, manifest.own_step))
+    await _patiently(lambda: asker.command(Seed(name, copy, manifest.own_step)))
     return Fork(name, source, manifest.own_step, str(ticket_path), manifest.acknowledged)
 
 
@@ -138,7 +144,7 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
-        manifest = await operator(cluster).ask(FindCheckpoint(job, step), Located)
+        manifest = await _find(cluster, job, step)
         store = Store(cluster.store_access(job))
         destination = destination.resolve()
         destination.parent.mkdir(parents=True, exist_ok=True)
@@ -155,3 +161,17 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     except OSError as error:
         raise InputError(f"cannot write {destination}: {error.strerror}") from None
     return manifest
+
+
+async def _find(cluster: Cluster, job: str, step: int | None) -> Located:
+    return await _patiently(lambda: operator(cluster).ask(FindCheckpoint(job, step), Located))
+
+
+async def _patiently(ask: Callable[[], Awaitable[T]]) -> T:
+    """The leader tries the store once. Wait for it as long as a download would."""
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(StoreAway):
+            return await ask()
+        await asyncio.sleep(_RETRY_S)
+    return await ask()

@@ -25,6 +25,10 @@ class NoLeader(CotuneError):
     pass
 
 
+class StoreAway(CotuneError):
+    pass
+
+
 class Operator(NamedTuple):
     replicas: Sequence[Address]
     key: Credentials
@@ -57,7 +61,7 @@ class Operator(NamedTuple):
             raise NoLeader(f"no leading controller answered in {self.patience:g} s ({why})")
         reply = done.pop().result()
         if isinstance(reply, Rejection):
-            raise InputError(reply.why)
+            raise (StoreAway if reply.store_is_away else InputError)(reply.why)
         return msgspec.msgpack.decode(reply.value, type=kind)
 
     async def _persist(

@@ -26,7 +26,6 @@ from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import Event, JobAccounted
 from cotune.history.report.content import Content
-from cotune.storage.checkpoints import StoreError
 from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
 
@@ -113,7 +112,7 @@ class Leader:
         return self._recent.content(self.controller, now(), first, self.log)
 
     async def answer(self, request: Request) -> object:
-        """Raises `InputError` for a wrong request, and `TermOver`."""
+        """Raises `InputError` for a wrong request, `StoreError` and `TermOver`."""
         findings = None
         if isinstance(request, FindCheckpoint | Adopt | Seed):
             findings = await self._survey(request.job)
@@ -154,10 +153,7 @@ class Leader:
     async def _survey(self, job: str) -> Findings | None:
         if self._collector is None:
             return None
-        try:
-            findings = await self._collector.survey(job, self.controller.record(now(), job))
-        except StoreError as error:
-            raise InputError(f"the store may know more of job {job!r}, but: {error}") from None
+        findings = await self._collector.survey(job, self.controller.record(now(), job))
         if findings.record:
             self._surveyed(job, findings)
         return findings

@@ -40,6 +40,8 @@ class Rejection(Struct, frozen=True, tag=True):
     """The request is wrong, and nothing was done."""
 
     why: str
+    # It may be right, but the store could not be asked.
+    store_is_away: bool = False
 
 
 class Deposed(Struct, frozen=True, tag=True):

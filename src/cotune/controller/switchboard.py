@@ -18,6 +18,7 @@ from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.messages import JOB, MONITOR, Presence, Reading, Report, Update, encode
+from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed
 
 # A job has one lead, but a new one may call before the old one's channel has timed out.
@@ -180,6 +181,8 @@ class Switchboard:
         try:
             if self.leader:
                 reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
+        except StoreError as error:
+            reply = Rejection(str(error), store_is_away=True)
         except InputError as error:
             reply = Rejection(str(error))
         except TermOver:
