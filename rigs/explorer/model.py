@@ -106,7 +106,7 @@ class StreamingModel(Model):
         if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
             self.wrong.append(self._step)
         self._take(arrivals, self._name)
-        self._flying = self._name if self.configuration.setting.late_bits else ""
+        self._flying = self._name if self.configuration.setting.parts()[1] else ""
         self.applied, state.updated = (self.configuration.generation, self._step), False
         return replace(self.advance(arrivals.non_finite_ranks), pod_digest=await self.pod_digest())
 

@@ -4,6 +4,7 @@ Throughout cotune, sizes are bytes, rates are bytes a second and times are secon
 generations, versions and entry numbers count from 1; ranks, pods, replicas and attempts from 0.
 """
 
+from math import sqrt
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
@@ -26,8 +27,8 @@ Warrant = Literal["evidence", "rival", "pin", "pending"]
 # It is empty where all workers hold one model.
 Landing = Literal["", "on-time", "split", "late"]
 LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
-# What a split landing sends on time, unless that is over half: journal/streaming-research.md.
-SPLIT_ON_TIME_BITS = 0.06
+# A split landing of 1 bit sends this much on time, and others by their root: 0.06 of 0.45.
+_ON_TIME_OF_ONE_BIT = 0.09
 
 
 class Setting(
@@ -53,14 +54,15 @@ class Setting(
         return bool(self.landing) or self.local_steps > 1
 
     @property
-    def on_time_bits(self) -> float:
-        if self.landing == "split":
-            return min(SPLIT_ON_TIME_BITS, self.bits / 2)
-        return self.bits if self.landing == "on-time" else 0.0
+    def step_bits(self) -> float:
+        return self.bits / self.local_steps
 
-    @property
-    def late_bits(self) -> float:
-        return self.bits / self.local_steps - self.on_time_bits if self.streams else 0.0
+    def parts(self, bits: float | None = None) -> tuple[float, float]:
+        """Of the bits that a streaming pod sends after a step, those on time and those late."""
+        bits = self.step_bits if bits is None else bits
+        split = min(_ON_TIME_OF_ONE_BIT * sqrt(bits), bits / 2)
+        on_time = {"on-time": bits, "split": split}.get(self.landing, 0.0)
+        return on_time, bits - on_time
 
     @property
     def batches(self) -> int:

@@ -18,6 +18,9 @@ class Parcels:
         self._awaited: tuple[Stamp, Label, asyncio.Future[None]] | None = None
         # Some step of this generation has waited for parcels.
         self.in_use = False
+        self._clock = asyncio.get_running_loop().time
+        # By step and pod: when its first and last parcels came, and their bytes.
+        self._arrivals: dict[tuple[int, int], tuple[float, float, int]] = {}
 
     def post(self, stamp: Stamp, parts: Iterable[tuple[Kind, int, Payload]]) -> None:
         """What this worker says for its pod: by kind and shard."""
@@ -25,11 +28,15 @@ class Parcels:
             self.add(Parcel(stamp, Label(kind, self._pod, 0, shard), payload))
 
     def add(self, parcel: Parcel) -> None:
+        key, now = (parcel.stamp.step, parcel.label.origin), self._clock()
+        first, _, size = self._arrivals.get(key, (now, now, 0))
+        self._arrivals[key] = first, now, size + len(parcel.payload)
         self._send(self._crossing.add(parcel))
         if self._awaited and self._awaited[:2] == parcel[:2] and not self._awaited[2].done():
             self._awaited[2].set_result(None)
 
     def move_to(self, step: int) -> None:
+        self._arrivals = {key: its for key, its in self._arrivals.items() if key[0] >= step - 1}
         self._send(self._crossing.move_to(step))
 
     def relink(self, peer: int) -> None:
@@ -38,6 +45,14 @@ class Parcels:
     def has_ballots(self, stamp: Stamp) -> bool:
         labels = self._labels(Kind.BALLOT, self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)
+
+    def slowest_arrival(self, stamp: Stamp, last_kind: Kind) -> tuple[float, int, bool]:
+        """Of a committed step's parcels: a pod's seconds and bytes, and whether all are here."""
+        labels = self._labels(last_kind, self._plan.pods)
+        is_over = all(self._crossing.get(stamp, label) for label in labels)
+        spans = (its for (step, _), its in self._arrivals.items() if step == stamp.step)
+        end = 0.0 if is_over else self._clock()
+        return *max((max(last, end) - first, size) for first, last, size in spans), is_over
 
     async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
         """Waits for all of these pods' parcels of a kind. One under another stamp never counts."""

@@ -20,6 +20,7 @@ from cotune.core.configuration import IN_POD_BITS, Stamp
 from cotune.core.errors import CotuneError
 from cotune.core.labels import Kind
 from cotune.worker.context import Context
+from cotune.worker.core.bit_rate import BitRate
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel, combine, commit_of
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Start
@@ -53,6 +54,10 @@ class Streaming:
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
+        self._rate, self._elsewhere, self._bits = BitRate(), 0.0, 0.0
+        self._last: Stamp | None = None
+        # The last step's time without its wait for the spine, and when it ended.
+        self._own_s, self._committed_at = 0.0, rounds.clock()
         # Of the last step. Only the pod's head has it.
         self._pod_vote = Ready(Stamp(0, 0, 0, 0), 0)
 
@@ -68,7 +73,7 @@ class Streaming:
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
 
-        bits = setting.on_time_bits, setting.late_bits * orders.spare
+        bits = self._choose_bits(stamp)
         async with self._changing:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
@@ -79,8 +84,10 @@ class Streaming:
         posted = clock()
         rounds.parcels.post(stamp, parts)
 
-        ballots, due, leaving = await self._gather(stamp, bool(setting.late_bits))
+        ballots, due, leaving = await self._gather(stamp, bool(bits[1]))
         waited_s = clock() - posted
+        self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
+        self._elsewhere = max(it.crossing * (pod != self._pod) for pod, it in ballots.items())
         verdict, vote = self._count(ballots.values(), waited_s)
         rounds.take(verdict)
         arrivals = Arrivals(
@@ -132,6 +139,20 @@ class Streaming:
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
 
+    def _choose_bits(self, stamp: Stamp) -> tuple[float, float]:
+        """Each worker's own choice, for the shards that it codes. A pin means its bits exactly."""
+        configuration, before, self._last = self._rounds.configuration, self._last, stamp
+        setting = configuration.setting
+        if len(self._context.spec.offered) == 1 or configuration.warrant == "pin":
+            return setting.parts()
+        if before:
+            kind = Kind.LATE if self._late else Kind.ON_TIME
+            seconds, size, is_over = self._rounds.parcels.slowest_arrival(before, kind)
+            bits = 32 * size / self._plan.gradient_bytes if is_over else self._bits
+            self._rate.observe(seconds / max(bits * self._own_s, 1e-9), is_over)
+        self._bits = self._rate.choose(setting.step_bits, self._elsewhere)
+        return setting.parts(self._bits)
+
     def _decide_in_pod(self, vote: Ready) -> Sequel:
         if vote.digest is None:
             raise CotuneError(f"the weights of the workers in pod {self._pod} differ")
@@ -155,9 +176,13 @@ class Streaming:
             offer=None if news.offer is None else (self._rank, news.offer),
         )
         if not self._decide:
-            return Ballot(vote)
+            return Ballot(vote, self._rate.crossing)
         sequel = self._decide(vote)
-        return Ballot(vote, commit_of(Ready(stamp, 0), sequel)) if type(sequel) is Sequel else None
+        return (
+            Ballot(vote, self._rate.crossing, commit_of(Ready(stamp, 0), sequel))
+            if type(sequel) is Sequel
+            else None
+        )
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool

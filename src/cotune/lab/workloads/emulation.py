@@ -206,7 +206,7 @@ class EmulatedJob:
         setting, news, pieces = self.setting, [], []
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
-            sending = pod.sending(setting.on_time_bits, setting.late_bits)
+            sending = pod.sending(*setting.parts())
             told, sent = pod.streamed.update(commit, setting, sending)
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent

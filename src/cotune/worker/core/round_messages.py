@@ -63,8 +63,6 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     plain: bool = False
     # First give all streaming pods the mean of their weights.
     settle: bool = False
-    # Streaming pods send this many times their setting's late bits.
-    spare: float = 1.0
 
 
 class Committed(Message, frozen=True):
@@ -84,6 +82,8 @@ class Ballot(Struct, frozen=True, array_like=True):
     """From a streaming pod to every worker: it has taken this step, and its pieces follow."""
 
     vote: Ready
+    # As in `BitRate`.
+    crossing: float
     # From the lead's pod: the commit, but for what the other pods' votes add to it.
     sequel: Committed | None = None
 
