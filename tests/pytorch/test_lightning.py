@@ -310,6 +310,13 @@ def test_a_rank_that_comes_late_to_a_meeting_hears_that_it_is_off(monkeypatch):
     assert [rank.all_come(7) for rank in ranks] == [False, False]
 
 
+def test_a_process_that_lightning_has_started_needs_no_rank(tmp_path, monkeypatch):
+    for name, value in {"WORLD_SIZE": "2", "LOCAL_RANK": "1", "COTUNE_POD": "0"}.items():
+        monkeypatch.setenv(name, value)
+    with hosting.ticket(tmp_path):
+        assert Trainer(accelerator="cpu", devices=2, logger=False).world_size == 2
+
+
 class Manual(Module):
     automatic_optimization = False
 

@@ -102,7 +102,8 @@ def require_tested_version(library: str) -> None:
 def is_asked_for() -> bool:
     """If not, the library's own loop runs. That could not resume from an export."""
     if "COTUNE_POD" in os.environ:  # Else the launch may be of a kind that only the library knows.
-        Launch.read(os.environ).ticket_file()
+        # Where Lightning starts the processes itself, it sets no RANK.
+        Launch.read({"RANK": "0", **os.environ}).ticket_file()
     return bool(ticket_path(os.environ) or os.environ.get("COTUNE_RESUME"))
 
 
