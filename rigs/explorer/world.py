@@ -214,6 +214,8 @@ class World:
             "saving.shards.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,
+            # It would look the made-up hosts up for real.
+            "membership.job_lead.landmarks": lambda *_: (),
             "run.random": SimpleNamespace(SystemRandom=generator),
         }.items():
             stack.enter_context(mock.patch(f"cotune.worker.{name}", stand_in))

@@ -52,6 +52,7 @@ class StepLoop(_TrainingEpochLoop):
         fetcher: Any = _Fetcher(step, self)
         trainer = self.trainer
         is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
+        is_in_step &= not step.setting.streams  # Each pod holds its own weights until the commit.
         collective = [each for each in trainer.callbacks if isinstance(each, Checkpoint | Timer)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             # They meet in the process group, so each worker must call them as often as the others.
