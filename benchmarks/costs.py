@@ -78,7 +78,7 @@ class Worker(Quiet):
         for bits in [] if options.probe else [*options.bits] * trial.turns:
             way = best_way(StandIn(self.gradient.nbytes, typical(probed)), bits, sizes)
             if options.way:
-                way = Way(bits, options.way == "alike", options.way == "plain")
+                way = Way(bits, options.way == "plain")
             real_s = await self.time_rounds(way)
             probed += await self.probe(1)
             stand_in = StandIn(self.gradient.nbytes, typical(probed[-3:]))
@@ -157,7 +157,7 @@ def main():
     add("--pods", type=int, default=2)
     add("--megabytes", type=float, nargs="+", default=[40, 250, 1500])
     add("--bits", type=float, nargs="+", default=RUNGS)
-    add("--way", choices=["coded", "plain", "alike"], help="by default, as a job would choose")
+    add("--way", choices=["coded", "plain"], help="by default, as a job would choose")
     add("--probe", action="store_true", help="only print a scenario's [hardware] table")
     add("--json", action="store_true")
     options = parser.parse_args()

@@ -83,11 +83,21 @@ def test_overlap_hides_no_coding_that_needs_the_cores_which_compute():
     assert exposed_s(4)[0] == pytest.approx(exposed_s(4)[1])
 
 
-def test_local_steps_sum_gradients_at_their_own_rung_and_send_no_partial_changes():
-    stand_in, setting = StandIn(400 << 20, CODEC, MEGABYTE), Setting(0.25, 1, 8)
-    cost = step_cost(stand_in, setting, [4, 4])
-    assert cost.pod_s == round_cost(stand_in, 16.0, [4]).least_s > 0
-    assert cost.exchange.codec_s == pytest.approx(2.5 * (400 << 20) / 1e9)
+@pytest.mark.parametrize("pods", [2, 4])
+def test_a_streamed_step_sums_inside_its_pod_and_sends_its_bits_to_every_other(pods):
+    stand_in = StandIn(400 << 20, CODEC, MEGABYTE)
+    cost = step_cost(stand_in, Setting(0.5, 1, landing="split"), [4] * pods)
+    assert cost.exchange == round_cost(stand_in, 16.0, [4]) and not cost.exchange.spine_bytes
+    sent = cost.stream.on_time_bytes + cost.stream.late_bytes
+    assert sent == pytest.approx((pods - 1) * (400 << 20) / 64, rel=1e-4)
+    assert 0 < cost.stream.on_time_bytes < cost.stream.late_bytes
+
+
+def test_streamed_coding_is_shared_by_a_pod_but_every_worker_lands_all():
+    stand_in, setting = StandIn(400 << 20, CODEC, MEGABYTE), Setting(0.5, 1, landing="on-time")
+    one, four, many = (step_cost(stand_in, setting, [size] * 2).stream for size in (1, 4, 128))
+    assert one.coding_s == pytest.approx(4 * four.coding_s) == pytest.approx(16 * many.coding_s)
+    assert one.landing_s == many.landing_s > 0 == one.late_bytes
 
 
 def test_a_checkpoint_is_packed_by_those_who_upload_it():

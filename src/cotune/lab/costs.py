@@ -4,6 +4,7 @@ Each cost is a count of bytes or arithmetic over a speed of the hardware. `bench
 holds them against the real exchange.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 from functools import cache
 from math import ceil, gcd
@@ -13,6 +14,7 @@ from msgspec import Struct
 
 from cotune.codecs.ladder import partial_bits
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.codecs.streaming import layout, piece_bytes
 from cotune.collective.core.plan import BYTES_PER_GATEWAY, MAX_GATEWAYS, Plan, Pod, spine_bytes
 from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Setting
 from cotune.core.gradients import Shapes
@@ -29,8 +31,10 @@ WIRE_OVERHEAD = 1.065
 # fresh pages (4), takes two norms (2), clips (2), runs PyTorch's AdamW (20) and hashes (1).
 UPDATE_PASSES = 29
 LOOKAHEAD_PASSES = 11
-# A round of local steps finds the changes (3), pulls (6), agrees (5) and hashes (1).
-MERGE_PASSES = 15
+# Finding the blocks to stream reads own and agreed weights, and the gradient.
+MEASURE_PASSES = 3
+# What one pass over a streamed block takes for each value, with its scale and position.
+BLOCK_BITS = 1.1
 
 
 class StandIn(Struct, frozen=True):
@@ -73,8 +77,6 @@ class RoundCost(Struct, frozen=True):
     least_s: float
     # The part of that work which is the codec's.
     codec_s: float
-    # What it takes from the processor that computes, so that no overlap hides it.
-    taken_s: float
 
     @property
     def wire_bytes(self) -> float:
@@ -100,17 +102,13 @@ class Way(NamedTuple):
     """How a gradient is summed."""
 
     bits: float
-    # For changes of the weights: all of a pod hold the same, and compute meanwhile.
-    alike: bool = False
     # Pods move fp32, and only owners code.
     plain: bool = False
 
 
-def round_cost(
-    stand_in: StandIn, bits: float, pod_sizes: Collection[int], alike: bool = False
-) -> RoundCost:
+def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> RoundCost:
     sizes = tuple(sorted(pod_sizes))
-    return cost_in(Way(bits, alike) if alike else best_way(stand_in, bits, sizes), stand_in, sizes)
+    return cost_in(best_way(stand_in, bits, sizes), stand_in, sizes)
 
 
 def best_way(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> Way:
@@ -125,7 +123,7 @@ def best_way(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> Way:
 @cache
 def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
     if sum(sizes) == 1:
-        return RoundCost(0.0, 0, 0.0, 0.0, 0.0, 0.0)
+        return RoundCost(0.0, 0, 0.0, 0.0, 0.0)
     hardware = stand_in.hardware
     loads = [load(way, stand_in, size, sizes) for size in set(sizes)]
     first_s, coding_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
@@ -139,11 +137,11 @@ def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
     # The first wave of chunks has nothing to run beside, and nor has the last.
     least_s = busiest_s + wave * max(moving_s + coding_s - busiest_s, 0.0)
     end_s = wave * (least_s - first_s) / 2
+    # No overlap hides what it takes from the processor that computes.
     taken_s = working_s if hardware.cores else 0.0
-    if not way.alike:
-        least_s = max(least_s, stand_in.overlap_s + taken_s)
+    least_s = max(least_s, stand_in.overlap_s + taken_s)
     crossing = spine_bytes(stand_in.gradient_bytes, way.bits, len(sizes))
-    return RoundCost(first_s + end_s, crossing, end_s, least_s, coding_s, taken_s)
+    return RoundCost(first_s + end_s, crossing, end_s, least_s, coding_s)
 
 
 def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load:
@@ -156,23 +154,23 @@ def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load
     to_children = (members - 1) * summed + (groups - 1) * owned
     # With few chunks it also waits for a child's.
     to_parent = 1 - chunks // size / chunks
-    bits, alike, is_plain = way.bits, way.alike, way.plain or way.bits >= FULL_BITS
+    bits, is_plain = way.bits, way.plain or way.bits >= FULL_BITS
     up_bits, down_bits = (FULL_BITS, FULL_BITS) if is_plain else (partial_bits(bits), bits)
     up, rung = (passes(stand_in.hardware, stand_in.shapes, each) for each in (up_bits, bits))
     payloads = 2 if pods == 2 and not is_plain else 1
 
-    first_s = 0.0 if alike else values * to_parent * up.encode_s
-    adding_s = 0.0 if alike else values * to_children * up.decode_s
+    first_s = values * to_parent * up.encode_s
+    adding_s = values * to_children * up.decode_s
     owning_s = values * (rung.encode_s + rung.feedback_s) + stand_in.passes_s(2)  # Is it finite?
-    if size > 1 and (alike or not is_plain):
-        adding_s += stand_in.passes_s(2) * (owned if alike else summed)
+    if size > 1 and not is_plain:
+        adding_s += stand_in.passes_s(2) * summed
     if pods > 2:
         owning_s += values * (rung.decode_s + (rung.encode_s + rung.feedback_s) / pods)
     # Two exact payloads are added in one pass.
     decodes = (pods == 2) + (bits < FULL_BITS)
     finishing_s = values * decodes * rung.decode_s * (owned if is_plain else 1)
 
-    partial, result = (0.0 if alike else values * up_bits / 8), payloads * values * down_bits / 8
+    partial, result = values * up_bits / 8, payloads * values * down_bits / 8
 
     def moved(children: float) -> float:
         return max(to_parent * partial + children * result, children * partial + to_parent * result)
@@ -184,7 +182,7 @@ def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load
     relayed = crossing * (2 / gateways + (1 - 2 * through_itself) / (pod.lanes * groups))
     # Gateways are in the first group, which is never the larger.
     at_gateway = moved(to_children - (members - len(pod.groups[0])) * summed) + relayed
-    frames = (to_parent + to_children) * (payloads + (not alike)) + 2 * owned * (pods > 1)
+    frames = (to_parent + to_children) * (payloads + 1) + 2 * owned * (pods > 1)
     return Load(
         first_s,
         first_s + adding_s + owned * owning_s + finishing_s,
@@ -195,33 +193,71 @@ def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load
     )
 
 
+class StreamCost(NamedTuple):
+    """From a pod's update on. A step takes `coding_s + max(least_s, crossing) + landing_s`, where
+    only the on-time bytes must have crossed, behind the late ones of the step before.
+    """
+
+    coding_s: float
+    # Payload over each pod's link, in each direction.
+    on_time_bytes: int
+    late_bytes: int
+    # Passing the on-time pieces down the trees of a pod, beside their crossing.
+    least_s: float
+    landing_s: float
+
+
 class StepCost(NamedTuple):
-    """What a round at some setting takes, apart from its compute and the spine."""
+    """What a step at some setting takes, apart from its compute and the spine, in this order."""
 
+    # The sum of the gradients. Where pods stream, it is the slowest pod's own, and crosses nothing.
     exchange: RoundCost
-    # Added to each local step: its share of what `exchange` takes from the processor, the sum
-    # inside the largest pod, and the update.
-    taken_s: float
-    pod_s: float
     update_s: float
-    # After the verdict: the update, or the merging of local steps.
-    closing_s: float
-
-    @property
-    def local_s(self) -> float:
-        return self.taken_s + self.pod_s + self.update_s
+    stream: StreamCost | None = None
 
 
 def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
-    steps, looks_ahead = setting.local_steps, setting.bits <= MOST_BITS_WITH_FEEDBACK
-    exchange = round_cost(stand_in, setting.bits, pod_sizes, alike=steps > 1)
+    looks_ahead = setting.gradient_bits <= MOST_BITS_WITH_FEEDBACK
     update_s = stand_in.passes_s(UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES)
-    if steps == 1:
-        return StepCost(exchange, 0.0, 0.0, 0.0, update_s)
+    if not setting.streams:
+        return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)
     in_pod = round_cost(stand_in, IN_POD_BITS, [max(pod_sizes)])
-    pod_s = max(in_pod.least_s - stand_in.overlap_s, 0.0)
-    merge_s = stand_in.passes_s(MERGE_PASSES)
-    return StepCost(exchange, exchange.taken_s / steps, pod_s, update_s, merge_s)
+    return StepCost(in_pod, update_s, stream_cost(stand_in, *setting.parts(), pod_sizes))
+
+
+def stream_cost(
+    stand_in: StandIn, on_time_bits: float, late_bits: float, pod_sizes: Collection[int]
+) -> StreamCost:
+    """Weighing, coding or decoding a block costs about what decoding as many values does."""
+    hardware, pods, values = stand_in.hardware, len(pod_sizes), stand_in.values
+    shards, cores = layout.shard_count(int(values)), coding_cores(stand_in)
+    blocks_s = VALUE_BYTES * values / hardware.decoding
+
+    def waves(count: int) -> float:
+        """So many shards' time, as a share of the whole's. Each is one core's work."""
+        return ceil(count / cores) * cores / shards
+
+    owned = max(Counter(map(Pod(range(min(pod_sizes))).owner, range(shards))).values())
+    # Late pieces are decoded once more while they fly.
+    passes_over_all = 1 + (on_time_bits + 2 * late_bits) / BLOCK_BITS
+    coding_s = waves(owned) * (stand_in.passes_s(MEASURE_PASSES) + passes_over_all * blocks_s)
+    landing_s = waves(shards) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
+    # Besides the update's hash: the agreed weights again, and those of a pod of several.
+    hashing_s = stand_in.passes_s(1 + (max(pod_sizes) > 1))
+
+    pod, small = Pod(range(max(pod_sizes))), stand_in.gradient_bytes // VALUE_BYTES
+    handed_on = sum(len(pod.children(pod.head, shard)) for shard in range(shards)) / shards
+    gateways = min(MAX_GATEWAYS, *pod_sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
+    on_time = values * on_time_bits / 8
+    sealed, moved = on_time * (pods - 1) / gateways, on_time * pods * handed_on
+    sockets_s = 2 * sealed / min(hardware.sealed, hardware.sockets) + 2 * moved / hardware.sockets
+    return StreamCost(
+        coding_s,
+        (pods - 1) * piece_bytes(small, on_time_bits),
+        (pods - 1) * piece_bytes(small, late_bits) if late_bits else 0,
+        max((sealed + moved) / hardware.link, sockets_s),
+        landing_s + hashing_s,
+    )
 
 
 @cache

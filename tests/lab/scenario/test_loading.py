@@ -251,5 +251,5 @@ def test_scaling_a_scenario_changes_no_cost_but_the_spines_bytes(tmp_path):
     costs = [step_cost(job.stand_in, Setting(0.5, 1), [4, 4]) for job in jobs]
     assert costs[0].exchange.spine_bytes == 100 * costs[1].exchange.spine_bytes
     assert costs[0].exchange.least_s == pytest.approx(costs[1].exchange.least_s)
-    assert costs[0].closing_s == pytest.approx(costs[1].closing_s)
+    assert costs[0].update_s == pytest.approx(costs[1].update_s)
     assert jobs[0].spec().costs == jobs[1].spec().costs != ()

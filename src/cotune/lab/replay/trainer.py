@@ -17,7 +17,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
 from cotune.history.events import Event, SettingFailed, TargetReached
-from cotune.lab.costs import checkpoint_cost, step_cost
+from cotune.lab.costs import StepCost, checkpoint_cost, step_cost, stream_cost
 from cotune.lab.hardware import VALUE_BYTES
 from cotune.lab.replay.check_vector import LENGTH, SHAPES, CheckVectors
 from cotune.lab.replay.exchange import acted, acted_text
@@ -78,7 +78,7 @@ class ReplayTrainer:
         setting, self._step, self._configuration = configuration.setting, step, configuration
         self.gradient[:], _ = self._vectors.own_and_sum(step, configuration, (self._rank,))
         quota = self._shift.quota(self._rank, setting.accumulation)
-        ends = started + self._compute_time(quota * setting.local_steps)
+        ends = started + self._compute_time(quota)
         if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
@@ -87,14 +87,17 @@ class ReplayTrainer:
 
     async def apply(self, commit: Commit) -> Applied:
         self._check_sum(commit, self._shift.crew)
-        await asyncio.sleep(self._cost_of(self._configuration.setting).closing_s)
+        await asyncio.sleep(self._cost.update_s)
         return self._advance(self.result.data)
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         """A piece names its step and version, and stands for as many bytes as it says."""
         if len(sending.ranks) > 1:
             self._check_sum(commit, sending.ranks)
-        await asyncio.sleep(self._cost_of(self._configuration.setting).update_s)
+        bits, sizes = (sending.on_time_bits, sending.late_bits), self._job.pod_sizes.values()
+        self._stream = stream_cost(self._job.stand_in, *bits, sizes)
+        await asyncio.sleep(self._cost.update_s + self._stream.coding_s)
+        self._spread_at = time.monotonic() + self._stream.least_s
         return Contribution(commit.tally, True, 0.0), self._pieces(sending, self._name)
 
     async def land(self, arrivals: Arrivals) -> Applied:
@@ -102,7 +105,7 @@ class ReplayTrainer:
         workers = sum(tally[0] for tally in arrivals.tallies.values())
         if on_time != {self._name} or workers != len(self._shift.crew):
             raise WrongSum(f"rank {self._rank} of {self._job.name} got wrong pieces: {on_time}")
-        await asyncio.sleep(self._cost_of(self._configuration.setting).closing_s)
+        await _sleep_until(max(self._spread_at, time.monotonic()) + self._stream.landing_s)
         return self._advance(self._name)
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
@@ -114,6 +117,10 @@ class ReplayTrainer:
 
     async def pod_digest(self) -> int:
         return self._digest
+
+    @property
+    def _cost(self) -> StepCost:
+        return self._cost_of(self._configuration.setting)
 
     @property
     def _name(self) -> bytes:

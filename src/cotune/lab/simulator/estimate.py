@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.configuration import Setting
-from cotune.lab.costs import step_cost
+from cotune.lab.costs import round_cost, step_cost
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.simulator.future import ScenarioFuture
 from cotune.lab.simulator.steps import VERDICT_S
@@ -44,18 +44,21 @@ def steps_to_target(job: ReplayJob, setting: Setting) -> float:
 def pace(job: ReplayJob, setting: Setting) -> Pace:
     """The mean of what `Steps` draws."""
     whole = step_cost(job.stand_in, setting, job.pod_sizes.values())
-    cost, overlap_s = whole.exchange, job.stand_in.overlap_s
+    cost = round_cost(job.stand_in, setting.bits, job.pod_sizes.values())
+    overlap_s = job.stand_in.overlap_s
+    closing_s = whole.stream.landing_s if whole.stream else whole.update_s
     # Blom's approximation to the largest of so many normal deviations.
     slowest = NormalDist().inv_cdf((job.workers - 0.375) / (job.workers + 0.25))
     jitter = job.compute_jitter * math.sqrt(setting.accumulation) * slowest
     compute_s = job.compute * (setting.accumulation + jitter)
     ready_s, trained_s = compute_s - overlap_s, compute_s + VERDICT_S
     if setting.local_steps > 1:
-        ready_s, trained_s = 0.0, setting.local_steps * (compute_s + whole.local_s)
+        beside_s = max(whole.exchange.least_s - overlap_s, 0) + whole.update_s
+        ready_s, trained_s = 0.0, setting.local_steps * (compute_s + beside_s)
     return Pace(
         float(np.ceil(steps_to_target(job, setting) / setting.local_steps)),
-        max(trained_s, ready_s + cost.least_s + VERDICT_S) + whole.closing_s,
-        ready_s + cost.before_s + cost.after_s + VERDICT_S + whole.closing_s,
+        max(trained_s, ready_s + cost.least_s + VERDICT_S) + closing_s,
+        ready_s + cost.before_s + cost.after_s + VERDICT_S + closing_s,
         cost.wire_bytes,
     )
 

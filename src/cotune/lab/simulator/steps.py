@@ -8,7 +8,7 @@ from functools import cache, partial
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Parts, Transfer
-from cotune.lab.costs import RoundCost, StepCost, step_cost
+from cotune.lab.costs import RoundCost, StepCost, round_cost, step_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
 from cotune.lab.simulator.clock import Timer
@@ -34,6 +34,7 @@ class Steps:
         self._overlap_s = job.stand_in.overlap_s
         self._compute_times = ComputeTimes(job, world.scenario.seed)
         self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
+        self._round_of = partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values())
         self._timer: Timer | None = None
         self._computed_at = self._trained_at = self._ready_at = self._crossing_since = 0.0
         self._local_steps = 0
@@ -47,13 +48,14 @@ class Steps:
         """`micro_batches` are those of the worker that has most."""
         self.began, self.attempts = self._clock.now + pause_s, 1
         self._whole = whole = self._cost_of(setting)
-        self.cost = whole.exchange
+        self.cost = self._round_of(setting.bits)
+        self._closing_s = whole.stream.landing_s if whole.stream else whole.update_s
         slowest, updates = self._compute_times.slowest_worker, setting.local_steps
-        taken_s, self._local_steps = updates * whole.taken_s, updates * (updates > 1)
-        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)]) + taken_s
-        self._mean_compute_s = self._micro_batch_s * setting.batches + taken_s
+        self._local_steps = updates * (updates > 1)
+        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)])
+        self._mean_compute_s = self._micro_batch_s * setting.batches
         if updates > 1:
-            beside_s = updates * (whole.pod_s + whole.update_s)
+            beside_s = updates * (max(whole.exchange.least_s - self._overlap_s, 0) + whole.update_s)
             self._trained_at = self.began + self.compute_s + beside_s
             self._attempt(self.began)
         else:
@@ -92,12 +94,12 @@ class Steps:
         )
         verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
         settled_at = max(summed_at + verdict_s, self._trained_at)
-        self._timer = self._clock.at(settled_at + self._whole.closing_s, self._done)
+        self._timer = self._clock.at(settled_at + self._closing_s, self._done)
 
     @property
     def parts(self) -> Parts:
         """The spine's is what a link without limit would have saved."""
-        whole, settled_at = self._whole, self._clock.now - self._whole.closing_s
+        whole, settled_at = self._whole, self._clock.now - self._closing_s
         unhindered_at = max(self._ready_at + self.cost.least_s, self._computed_at) + VERDICT_S
         unhindered_at = min(max(unhindered_at, self._trained_at), settled_at)
         updates_s = self._local_steps * whole.update_s
@@ -111,5 +113,5 @@ class Steps:
             exchange_s - coding_s,
             coding_s,
             settled_at - unhindered_at,
-            updates_s + whole.closing_s,
+            updates_s + self._closing_s,
         )
