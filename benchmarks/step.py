@@ -1,10 +1,11 @@
 """A training step's time by part, and a worker's peak memory, beside compute alone and stock DDP.
 
     python benchmarks/step.py alone ddp 32 0.125 --workers 4
+    python benchmarks/step.py ddp 32 0.5:split --model resnet --workers 2 --threads 1 --steps 200
     python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
 
 A contender is `alone`, `ddp`, `ddp16` (its fp16 hook) or a rung, which `@FOLDER` takes from
-another version's source; `1:8` adds 8 local steps. With `--hosts`, run the same command on each
+another version's source; `0.5:split` streams. With `--hosts`, run the same command on each
 machine, with its own `--machine`; the first prints.
 `--tenant` fills part of a spine that you have limited yourself.
 """
@@ -27,7 +28,7 @@ from threading import Thread
 from torch.distributed import TCPStore
 
 DATAGRAM_BYTES = 8192
-MODEL = ("width", "layers", "vocabulary", "tokens", "steps")
+TASK = ("loop", "model", "width", "layers", "vocabulary", "tokens", "steps", "warm_up")
 
 
 def be_a_tenant(options):
@@ -49,17 +50,19 @@ def start_rank(options, rank, contender, seed, port, folder):
     threads = options.threads or max(1, len(os.sched_getaffinity(0)) // options.workers)
     variables = {
         "RANK": rank,
+        "LOCAL_RANK": rank % options.workers,
+        "GROUP_RANK": options.machine,
         "WORLD_SIZE": workers,
         "LOCAL_WORLD_SIZE": options.workers,
         "MASTER_ADDR": options.hosts[0],
         "MASTER_PORT": port,
         "OMP_NUM_THREADS": threads,
-        "COTUNE_PORT": port,
+        "COTUNE_PORT": port + 1,
         "COTUNE_POD": rank * options.pods // workers,
         "COTUNE_TICKET": folder / "ticket.json",
         "COTUNE_HISTORY": folder / f"{port}-{rank}",
     } | ({"PYTHONPATH": source} if source else {})
-    task = {"contender": name, "seed": seed} | {key: getattr(options, key) for key in MODEL}
+    task = {"contender": name, "seed": seed} | {key: getattr(options, key) for key in TASK}
     return subprocess.Popen(
         [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
         env=os.environ | {key: str(value) for key, value in variables.items()},
@@ -77,12 +80,15 @@ def measure(options, folder):
     (folder / "ticket.json").write_bytes(store.get("ticket"))
     seeds = range(options.seed, options.seed + options.repeats)
     mine = range(options.machine * options.workers, (options.machine + 1) * options.workers)
-    for port, (seed, contender) in enumerate(product(seeds, options.contenders), options.port + 1):
+    for port, (seed, contender) in zip(
+        count(options.port + 1, 2), product(seeds, options.contenders)
+    ):
         processes = {
             rank: start_rank(options, rank, contender, seed, port, folder) for rank in mine
         }
         for rank, process in processes.items():
-            store.set(f"{port}/{rank}", process.communicate()[0] or "null")
+            lines = process.communicate()[0].splitlines()
+            store.set(f"{port}/{rank}", lines[-1] if process.returncode == 0 else "null")
         ranks = [json.loads(store.get(f"{port}/{n}")) for n in range(machines * options.workers)]
         if None in ranks:
             raise SystemExit(f"{contender} failed on rank {ranks.index(None)}")
@@ -99,20 +105,25 @@ def main():
     add("contenders", nargs="+")
     add("--hosts", nargs="+", default=["127.0.0.1"], help="every machine, pod by pod")
     add("--machine", type=int, default=0, help="this one's place among them")
-    add("--port", type=int, default=15_000, help="it and one more for each run are used")
+    add("--port", type=int, default=15_000, help="it and two more for each run are used")
     add("--workers", type=int, default=1, help="on each machine")
     add("--threads", type=int, help="for each worker; by default, its share of the cores")
     add("--pods", type=int, default=2)
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
+    add("--loop", choices=["plain", "transformers", "lightning"], default="plain")
+    add("--model", default="gpt", help="or a workload; or a number of tensors, of 1M values in all")
     add("--width", type=int, default=768)
     add("--layers", type=int, default=12)
     add("--vocabulary", type=int, default=32_768)
     add("--tokens", type=int, default=2048, help="for each worker and step")
-    add("--steps", type=int, default=8, help="timed, after two that are not")
+    add("--steps", type=int, default=8, help="those that are timed")
+    add("--warm-up", type=int, default=2, help="steps before them")
     add("--repeats", type=int, default=1)
     add("--seed", type=int, default=0)
     add("--json", action="store_true")
     options = parser.parse_args()
+    if options.loop != "plain" and {"alone", "ddp16"} & {*options.contenders}:
+        parser.error("under a trainer, a contender is `ddp` or a rung")
     if options.tenant:
         Thread(target=be_a_tenant, args=(options,), daemon=True).start()
     rows = []

@@ -1,6 +1,6 @@
-"""One rank of `step.py`: trains a GPT on the words of the standard library, and times each step.
+"""One rank of `step.py`: trains a model, and times each step.
 
-It uses only what cotune's user docs show, so that it also runs on earlier versions.
+With its own models it uses only what cotune's user docs show, so it also runs on earlier versions.
 """
 
 import json
@@ -10,9 +10,10 @@ import resource
 import statistics
 import sys
 import sysconfig
+import tempfile
 import time
 import zlib
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path
 
 import torch
@@ -22,7 +23,7 @@ from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compr
 from torch.nn import functional
 from torch.utils.data import DataLoader
 
-CONTEXT, HEAD_WIDTH, WARM_UP_STEPS = 256, 64, 2
+CONTEXT, HEAD_WIDTH = 256, 64
 
 
 class Block(nn.Module):
@@ -56,6 +57,28 @@ class GPT(nn.Module):
         return functional.cross_entropy(logits, text[:, 1:].flatten())
 
 
+class Tensors(nn.Module):
+    """A million values in so many tensors, through one matrix product."""
+
+    def __init__(self, count):
+        super().__init__()
+        rows = torch.randn(1000, 1000).tensor_split(count)
+        self.rows = nn.ParameterList(each / 32 for each in rows)
+
+    def forward(self, inputs):
+        return (inputs @ torch.cat(list(self.rows.parameters()))).sub(inputs).square().mean()
+
+
+class OfWorkload(nn.Module):
+    def __init__(self, workload):
+        super().__init__()
+        self.model, self.loss = workload.model(), workload.loss
+
+    def forward(self, batch):
+        loss, count = self.loss(self.model, batch)
+        return loss / count
+
+
 def texts(vocabulary):
     paths = sorted(Path(sysconfig.get_path("stdlib")).glob("*.py"))
     words = (word for path in paths for word in re.findall(rb"\w+|\S", path.read_bytes()))
@@ -63,41 +86,133 @@ def texts(vocabulary):
     return tokens.unfold(0, CONTEXT + 1, CONTEXT)
 
 
-def stock_steps(model, optimizer, loader, contender):
+def recipe(name, width, layers, vocabulary, tokens, samples_for):
+    """A model that gives a batch's mean loss, its optimizer, data, batch size and collation."""
+    if name == "gpt":
+        model, data, size = GPT(width, layers, vocabulary), texts(vocabulary), tokens // CONTEXT
+    elif name.isdigit():
+        model, data, size = Tensors(int(name)), torch.randn(tokens, 1000), tokens
+    else:
+        from cotune.lab.workloads.catalogue import find
+
+        workload = find(name)
+        model, size = OfWorkload(workload), workload.batch_size // 2
+        optimizer = workload.optimizer(model.parameters())
+        for group in optimizer.param_groups:
+            group["lr"] = workload.learning_rate / 10  # In place of its warm-up.
+        numbers = torch.randint(workload.samples, (samples_for(size),)).tolist()
+        return model, optimizer, numbers, size, workload.batch
+    numbers = torch.randint(len(data), (samples_for(size),)).tolist()
+    return model, torch.optim.AdamW(model.parameters(), 1e-4), numbers, size, data.__getitem__
+
+
+def stock_loop(model, optimizer, loader, contender, end_step):
     """`alone` exchanges nothing, and only waits for the slowest rank."""
     dist.init_process_group("gloo")
     if contender != "alone":
         model = nn.parallel.DistributedDataParallel(model)
     if contender == "ddp16":
         model.register_comm_hook(None, fp16_compress_hook)
-    torch.manual_seed(torch.initial_seed() + dist.get_rank())
-    while True:
-        for text in loader:
-            (loss := model(text)).backward()
-            if contender == "alone":
-                dist.barrier()
-            nn.utils.clip_grad_norm_(model.parameters(), 1.0)
-            optimizer.step()
-            optimizer.zero_grad()
-            yield loss.item()
+    own = list(islice(loader.batch_sampler, dist.get_rank(), None, dist.get_world_size()))
+    for batch in DataLoader(loader.dataset, batch_sampler=own, collate_fn=loader.collate_fn):
+        (loss := model(batch)).backward()
+        if contender == "alone":
+            dist.barrier()
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        optimizer.zero_grad()
+        end_step(loss.item())
 
 
-def job_steps(model, optimizer, loader, bits, local_steps, steps):
+def job_loop(model, optimizer, loader, pin, end_step):
     from cotune.torch import Job
 
-    pin = (bits, 1, local_steps) if local_steps > 1 else (bits, 1)
-    job = Job(model, optimizer, loader, max_grad_norm=1.0, pin=pin, sharded=False)
+    job = Job(model, optimizer, loader, epochs=1, max_grad_norm=1.0, pin=pin, sharded=False)
     for step in job.steps():
-        for text in step:
-            step.backward(model(text) * len(text), count=len(text))
-        result = step.commit()
-        if result.step == steps - 1:
-            job.stop()
-        if result.step <= steps:
-            yield result.loss
+        for batch in step:
+            step.backward(model(batch) * loader.batch_size, count=loader.batch_size)
+        end_step(step.commit().loss)
 
 
-def parts(local_steps):
+def transformers_loop(model, optimizer, loader, pin, end_step):
+    import transformers
+
+    class Adapted(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.model = model
+
+        def forward(self, batch):
+            self.loss = self.model(batch)
+            return {"loss": self.loss}
+
+    class Timing(transformers.TrainerCallback):
+        def on_step_end(self, *_, **__):
+            end_step(adapted.loss.item())
+
+    kind, options, adapted = transformers.Trainer, {}, Adapted()
+    if pin:
+        import cotune.transformers
+
+        kind, options = cotune.transformers.Trainer, {"cotune": {"pin": pin}}
+    arguments = transformers.TrainingArguments(
+        tempfile.gettempdir(),
+        per_device_train_batch_size=loader.batch_size,
+        num_train_epochs=1,
+        use_cpu=True,
+        save_strategy="no",
+        logging_strategy="no",
+        disable_tqdm=True,
+        remove_unused_columns=False,
+        ddp_find_unused_parameters=False,
+    )
+    kind(
+        adapted,
+        arguments,
+        lambda numbers: {"batch": loader.collate_fn(numbers)},
+        loader.dataset,
+        callbacks=[Timing()],
+        optimizers=(optimizer, None),
+        **options,
+    ).train()
+
+
+def lightning_loop(model, optimizer, loader, pin, end_step):
+    import lightning
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = model
+
+        def configure_optimizers(self):
+            return optimizer
+
+        def training_step(self, batch):
+            return self.model(batch)
+
+        def on_train_batch_end(self, outputs, *_):
+            end_step(outputs["loss"].item())
+
+    kind, options = lightning.Trainer, {}
+    if pin:
+        import cotune.lightning
+
+        kind, options = cotune.lightning.Trainer, {"cotune": {"pin": pin}}
+    devices = int(os.environ["LOCAL_WORLD_SIZE"])
+    kind(
+        accelerator="cpu",
+        strategy="ddp",
+        devices=devices,
+        num_nodes=int(os.environ["WORLD_SIZE"]) // devices,
+        max_epochs=1,
+        gradient_clip_val=1.0,
+        barebones=True,
+        **options,
+    ).fit(Module(), loader)
+
+
+def parts(warm_up):
     """Means for a step over the lead's measurements, in versions that have them."""
     lines = (
         line
@@ -108,33 +223,42 @@ def parts(local_steps):
     if not measured or len(measured[0]) < 13:
         return {}
     names = "compute_s", "stragglers_s", "pod_s", "coding_s", "spine_s", "update_s"
-    if local_steps > 1:
-        measured = measured[1:-2]  # The rounds that open and close them.
-    rows = [[s / local_steps for s in each[12]] for each in measured[WARM_UP_STEPS:]]
+    rows = [each[12] for each in measured[warm_up:]]
     return dict(zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True))
 
 
-def main(contender, width, layers, vocabulary, tokens, steps, seed):
+def main(contender, loop, model, steps, warm_up, seed, **sizes):
     torch.manual_seed(seed)
-    bits, _, local = contender.partition(":")
-    local_steps = int(local or 1)
-    # Whole rounds are timed.
-    warm_up = WARM_UP_STEPS * local_steps
-    model, steps = GPT(width, layers, vocabulary), warm_up + steps + -steps % local_steps
-    optimizer = torch.optim.AdamW(model.parameters(), 1e-4)
-    loader = DataLoader(texts(vocabulary), tokens // CONTEXT, shuffle=True, drop_last=True)
-    if contender[0].isdigit():
-        loop = job_steps(model, optimizer, loader, float(bits), local_steps, steps)
+    # The last step is not timed, as a job ends in it.
+    batches = (warm_up + steps + 1) * int(os.environ["WORLD_SIZE"])
+    model, optimizer, numbers, size, collate = recipe(
+        model, **sizes, samples_for=lambda size: size * batches
+    )
+    loader, ends = DataLoader(numbers, size, collate_fn=collate), []
+
+    def end_step(loss):
+        ends.append((loss, time.perf_counter(), resource.getrusage(resource.RUSAGE_SELF)))
+
+    bits, *landing = contender.split(":")
+    pin = (float(bits), 1, *landing) if contender[0].isdigit() else None
+    if loop == "plain":
+        (job_loop if pin else stock_loop)(model, optimizer, loader, pin or contender, end_step)
     else:
-        loop = islice(stock_steps(model, optimizer, loader, contender), steps)
-    losses, ends = zip(*((loss, time.perf_counter()) for loss in loop), strict=True)
+        trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
+        trainers[loop](model, optimizer, loader, pin, end_step)
+    losses, times, usages = zip(*ends[warm_up - 1 : warm_up + steps], strict=True)
+    first, last = usages[0], usages[-1]
     return {
         "gradient_mb": 4e-6 * sum(parameter.numel() for parameter in model.parameters()),
-        "step_s": (ends[-1] - ends[warm_up - 1]) / (steps - warm_up),
+        "step_s": (times[-1] - times[0]) / steps,
+        "median_s": statistics.median(end - start for start, end in pairwise(times)),
+        "cpu_s": (last.ru_utime + last.ru_stime - first.ru_utime - first.ru_stime) / steps,
+        "sleeps": (last.ru_nvcsw - first.ru_nvcsw) / steps,
+        "faults": (last.ru_minflt - first.ru_minflt) / steps,
         "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000,
-        "first_loss": losses[0],
+        "first_loss": ends[0][0],
         "last_loss": losses[-1],
-        **parts(local_steps),
+        **parts(warm_up),
     }
 
 
