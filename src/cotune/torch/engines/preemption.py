@@ -2,15 +2,18 @@
 
 import contextlib
 import inspect
+import operator
 import os
 import signal
 import threading
 import time
+from _signal import getsignal  # type: ignore[import-not-found]
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
 SIGNALS = signal.SIGTERM, signal.SIGINT
+_ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has not come back to the job by then is interrupted where it is.
 _PATIENCE_S = 3.0
 _REMIND_S = 0.5
@@ -19,7 +22,10 @@ _IMPATIENT_S = 1.0
 
 
 class Preemption:
-    """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread."""
+    """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
+
+    `when_safe` makes a call that may raise, as soon as that thread can bear it.
+    """
 
     def __init__(
         self,
@@ -27,10 +33,12 @@ class Preemption:
         on_signal: Callable[[], None],
         on_overdue: Callable[[], None],
         on_deadline: Callable[[], None],
+        when_safe: Callable[[Callable[[], None]], None] = operator.call,
     ) -> None:
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
-        self._pid = os.getpid()
+        self._when_safe, self._pid = when_safe, os.getpid()
+        self._hold: object = None
         self._theirs: dict[int, Any] = {}
         self.pending: int | None = None
         self._since = 0.0
@@ -41,7 +49,7 @@ class Preemption:
         if threading.current_thread() is not threading.main_thread():
             return
         for number in SIGNALS:
-            handler = signal.getsignal(number)
+            handler = getsignal(number)
             if handler not in (self._handle, signal.SIG_IGN, None):
                 self._theirs[number] = signal.signal(number, self._handle)
 
@@ -51,12 +59,19 @@ class Preemption:
                 if signal.getsignal(number) == self._handle:
                     signal.signal(number, handler)
 
+    def handles_all(self) -> bool:
+        """No other handler can run on this thread. `signal.getsignal` is 20 times as slow."""
+        if threading.current_thread() is not threading.main_thread():
+            return True
+        handlers = filter(callable, map(getsignal, _ALL_SIGNALS))
+        return all(handler in (self._handle, self._hold) for handler in handlers)
+
     @contextlib.contextmanager
     def deaf_to_children(self) -> Iterator[None]:
         """PyTorch raises wherever it hears that a loader's process has died, as the same signal may
         make it. It hears afterwards, unless the job is being saved.
         """
-        theirs, holding, missed = signal.getsignal(signal.SIGCHLD), True, False
+        theirs, holding, missed = getsignal(signal.SIGCHLD), True, False
         if not callable(theirs) or threading.current_thread() is not threading.main_thread():
             yield
             return
@@ -68,10 +83,11 @@ class Preemption:
                 theirs(number, frame)
 
         signal.signal(signal.SIGCHLD, hold)
+        self._hold = hold
         try:
             yield
         finally:
-            holding = False
+            holding, self._hold = False, None
             if signal.getsignal(signal.SIGCHLD) is hold:
                 signal.signal(signal.SIGCHLD, theirs)
             if missed and not self.pending:
@@ -112,7 +128,7 @@ class Preemption:
         elif self.pending is not None and reminded:
             self._on_overdue()
         elif is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
-            self.deliver()
+            self._when_safe(self.deliver)
 
     def _remind(self, since: float) -> None:
         time.sleep(min(_PATIENCE_S, self._grace_s))

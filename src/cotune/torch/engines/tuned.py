@@ -1,15 +1,14 @@
-"""Steps on a cluster. The step loop runs on a thread of its own, and calls the user's thread."""
+"""Steps on a cluster. The step loop posts requests, which the user's thread serves."""
 
 import asyncio
 import contextlib
 import sys
 import time
+from asyncio import Future
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from queue import SimpleQueue
-from threading import Thread
 from typing import Any, TypeVar
 
 from torch import Tensor
@@ -18,6 +17,7 @@ from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.preemption import Preemption
+from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.learner import Learner
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.methods.summed import apply_sum
@@ -104,7 +104,7 @@ class _Trainer:
     ) -> Contribution:
         request = _Compute(configuration.setting, self._shift, ready, Future())
         self.requests.put(request)
-        return await asyncio.wrap_future(request.answer)
+        return await request.answer
 
     async def apply(self, commit: Commit) -> Applied:
         return await self._in_commit(partial(apply_sum, self._learner, commit))
@@ -192,7 +192,7 @@ class _Trainer:
     async def _in_commit(self, work: Callable[[Setting], tuple[StepResult | None, T]]) -> T:
         answer: Future[T] = Future()
         self.requests.put(_Apply(work, answer))
-        return await asyncio.wrap_future(answer)
+        return await answer
 
     async def _of_pod(self, work: Callable[[], T]) -> T:
         def with_its_weights() -> T:
@@ -204,7 +204,7 @@ class _Trainer:
     async def _call(self, work: Callable[[], T]) -> T:
         answer: Future[T] = Future()
         self.requests.put(_Call(work, self._shift, answer))
-        return await asyncio.wrap_future(answer)
+        return await answer
 
 
 class Tuned:
@@ -220,20 +220,20 @@ class Tuned:
         self._digest: int | None = None
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = False
-        self._loop = asyncio.new_event_loop()
-        self._notice = Notice(lambda: self._requests.put(_Released()))
+        self._notice = notice = Notice(self._release)
+        self._loop = SharedLoop(
+            lambda: run_worker(placement, spec, trainer, notice=notice),
+            lambda error: self._requests.put(_Ended(error)),
+        )
         self._preemption = Preemption(
             grace_s,
-            on_signal=lambda: self._tell(self._notice.give),
+            on_signal=lambda: self._loop.tell(self._notice.give),
             on_overdue=self._interrupt,
-            on_deadline=lambda: self._requests.put(_Released()),
-        )
-        self._stop: Future[None] = Future()
-        self._thread = Thread(
-            target=self._run, args=(placement, spec, trainer), name="cotune", daemon=True
+            on_deadline=self._release,
+            when_safe=self._loop.outside,
         )
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
-        self._thread.start()
+        self._loop.start()
 
     def join(self) -> None:
         """Returns once the job's checkpoint is restored, or it is known that there is none."""
@@ -258,7 +258,7 @@ class Tuned:
                     return None
                 if isinstance(request, _Call):
                     self._serve(request)
-                elif request.answer.set_running_or_notify_cancel():
+                elif not request.answer.cancelled():
                     assert isinstance(request, _Compute)
                     self._computing, self._learner.shift = request, request.shift
                     return request.setting
@@ -281,10 +281,10 @@ class Tuned:
         assert self._computing is not None
         with self._serving():
             self._trainer.note_order()
-            self._computing.answer.set_result(contribution)
+            self._answer(self._computing.answer, contribution)
             result = None
             while not result and isinstance(request := self._next_request(), _Apply):
-                if request.answer.set_running_or_notify_cancel():
+                if not request.answer.cancelled():
                     result = self._apply(request, setting)
             if not result:
                 self._unserved = request
@@ -301,7 +301,7 @@ class Tuned:
         self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.
         result, answer = request.work(setting)
         self._over, self._digest = False, answer.digest if result else None
-        request.answer.set_result(answer)
+        self._answer(request.answer, answer)
         return result
 
     def close(self) -> None:
@@ -314,11 +314,11 @@ class Tuned:
                     if preemption.pending:
                         self._save()
             if isinstance(error, Exception) and not preemption.pending:
-                self._tell(lambda: self._notice.fail(error))
-                self._thread.join(CLOSING_S)
+                self._loop.tell(lambda: self._notice.fail(error))
+                self._loop.join(CLOSING_S)
         finally:
-            self._stop.cancel()
-            self._thread.join(CLOSING_S)
+            self._loop.cancel()
+            self._loop.join(CLOSING_S)
             preemption.disarm()
         preemption.deliver()
 
@@ -328,23 +328,44 @@ class Tuned:
         try:
             with self._preemption.deaf_to_children():
                 yield
+                self._run_loop(until=lambda: True)
         finally:
+            self._loop.hand_over()
             self.inside = False
 
+    def _run_loop(self, until: Callable[[], bool]) -> None:
+        """A handler of the script's could raise in the middle of the protocol, or hold it up."""
+        if self._preemption.handles_all():
+            self._loop.run(until)
+        else:
+            self._loop.hand_over()
+
+    def _answer(self, answer: Future[T], value: T) -> None:
+        self._loop.post(lambda: None if answer.cancelled() else answer.set_result(value))
+
+    def _receive(self) -> _Request | _Released:
+        request, self._unserved = self._unserved, None
+        self._run_loop(until=lambda: bool(request) or not self._requests.empty())
+        return request or self._requests.get()
+
+    def _release(self) -> None:
+        self._requests.put(_Released())
+        self._loop.tell(bool)
+
     def _next_request(self) -> _Request:
-        request, self._unserved = self._unserved or self._requests.get(), None
+        request = self._receive()
         if isinstance(request, _Released):
             self._let_go()
             return self._next_request()
         return request
 
     def _serve(self, call: _Call) -> None:
-        if call.answer.set_running_or_notify_cancel():
+        if not (answer := call.answer).cancelled():
             self._learner.shift, self._digest = call.shift, None
             try:
-                call.answer.set_result(call.work())
+                self._answer(answer, call.work())
             except Exception as error:  # It comes back as the end, once the others have heard.
-                call.answer.set_exception(error)
+                self._loop.post(partial(_fail, answer, error))
 
     def _interrupt(self) -> None:
         """The script is busy with something else, which may be using other weights."""
@@ -358,13 +379,15 @@ class Tuned:
 
     def _save(self) -> None:
         with self._serving():
-            request, self._unserved = self._unserved or self._requests.get(), None
-            while not isinstance(request, _Released):
+            unserved = None
+            while not isinstance(unserved, _Ended):
+                if isinstance(request := self._receive(), _Released):
+                    break
                 if isinstance(request, _Call):
                     self._serve(request)
                 else:
-                    self._unserved = request
-                request = _Released() if isinstance(request, _Ended) else self._requests.get()
+                    unserved = request
+            self._unserved = unserved
 
     def _let_go(self) -> None:
         """Returns only if the script's own handler does, and then training goes on."""
@@ -372,23 +395,9 @@ class Tuned:
             self._over = True
             self._preemption.deliver()
             self._over = False
-            self._tell(self._notice.withdraw)
+            self._loop.tell(self._notice.withdraw)
 
-    def _tell(self, news: Callable[[], None]) -> None:
-        with contextlib.suppress(RuntimeError):  # The step loop has ended.
-            self._loop.call_soon_threadsafe(news)
 
-    def _run(self, placement: Placement, spec: JobSpec, trainer: _Trainer) -> None:
-        async def until_stopped() -> None:
-            work = asyncio.ensure_future(run_worker(placement, spec, trainer, notice=self._notice))
-            asyncio.wrap_future(self._stop).add_done_callback(lambda _: work.cancel())
-            with contextlib.suppress(asyncio.CancelledError):
-                await work
-
-        try:
-            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-                runner.run(until_stopped())
-        except BaseException as error:
-            self._requests.put(_Ended(error))
-        else:
-            self._requests.put(_Ended(None))
+def _fail(answer: Future[Any], error: Exception) -> None:
+    if not answer.cancelled():
+        answer.set_exception(error)
