@@ -1,7 +1,7 @@
 """A training step's time by part, and a worker's peak memory, beside compute alone and stock DDP.
 
     python benchmarks/step.py alone ddp 32 0.125 --workers 4
-    python benchmarks/step.py ddp 32 0.5:split --model resnet --workers 2 --threads 1 --steps 200
+    python benchmarks/step.py ddp 32 0.5:split --model resnet --workers 2 --steps 200 --turn 10
     python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
 
 A contender is `alone`, `ddp`, `ddp16` (its fp16 hook) or a rung, which `@FOLDER` takes from
@@ -21,14 +21,14 @@ import tempfile
 import time
 from base64 import b64encode
 from datetime import timedelta
-from itertools import count, product
+from itertools import chain, count, product
 from pathlib import Path
 from threading import Thread
 
 from torch.distributed import TCPStore
 
 DATAGRAM_BYTES = 8192
-TASK = ("loop", "model", "width", "layers", "vocabulary", "tokens", "steps", "warm_up")
+TASK = ("loop", "model", "width", "layers", "vocabulary", "tokens", "steps", "warm_up", "turn")
 
 
 def be_a_tenant(options):
@@ -66,8 +66,29 @@ def start_rank(options, rank, contender, seed, port, folder):
     return subprocess.Popen(
         [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
         env=os.environ | {key: str(value) for key, value in variables.items()},
+        stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
+        bufsize=0,
     )
+
+
+def report_of(process):
+    """Empty at the end of its turn, and None if it has failed."""
+    reports = (line for line in process.stdout if line.startswith(b"report "))
+    return json.loads(next(reports, b"report null").removeprefix(b"report "))
+
+
+def take_turns(groups):
+    """Each group of processes trains while the others wait. Gives their last reports."""
+    reports = {port: list(map(report_of, group)) for port, group in groups.items()}
+    while waiting := [port for port in groups if {} in reports[port] and None not in reports[port]]:
+        for port in waiting:
+            for process in groups[port]:
+                process.stdin.write(b"\n")
+            reports[port] = list(map(report_of, groups[port]))
+    for process in chain.from_iterable(groups.values()):
+        process.communicate()
+    return reports
 
 
 def measure(options, folder):
@@ -80,20 +101,20 @@ def measure(options, folder):
     (folder / "ticket.json").write_bytes(store.get("ticket"))
     seeds = range(options.seed, options.seed + options.repeats)
     mine = range(options.machine * options.workers, (options.machine + 1) * options.workers)
-    for port, (seed, contender) in zip(
-        count(options.port + 1, 2), product(seeds, options.contenders)
-    ):
-        processes = {
-            rank: start_rank(options, rank, contender, seed, port, folder) for rank in mine
+    ports, names = count(options.port + 1, 2), options.contenders
+    for seed, together in product(seeds, [names] if options.turn else [[each] for each in names]):
+        by_port = {port: contender for contender, port in zip(together, ports, strict=False)}
+        groups = {
+            port: [start_rank(options, rank, contender, seed, port, folder) for rank in mine]
+            for port, contender in by_port.items()
         }
-        for rank, process in processes.items():
-            lines = process.communicate()[0].splitlines()
-            store.set(f"{port}/{rank}", lines[-1] if process.returncode == 0 else "null")
-        ranks = [json.loads(store.get(f"{port}/{n}")) for n in range(machines * options.workers)]
-        if None in ranks:
-            raise SystemExit(f"{contender} failed on rank {ranks.index(None)}")
-        worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
-        yield {"contender": contender, "seed": seed, **ranks[0], **worst}
+        for port, reports in take_turns(groups).items():
+            store.set(f"{port}/{options.machine}", json.dumps(reports))
+            ranks = [each for n in range(machines) for each in json.loads(store.get(f"{port}/{n}"))]
+            if None in ranks:
+                raise SystemExit(f"{by_port[port]} failed on rank {ranks.index(None)}")
+            worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
+            yield {"contender": by_port[port], "seed": seed, **ranks[0], **worst}
     store.set(f"done/{options.machine}", "")
     if leads:
         store.wait([f"done/{machine}" for machine in range(machines)])
@@ -118,6 +139,7 @@ def main():
     add("--tokens", type=int, default=2048, help="for each worker and step")
     add("--steps", type=int, default=8, help="those that are timed")
     add("--warm-up", type=int, default=2, help="steps before them")
+    add("--turn", type=int, help="steps for which each contender runs; by default, all of them")
     add("--repeats", type=int, default=1)
     add("--seed", type=int, default=0)
     add("--json", action="store_true")

@@ -13,9 +13,11 @@ import sysconfig
 import tempfile
 import time
 import zlib
-from itertools import islice, pairwise
+from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -212,7 +214,7 @@ def lightning_loop(model, optimizer, loader, pin, end_step):
     ).fit(Module(), loader)
 
 
-def parts(warm_up):
+def parts(steps):
     """Means for a step over the lead's measurements, in versions that have them."""
     lines = (
         line
@@ -223,21 +225,42 @@ def parts(warm_up):
     if not measured or len(measured[0]) < 13:
         return {}
     names = "compute_s", "stragglers_s", "pod_s", "coding_s", "spine_s", "update_s"
-    rows = [each[12] for each in measured[warm_up:]]
+    rows = [measured[step][12] for step in steps]
     return dict(zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True))
 
 
-def main(contender, loop, model, steps, warm_up, seed, **sizes):
+class Reading(NamedTuple):
+    time_s: float
+    cpu_s: float
+    sleeps: int
+    faults: int
+
+
+def read_meters():
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return Reading(time.perf_counter(), time.process_time(), usage.ru_nvcsw, usage.ru_minflt)
+
+
+def report(**figures):
+    print("\nreport", json.dumps(figures), flush=True)
+
+
+def main(contender, loop, model, steps, warm_up, turn, seed, **sizes):
     torch.manual_seed(seed)
-    # The last step is not timed, as a job ends in it.
-    batches = (warm_up + steps + 1) * int(os.environ["WORLD_SIZE"])
+    # Not timed: the first step of each turn, and the last of all, in which a job ends.
+    timed = [warm_up + n + (1 + n // turn if turn else 0) for n in range(steps)]
+    batches = (timed[-1] + 2) * int(os.environ["WORLD_SIZE"])
     model, optimizer, numbers, size, collate = recipe(
         model, **sizes, samples_for=lambda size: size * batches
     )
-    loader, ends = DataLoader(numbers, size, collate_fn=collate), []
+    loader, losses, ends = DataLoader(numbers, size, collate_fn=collate), [], []
 
     def end_step(loss):
-        ends.append((loss, time.perf_counter(), resource.getrusage(resource.RUSAGE_SELF)))
+        losses.append(loss)
+        ends.append(read_meters())
+        if turn and len(ends) >= warm_up and (len(ends) - warm_up) % (turn + 1) == 0:
+            report()
+            input()
 
     bits, *landing = contender.split(":")
     pin = (float(bits), 1, *landing) if contender[0].isdigit() else None
@@ -246,24 +269,23 @@ def main(contender, loop, model, steps, warm_up, seed, **sizes):
     else:
         trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
         trainers[loop](model, optimizer, loader, pin, end_step)
-    losses, times, usages = zip(*ends[warm_up - 1 : warm_up + steps], strict=True)
-    first, last = usages[0], usages[-1]
+    spent = Reading(*np.transpose([np.subtract(ends[step], ends[step - 1]) for step in timed]))
     return {
         "gradient_mb": 4e-6 * sum(parameter.numel() for parameter in model.parameters()),
-        "step_s": (times[-1] - times[0]) / steps,
-        "median_s": statistics.median(end - start for start, end in pairwise(times)),
-        "cpu_s": (last.ru_utime + last.ru_stime - first.ru_utime - first.ru_stime) / steps,
-        "sleeps": (last.ru_nvcsw - first.ru_nvcsw) / steps,
-        "faults": (last.ru_minflt - first.ru_minflt) / steps,
+        "step_s": spent.time_s.mean(),
+        "median_s": np.median(spent.time_s),
+        "cpu_s": spent.cpu_s.mean(),
+        "sleeps": spent.sleeps.mean(),
+        "faults": spent.faults.mean(),
         "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000,
-        "first_loss": ends[0][0],
+        "first_loss": losses[0],
         "last_loss": losses[-1],
-        **parts(warm_up),
+        **parts(timed),
     }
 
 
 if __name__ == "__main__":
-    print(json.dumps(main(**json.loads(sys.argv[1]))), flush=True)
+    report(**main(**json.loads(sys.argv[1])))
     if dist.is_initialized():
         dist.barrier()
         os._exit(0)  # DDP can deadlock as it is torn down.
