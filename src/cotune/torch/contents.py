@@ -1,5 +1,6 @@
 """What a sample or a tensor holds, in a form that is the same in every process."""
 
+import ctypes
 import io
 import pickle
 from collections.abc import Mapping
@@ -10,10 +11,17 @@ import numpy as np
 import torch
 import xxhash
 from torch import Tensor
+from torch.nn import Parameter
 
 
 def raw(tensor: Tensor) -> memoryview:
     """To be read at once. `numpy()` would forbid for good that the tensor is resized."""
+    is_plain = type(tensor) in (Tensor, Parameter) and tensor.is_cpu and tensor.is_contiguous()
+    if is_plain and not (tensor.is_conj() or tensor.is_neg()):
+        # A sixth of the time of the way below, which counts for a model of many tensors.
+        memory = (ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr())
+        vars(memory)["owner"] = tensor
+        return memoryview(memory).cast("B")
     flat = tensor.detach().resolve_conj().resolve_neg().contiguous().reshape(-1)
     return np.from_dlpack(flat.as_strided((flat.numel(),), (1,)).view(torch.uint8)).data
 
@@ -21,8 +29,12 @@ def raw(tensor: Tensor) -> memoryview:
 def digest(value: object) -> int | None:
     """None if `value` cannot be read."""
     file = io.BytesIO()
+    # A batch's indices hold nothing that needs our hook, which would be called for each.
+    are_indices = type(value) is list and set(map(type, value)) == {int}
+    writer = (pickle.Pickler if are_indices else _Writer)(file)
+    writer.fast = True  # Equal values are then written alike, whether or not they are one object.
     try:
-        _Writer(file).dump(value)
+        writer.dump(value)
     except Exception:  # An object's own __reduce__ may raise anything.
         return None
     return xxhash.xxh3_64_intdigest(file.getbuffer())
@@ -41,10 +53,6 @@ def rows(batch: object) -> int | None:
 
 class _Writer(pickle.Pickler):
     """Pickle knows how to reach all of an object. Nothing ever loads what this writes."""
-
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
-        self.fast = True  # Equal values are then written alike, whether or not they are one object.
 
     def persistent_id(self, value: object) -> object:
         match value:

@@ -6,7 +6,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Siz
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+)
 
 from cotune.core.errors import InputError
 from cotune.torch import contents
@@ -290,7 +297,10 @@ class Batches(Generic[Batch]):
         before = loading.seeder.get_state() if loading else None
         # Hashing all of a stream would cost too much, and another order shows at once.
         checked = math.inf if self._indexed else 0 if isinstance(loader, Sequence) else 1
-        order = Order(self._generators, draws, start, checked=checked, replaying=resumed)
+        stock = self._indexed and _has_stock_samplers(loader)
+        order = Order(
+            self._generators, draws, start, checked=checked, replaying=resumed, stock=stock
+        )
         if self._indexed and loading and loading.draws_seed(epoch) and not resumed:
             assert before is not None
             if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
@@ -343,6 +353,12 @@ def _batch_size(loader: object) -> int | None:
         return batch_sampler.batch_size if type(batch_sampler) is BatchSampler else None
     size = getattr(loader, "batch_size", None)
     return size if isinstance(size, int) else None
+
+
+def _has_stock_samplers(loader: Any) -> bool:
+    batching = loader.batch_sampler
+    sampler = batching.sampler if type(batching) is BatchSampler else None
+    return type(sampler) in (SequentialSampler, RandomSampler, DistributedSampler)
 
 
 def _epoch_parts(loader: object) -> list[Any]:

@@ -36,6 +36,12 @@ class Generators:
             if has_state and part is not torch.default_generator:
                 self._all[path] = part
 
+    def of_torch(self) -> "Generators":
+        """Only those whose states are quick to read."""
+        some = Generators({})
+        some._all = {name: it for name, it in self._all.items() if isinstance(it, torch.Generator)}
+        return some
+
     def capture(self) -> States:
         return {name: _state(generator) for name, generator in self._all.items()}
 

@@ -40,6 +40,7 @@ class Order(Iterator[Any]):
     """Replays the reads in `draws` without moving the script's generators, and then adds to them.
 
     `replaying` extends the replay while it is set. The first `checked` items must come as they did.
+    Once it is open, a `stock` sampler draws from PyTorch's generators alone.
     """
 
     def __init__(
@@ -50,6 +51,7 @@ class Order(Iterator[Any]):
         *,
         checked: float,
         replaying: bool,
+        stock: bool,
     ) -> None:
         self.replaying = replaying
         self._generators, self._draws, self._checked = generators, draws, checked
@@ -58,6 +60,8 @@ class Order(Iterator[Any]):
         self._ended = False
         self._source = self._read(opener)
         self._note(None)
+        if stock:
+            self._generators = generators.of_torch()
 
     def __next__(self) -> Any:
         item = _END if self._ended else self._read(lambda: self._advance(1))
