@@ -269,7 +269,7 @@ def test_one_rank_stops_all(pair):
 
 
 def test_tensors_are_announced_while_the_last_backward_pass_runs():
-    model = classifier()
+    model = nn.Sequential(nn.Linear(8, 256), nn.Linear(256, 256))
     gradients = Gradients(model, torch.optim.SGD(model.parameters()))
     heard = []
     with gradients.collected_during_backward():
@@ -282,6 +282,17 @@ def test_tensors_are_announced_while_the_last_backward_pass_runs():
     assert (early[:final] == gradients.local[:final]).all()
     assert (early[final:] != gradients.local[final:]).any()
     assert heard[-1][0] == len(gradients.shapes)
+
+
+def test_a_stray_backward_pass_is_refused_though_it_reaches_only_a_small_tensor():
+    model = classifier()
+    for step in Job(model, torch.optim.SGD(model.parameters()), points(), epochs=1).steps():
+        for inputs, _ in step:
+            step.backward(model(inputs).sum(), count=1)
+        model[-1].bias.sum().backward()
+        with pytest.raises(Exception, match=r"not loss\.backward"):
+            step.commit()
+        break
 
 
 @pytest.mark.parametrize(("pinned", "updates"), [(1, 10), (2, 5), (8, 2)])

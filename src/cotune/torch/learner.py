@@ -10,8 +10,6 @@ from typing import Any, Generic
 import msgspec
 import numpy as np
 
-from cotune.collective import cores
-from cotune.collective.core.norms import survey
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.measurements import Signals
@@ -156,7 +154,7 @@ class Learner(Generic[Batch]):
             # Before the exchange, so that a codec's residual is never in another step's scale.
             self.gradients.local *= 1 / self.loss_scale.value
         step = self.state.progress.step + 1
-        norm, norm_sketch = survey(self.gradients.local, bits, step, cores.each)
+        norm, norm_sketch = self.gradients.survey_local(bits, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
         alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
         tally = Tally(

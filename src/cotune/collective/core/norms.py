@@ -7,7 +7,7 @@ sum of their gradients.
 
 from collections.abc import Callable, Iterable
 from math import fsum, sqrt
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -21,6 +21,11 @@ BUCKETS = FOLDED
 VALUES_AT_ONCE = 1 << 21
 
 
+class Survey(NamedTuple):
+    norm: float
+    sketch: Floats
+
+
 def sketch_length(bits: float) -> int:
     """At higher rungs the result's own norm is nearer than a sketch's would be."""
     return BUCKETS if bits <= MOST_BITS_WITH_FEEDBACK else 0
@@ -28,19 +33,21 @@ def sketch_length(bits: float) -> int:
 
 def survey(
     values: Floats, bits: float, step: int, each: Callable[..., Iterable[Any]] = map
-) -> tuple[float, Floats]:
+) -> Survey:
     """The norm and the sketch, in one pass over memory. `each` may map on several cores.
 
     Nothing goes through BLAS, and all is added in a fixed order, so that workers agree to the bit.
     """
     starts = range(0, len(values), VALUES_AT_ONCE)
-    seeds = np.random.default_rng(step).integers(2**32, size=len(starts)).tolist()
+    seeds = [0] * len(starts)
+    if sketch_length(bits):
+        seeds = np.random.default_rng(step).integers(2**32, size=len(starts)).tolist()
     sums = np.zeros((len(starts), 2, BUCKETS), np.float32)
     spans = [values[start : start + VALUES_AT_ONCE] for start in starts]
     list(each(lambda task: fold(*task), zip(spans, sums, seeds, strict=True)))
     with np.errstate(invalid="ignore", over="ignore"):
         squares, sketch = sums.sum(axis=0, dtype=np.float64)
-        return sqrt(squares.sum()), sketch[: sketch_length(bits)].astype(np.float32)
+        return Survey(sqrt(squares.sum()), sketch[: sketch_length(bits)].astype(np.float32))
 
 
 def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> float:

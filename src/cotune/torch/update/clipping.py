@@ -5,8 +5,7 @@ import math
 import numpy as np
 import torch
 
-from cotune.collective import cores
-from cotune.collective.core.norms import survey, true_norm
+from cotune.collective.core.norms import Survey, true_norm
 from cotune.core.gradients import Floats
 
 EPSILON = 1e-6
@@ -19,9 +18,9 @@ class Clipping:
         self._max_norm = max_norm or math.inf
         self._usual_factor = self._residual_share = 1.0
 
-    def apply(self, total: Floats, count: float, sketch: Floats, bits: float, step: int) -> float:
+    def apply(self, total: Floats, count: float, sketch: Floats, surveyed: Survey) -> float:
         """Scale `total` in place, unless the norm that this returns is infinite."""
-        total_norm, total_sketch = survey(total, bits, step, cores.each)
+        total_norm, total_sketch = surveyed
         if not (math.isfinite(total_norm) and np.isfinite(sketch).all()):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count

@@ -1,19 +1,25 @@
 """Gathers a model's gradients into one flat fp32 array, as the backward pass produces them."""
 
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from itertools import chain
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from cotune.codecs.chunks import split
 from cotune.collective import cores
+from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
+
+# A gradient this large is taken at once, while the cache still holds it.
+_LARGE_VALUES = 1 << 15
 
 
 class Gradients:
@@ -38,6 +44,9 @@ class Gradients:
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
+        self._indices = {id(parameter): index for index, parameter in enumerate(self.parameters)}
+        # Of the backward pass under way: the gradients that wait to be taken, and those that were.
+        self._waiting: list[Tensor] = []
         self._arrived: set[int] = set()
         self._final = 0
         # Re-entrant checkpointing can deliver one parameter's gradient in several parts.
@@ -45,9 +54,12 @@ class Gradients:
 
     @contextmanager
     def collected_during_backward(self) -> Iterator[None]:
+        """Small tensors are taken in runs, so that most hooks run no Python."""
+        ends = {chunk.tensors - 1 for chunk in split(self.shapes)}
         with ExitStack() as hooks:
             for index, parameter in enumerate(self.parameters):
-                hook = partial(self._on_gradient, index)
+                ends_run = index in ends or parameter.numel() >= _LARGE_VALUES
+                hook = self._on_gradient if ends_run else partial(list.append, self._waiting)
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             yield
 
@@ -60,10 +72,12 @@ class Gradients:
         self._total_memory.release()
         self.total, self._total_views = self.summed, self._summed_views
         self.used[:] = 0
+        self._waiting.clear()
         self._in_step = True
 
     def backward(self, loss: Tensor, ready: Callable[[int], None] | None) -> None:
         """`ready` is given for a step's last pass, and hears of each tensor as it becomes final."""
+        self._refuse_strays()
         self._ready = ready if self._arrives_whole else None
         self._arrived.clear()
         self._final = 0
@@ -71,19 +85,30 @@ class Gradients:
         try:
             with cores.in_bursts():
                 loss.backward()  # type: ignore[no-untyped-call]
+            self._take_waiting()
         finally:
+            self._waiting.clear()
             self._in_backward = False
         if self._arrives_whole is None:
             self._arrives_whole = True
 
     def end(self) -> None:
         """Complete `local`, from whatever no hook has taken."""
+        self._refuse_strays()
         self._in_step = False
-        for index, parameter in enumerate(self.parameters):
-            if parameter.grad is not None:
-                self._take(index)
-            elif not self.used[index]:
-                self._local_views[index].zero_()
+        self._take(range(len(self.parameters)))
+        for index in np.flatnonzero(self.used == 0):
+            self._local_views[index].zero_()
+
+    def survey_local(self, bits: float, step: int) -> Survey:
+        """Once it is complete."""
+        self._local_survey = survey(self.local, bits, step, cores.each)
+        return self._local_survey
+
+    def survey_total(self, bits: float, step: int) -> Survey:
+        if self.total is self.local:
+            return self._local_survey
+        return survey(self.total, bits, step, cores.each)
 
     def take_own_for_total(self) -> None:
         """For this step, as there is nobody to add to it."""
@@ -92,7 +117,7 @@ class Gradients:
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
         """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
         for parameter, view, used in zip(
-            self.parameters, self._total_views, used_anywhere, strict=True
+            self.parameters, self._total_views, used_anywhere.tolist(), strict=True
         ):
             if not used:
                 continue
@@ -103,7 +128,12 @@ class Gradients:
         """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
         start = self.total.ctypes.data
         lent = range(start, start + self.total.nbytes)
-        for state in self._optimizer.state.values():
+        states = self._optimizer.state.values()
+        with suppress(TypeError, RuntimeError):  # Unless all that it holds is dense tensors.
+            held = chain.from_iterable(map(dict.values, states))
+            if not any(map(lent.__contains__, map(Tensor.data_ptr, held))):
+                return
+        for state in states:
             _copy_lent(state, lent)
 
     @torch.no_grad()
@@ -116,36 +146,54 @@ class Gradients:
         for parameter, view in zip(self.parameters, self._summed_views, strict=True):
             parameter.copy_(view)
 
-    def _on_gradient(self, index: int, _: Tensor) -> None:
+    def _on_gradient(self, parameter: Tensor) -> None:
+        self._waiting.append(parameter)
         if not self._in_backward:
-            if self._in_step:
-                raise CotuneError("call step.backward(loss, count=...), not loss.backward()")
-            return
-        if index in self._arrived:
-            self._arrives_whole = False
-            if index < self._final:
-                raise CotuneError(
-                    f"{self._names[index]} got more gradient after it was sent; "
-                    "use torch.utils.checkpoint with use_reentrant=False"
-                )
-        self._take(index)
-        self._arrived.add(index)
+            return self._refuse_strays()
+        self._take_waiting()
+        cores.burst()
+
+    def _refuse_strays(self) -> None:
+        has_strays = self._in_step and bool(self._waiting)
+        self._waiting.clear()
+        if has_strays:
+            raise CotuneError("call step.backward(loss, count=...), not loss.backward()")
+
+    def _take_waiting(self) -> None:
+        indices = [self._indices[id(parameter)] for parameter in self._waiting]
+        self._waiting.clear()
+        for index in indices:
+            if index in self._arrived:
+                self._arrives_whole = False
+                if index < self._final:
+                    raise CotuneError(
+                        f"{self._names[index]} got more gradient after it was sent; "
+                        "use torch.utils.checkpoint with use_reentrant=False"
+                    )
+            self._arrived.add(index)
+        self._take(indices)
         if self._ready is not None and self._final in self._arrived:
             while self._final in self._arrived:
                 self._final += 1
             self._ready(self._final)
-        cores.burst()
 
-    def _take(self, index: int) -> None:
-        parameter, view = self.parameters[index], self._local_views[index]
-        assert parameter.grad is not None
-        gradient = parameter.grad.detach()
-        if self.used[index]:
-            view.add_(gradient)
-        else:
-            view.copy_(gradient.to_dense() if gradient.is_sparse else gradient)
-        parameter.grad = None
-        self.used[index] = 1
+    def _take(self, indices: Iterable[int]) -> None:
+        first: dict[int, Tensor] = {}
+        further: dict[int, Tensor] = {}
+        for index in indices:
+            parameter = self.parameters[index]
+            if (gradient := parameter.grad) is None:
+                continue
+            parameter.grad = None
+            gradient = gradient.detach() if gradient.requires_grad else gradient
+            if self.used[index]:
+                further[index] = gradient
+            else:
+                first[index] = gradient.to_dense() if gradient.is_sparse else gradient
+                self.used[index] = 1
+        for write, taken in (torch._foreach_copy_, first), (torch._foreach_add_, further):
+            if taken:
+                write([self._local_views[index] for index in taken], list(taken.values()))
 
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups

@@ -82,7 +82,8 @@ class Updater:
         """
         total, bits = self.gradients.total, skipped.setting.gradient_bits
         count = tally.count * match
-        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, bits, skipped.step)
+        surveyed = self.gradients.survey_total(bits, skipped.step)
+        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, surveyed)
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
