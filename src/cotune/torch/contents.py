@@ -14,10 +14,15 @@ from torch import Tensor
 from torch.nn import Parameter
 
 
+def is_flat(tensor: Tensor) -> bool:
+    """Its memory is just its values in order, so `raw` gives that and no copy."""
+    is_plain = type(tensor) in (Tensor, Parameter) and tensor.is_cpu and tensor.is_contiguous()
+    return is_plain and not (tensor.is_conj() or tensor.is_neg())
+
+
 def raw(tensor: Tensor) -> memoryview:
     """To be read at once. `numpy()` would forbid for good that the tensor is resized."""
-    is_plain = type(tensor) in (Tensor, Parameter) and tensor.is_cpu and tensor.is_contiguous()
-    if is_plain and not (tensor.is_conj() or tensor.is_neg()):
+    if is_flat(tensor):
         # A sixth of the time of the way below, which counts for a model of many tensors.
         memory = (ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr())
         vars(memory)["owner"] = tensor

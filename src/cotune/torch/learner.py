@@ -17,7 +17,7 @@ from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
 from cotune.torch.data.sameness import SAY_IF_SHARDED
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
-from cotune.torch.update.buffers import Buffers, Value, refuse_differing
+from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.slowdown import SlowdownMeter
@@ -38,7 +38,7 @@ _log = logging.getLogger(__name__)
 class Offer(msgspec.Struct):
     """What one worker gives to all."""
 
-    buffers: dict[str, Value]
+    buffers: Offered
     next_opening: States
 
     def pack(self) -> bytes:
@@ -189,7 +189,11 @@ class Learner(Generic[Batch]):
     def check_agreement(self, tally: Tally, offer: Offer, workers: int) -> None:
         """Of the workers in this tally, on what they must hold alike but cannot send."""
         if not digits_agree(tally.fingerprint, workers):
-            unsent = [name for name, value in offer.buffers.items() if value.data is None]
+            unsent = [
+                str(name)
+                for name, value in offer.buffers.items()
+                if isinstance(value, Value) and value.data is None
+            ]
             names = unsent or self.buffers.too_large()
             if self._large_state and not names:
                 raise refuse_differing_state(self._large_state)

@@ -1,6 +1,7 @@
 """Keeps buffers and frozen parameters equal on all workers, as DDP does."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TypeAlias
 
 import msgspec
 import torch
@@ -8,7 +9,7 @@ import xxhash
 from torch import Tensor, nn
 
 from cotune.core.errors import InputError
-from cotune.torch.contents import raw
+from cotune.torch.contents import is_flat, raw
 from cotune.torch.saving.trees import as_tensor
 
 # What fits in a round's verdict, beside its tally.
@@ -31,7 +32,10 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
         return cls(dtype, tuple(tensor.shape), digest, bytes(data) if len(data) <= room else None)
 
     def equals(self, other: "Value | None") -> bool:
-        return other is not None and self.without_data() == other.without_data()
+        return other is not None and self.digest == other.digest and self.is_shaped_as(other)
+
+    def is_shaped_as(self, other: "Value") -> bool:
+        return self.shape == other.shape and self.dtype == other.dtype
 
     def without_data(self) -> "Value":
         return Value(self.dtype, self.shape, self.digest)
@@ -42,6 +46,10 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
         if self.data:
             tensor.view(-1).view(torch.uint8).copy_(as_tensor(self.data))
         return tensor
+
+
+# By name; or the bytes alone, by its place in the first offer, if type and shape are still those.
+Offered: TypeAlias = dict[str | int, Value | bytes]
 
 
 class Buffers:
@@ -58,20 +66,30 @@ class Buffers:
         self._agreed: dict[str, Value] = {}
         self._before: dict[str, Value] = {}
         self._changed: dict[str, Value] = {}
+        self._too_large: dict[str, int] = {}
+        # The first offer, which all workers have, without its data.
+        self._first: list[tuple[str, Value]] = []
+        self._places: dict[str, int] = {}
+        # By the prefix of their buffers' names; and their children, which show any change.
+        self._modules: dict[str, nn.Module] = {}
+        self._children: list[nn.Module | None] | None = None
 
-    def offer_all(self) -> dict[str, Value]:
+    def offer_all(self) -> Offered:
         parameters = self._model.named_parameters()
         frozen = {name: Value.of(p, ROOM_BYTES) for name, p in parameters if not p.requires_grad}
-        return self._fit(self._read() | frozen)
+        return dict(self._fit(self._read() | frozen).items())
 
-    def adopt_all(self, offered: Mapping[str, Value]) -> None:
-        self._write(offered)
+    def adopt_all(self, offered: Offered) -> None:
+        values = self._in_full(offered)
+        self._write(values)
         self._agreed = self._read()
+        self._first = [(name, value.without_data()) for name, value in values.items()]
+        self._places = {name: place for place, name in enumerate(values)}
 
     def begin(self) -> None:
         self._before = self._read(largest=ROOM_BYTES)
 
-    def offer_changes(self) -> dict[str, Value]:
+    def offer_changes(self) -> Offered:
         self._changed = {}
         for name, value in self._read().items():
             agreed = self._agreed.get(name)
@@ -79,26 +97,59 @@ class Buffers:
                 self._caches.add(name)
             elif not value.equals(agreed):
                 self._changed[name] = value
-        return self._fit(self._changed)
+        fitted = self._fit(self._changed).items()
+        self._too_large = {name: value.digest for name, value in fitted if value.data is None}
+        return dict(self._in_brief(name, value) for name, value in fitted)
 
     def too_large(self) -> dict[str, int]:
         """The hashes of the changed buffers that cannot be sent, and so must change alike."""
-        offered = self._fit(self._changed)
-        return {name: value.digest for name, value in offered.items() if value.data is None}
+        return self._too_large
 
-    def adopt(self, offered: Mapping[str, Value]) -> None:
+    def adopt(self, offered: Offered) -> None:
+        values = self._in_full(offered)
         kept = {name: self._agreed[name] for name in self._changed.keys() & self._agreed.keys()}
-        self._write(kept | dict(offered))
-        self._agreed |= offered
+        self._write(kept | values)
+        self._agreed |= values
 
     def undo(self) -> None:
         """A skipped step may have put NaN into running statistics."""
         self._write(self._before)
 
+    def _in_brief(self, name: str, value: Value) -> tuple[str | int, Value | bytes]:
+        place = self._places.get(name)
+        if place is None or value.data is None or not value.is_shaped_as(self._first[place][1]):
+            return name, value
+        return place, value.data
+
+    def _in_full(self, offered: Offered) -> dict[str, Value]:
+        values = {}
+        for key, value in offered.items():
+            if isinstance(value, bytes):
+                key, first = self._first[int(key)]
+                value = Value(first.dtype, first.shape, xxhash.xxh3_64_intdigest(value), value)
+            values[str(key)] = value
+        return values
+
+    def _named_buffers(self) -> Iterator[tuple[str, Tensor]]:
+        """As the model's own method, which takes ten times as long."""
+        if self._children != self._children_now():
+            modules = self._model.named_modules()
+            self._modules = {name and f"{name}.": module for name, module in modules}
+            self._children = self._children_now()
+        seen = set()
+        for prefix, module in self._modules.items():
+            for name, buffer in module._buffers.items():
+                if buffer is not None and id(buffer) not in seen:
+                    seen.add(id(buffer))
+                    yield prefix + name, buffer
+
+    def _children_now(self) -> list[nn.Module | None]:
+        return [child for module in self._modules.values() for child in module._modules.values()]
+
     def _read(self, largest: float = float("inf")) -> dict[str, Value]:
         return {
             name: Value.of(buffer, self.room)
-            for name, buffer in self._model.named_buffers()
+            for name, buffer in self._named_buffers()
             if name not in self._caches and _is_plain(buffer) and buffer.nbytes <= largest
         }
 
@@ -116,10 +167,13 @@ class Buffers:
             # By name each time, since a module may replace its buffer rather than write to it.
             module, attribute = self._owner(name)
             held = getattr(module, attribute, None)
-            if held is not None and value.equals(Value.of(held, 0)):
+            if held is not None and value.equals(now := Value.of(held, 0)):
                 continue
             if value.data is None:
                 raise refuse_differing([name])
+            if held is not None and is_flat(held) and value.is_shaped_as(now):
+                raw(held)[:] = value.data
+                continue
             new = value.tensor()
             if held is None:
                 module.register_buffer(attribute, new, self._is_persistent(name))
