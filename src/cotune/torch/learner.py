@@ -143,7 +143,7 @@ class Learner(Generic[Batch]):
         micro_batches: int,
         samples: int,
         started: float,
-        bits: float,
+        setting: Setting,
     ) -> Contribution:
         more = self.batches.more
         compute_s = time.perf_counter() - started
@@ -153,7 +153,7 @@ class Learner(Generic[Batch]):
         if self.loss_scale.scaler:
             # Before the exchange, so that a codec's residual is never in another step's scale.
             self.gradients.local *= 1 / self.loss_scale.value
-        step = self.state.progress.step + 1
+        step, bits = self.state.progress.step + 1, setting.gradient_bits
         norm, norm_sketch = self.gradients.survey_local(bits, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
         alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
@@ -166,7 +166,7 @@ class Learner(Generic[Batch]):
             stop=self.stop_requested,
             reached=self.claims_target,
             fingerprint=spread(mix(*alike)),
-            sketch=self._statistics.sketch(count * finite, step),
+            sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),
             used=self.gradients.used,

@@ -82,9 +82,8 @@ class Step(Generic[Batch]):
         self.committed, self._awaits_backward = True, False
         self._begin()
         self._engine.end_backward()
-        bits = self.setting.gradient_bits
         contribution = self._learner.contribute(
-            self._count, self._loss, self._taken, self._samples, self._started, bits
+            self._count, self._loss, self._taken, self._samples, self._started, self.setting
         )
         result = self._engine.commit(contribution, self.setting) or self._aborted()
         self._on_commit(result)

@@ -19,6 +19,7 @@ from cotune.core.gradients import Floats
 
 BUCKETS = 128
 SAMPLED_COORDINATES = 64 * BUCKETS
+SIGN_OFFSETS = 1 << 12
 # After the buckets: |sketch|^2 / count, count, and 1 for each worker that had a sample.
 SKETCH_LENGTH = BUCKETS + 3
 # Averages forget over about 1 / (1 - DECAY) steps.
@@ -37,8 +38,13 @@ class NoiseSketch:
     """Adds a fixed sample of a gradient's coordinates into buckets, with new signs each step."""
 
     def __init__(self, size: int) -> None:
-        drawn = np.random.default_rng(0).integers(size, size=SAMPLED_COORDINATES)
+        random = np.random.default_rng(0)
+        drawn = random.integers(size, size=SAMPLED_COORDINATES)
         self.coordinates: NDArray[np.int64] = np.sort(drawn)
+        # Each step takes another stretch of these, which is quicker than drawing anew.
+        self._signs = random.choice(
+            np.array([-1, 1], np.float32), SIGN_OFFSETS + SAMPLED_COORDINATES
+        )
 
     def tally(
         self, gradient: Floats, count: float, step: int, weights: Floats | None = None
@@ -50,10 +56,12 @@ class NoiseSketch:
         tally = np.zeros(SKETCH_LENGTH, np.float32)
         if count <= 0:
             return tally
-        signs = np.random.default_rng(step).integers(2, size=SAMPLED_COORDINATES) * 2.0 - 1
+        signs = self._signs[step % SIGN_OFFSETS :][:SAMPLED_COORDINATES]
         with np.errstate(invalid="ignore", over="ignore"):
-            values = gradient[self.coordinates] * signs * (1 if weights is None else weights)
-            buckets = values.reshape(-1, BUCKETS).sum(axis=0)
+            values = gradient.take(self.coordinates) * (
+                signs if weights is None else signs * weights
+            )
+            buckets = values.reshape(-1, BUCKETS).sum(axis=0, dtype=np.float64)
             tally[:BUCKETS] = buckets
             tally[BUCKETS:] = buckets @ buckets / count, count, 1
         return tally
@@ -73,7 +81,7 @@ class NoiseScale:
         if workers < 2 or not np.isfinite(tally[:SKETCH_LENGTH]).all():
             return None
         # Not BLAS: the estimate can set a learning rate, so all workers need the same bits.
-        together = fsum(buckets * buckets) / count
+        together = fsum((buckets * buckets).tolist()) / count
         noise = float(noise_of(apart, together, workers))
         self._noise = DECAY * self._noise + noise
         self._signal = DECAY * self._signal + (together - noise) / count

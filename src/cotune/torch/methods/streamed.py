@@ -23,6 +23,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods.weights import PodWeights
+from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
@@ -90,7 +91,7 @@ class Streamed:
             offer.buffers = {}
         has_gradient = update.applied and not is_redone
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
-        sketch = tally.sketch if _has_sketch(step) else ()
+        sketch = tally.sketch if streams_sketch(step) else ()
         news = np.concatenate(
             [update.pack(), tally.counts(), sketch, self._sample], dtype=np.float32
         )
@@ -203,7 +204,7 @@ class Streamed:
     ) -> tuple[Tally, dict[int, tuple[_Update, Tally]]]:
         """The whole job's tally, and each pod's update and tally."""
         start = 2 * len(_Update._fields)
-        stop = start + COUNTS + SKETCH_LENGTH * _has_sketch(step)
+        stop = start + COUNTS + SKETCH_LENGTH * streams_sketch(step)
         by_pod = sorted(arrivals.tallies.items())
         self._match.observe({pod: news[stop:] for pod, news in by_pod}, arrivals.shares)
         with np.errstate(invalid="ignore", over="ignore"):
@@ -227,11 +228,6 @@ class Streamed:
             lr=rates.lr,
             lr_factor=rates.lr_factor,
         )
-
-
-def _has_sketch(step: int) -> bool:
-    """The sketch for the noise scale outweighs all other counts, so it seldom crosses."""
-    return step % 4 == 3
 
 
 def _length(tensor: Tensor) -> float:

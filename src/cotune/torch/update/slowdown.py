@@ -24,7 +24,9 @@ class SlowdownMeter:
 
     def sample(self, bits: float, count: float) -> Floats:
         """This worker's part, for the tally."""
-        return sample(self._gradients.local[self._coordinates], count)[: sample_length(bits)]
+        if not sample_length(bits):
+            return np.empty(0, np.float32)
+        return sample(self._gradients.local[self._coordinates], count)
 
     def compare(self, summed: Floats, count: float) -> Floats:
         """Takes the sum of the samples. Gives the exact sum there, whether or not any were sent."""

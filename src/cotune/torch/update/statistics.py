@@ -1,6 +1,7 @@
 """What the tuner wants to know about each step's gradient, at a small part of a step's cost."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
 import torch
@@ -17,6 +18,11 @@ PROBE_EVERY = 16
 SMALLEST_MOMENT_SHARE = 0.01
 
 
+def streams_sketch(step: int) -> bool:
+    """It outweighs all of a streaming pod's other counts, so it seldom crosses."""
+    return step % 4 == 3
+
+
 class Statistics:
     """Build it anew after a restore, so that restarted and surviving workers agree."""
 
@@ -25,10 +31,13 @@ class Statistics:
         self._sketch = NoiseSketch(len(gradients.local))
         self._noise_scale = NoiseScale()
         self._weights: Floats | None = None
+        self._is_weighed = False
 
-    def sketch(self, count: float, step: int) -> Floats:
-        if self._weights is None or step % REWEIGH_EVERY == 0:
+    def sketch(self, count: float, step: int, streams: bool) -> Floats:
+        if step % REWEIGH_EVERY == 0 or not self._is_weighed:
             self._weights = self._adam_weights()
+            self._is_weighed = bool(self._optimizer.state)
+        count *= streams_sketch(step) or not streams
         return self._sketch.tally(self._gradients.local, count, step, self._weights)
 
     def noise_scale(self, sketch: Floats) -> float | None:
@@ -42,16 +51,16 @@ class Statistics:
 
     def _adam_weights(self) -> Floats | None:
         """Squares weighted by 1/sqrt(v) predict Adam's critical batch; plain ones fall short."""
-        coordinates = self._sketch.coordinates
-        roots = np.zeros(len(coordinates), np.float32)
-        start = 0
-        for parameter in self._gradients.parameters:
+        parameters, coordinates = self._gradients.parameters, self._sketch.coordinates
+        moments = np.zeros(len(coordinates), np.float32)
+        starts = np.cumsum([0, *(parameter.numel() for parameter in parameters)])
+        edges = np.searchsorted(coordinates, starts)
+        places = torch.from_numpy(coordinates - np.repeat(starts[:-1], np.diff(edges)))
+        for parameter, (first, last) in zip(parameters, pairwise(edges.tolist()), strict=True):
             moment = self._optimizer.state.get(parameter, {}).get("exp_avg_sq")
-            if moment is not None and moment.shape == parameter.shape:
-                first, last = np.searchsorted(coordinates, (start, start + parameter.numel()))
-                picked = torch.from_numpy(coordinates[first:last] - start)
-                roots[first:last] = moment.take(picked).float().sqrt().numpy()
-            start += parameter.numel()
+            if first < last and moment is not None and moment.shape == parameter.shape:
+                moments[first:last] = moment.take(places[first:last]).float().numpy()
+        roots = torch.from_numpy(moments).sqrt().numpy()
         mean = float(roots.mean())
         if not mean > 0:
             return None

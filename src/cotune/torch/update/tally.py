@@ -1,6 +1,7 @@
 """The short vector that a step sums over workers with no codec."""
 
 from dataclasses import dataclass
+from itertools import accumulate, pairwise
 
 import numpy as np
 
@@ -48,17 +49,18 @@ class Tally:
     @classmethod
     def unpack(cls, values: Floats, bits: float) -> "Tally":
         lengths = SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
-        scalars, *vectors = np.split(values, np.cumsum(lengths))
+        edges = pairwise([0, *accumulate(lengths), None])
+        scalars, *vectors = (values[start:stop] for start, stop in edges)
         return cls(*scalars.tolist(), *vectors)
 
 
 def digits_agree(fingerprints: Floats, workers: int) -> bool:
     """Given the sum of each worker's `spread`. Numbers are all equal if their variance is zero."""
-    sums, squares = fingerprints.astype(np.float64).reshape(2, DIGITS)
-    return bool((workers * squares == sums**2).all())
+    sums, squares = fingerprints[:DIGITS].tolist(), fingerprints[DIGITS:].tolist()
+    return [workers * square for square in squares] == [each * each for each in sums]
 
 
 def spread(fingerprint: int) -> Floats:
     """Some of a number's digits, and their squares."""
-    digits = np.array([fingerprint // DIGIT_BASE**i % DIGIT_BASE for i in range(DIGITS)])
-    return np.concatenate([digits, digits**2], dtype=np.float32)
+    digits = [fingerprint // DIGIT_BASE**i % DIGIT_BASE for i in range(DIGITS)]
+    return np.array(digits + [digit**2 for digit in digits], np.float32)
