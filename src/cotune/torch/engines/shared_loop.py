@@ -43,13 +43,12 @@ class SharedLoop:
         self._loop = asyncio.SelectorEventLoop(self._selector)
         self._task = self._loop.create_task(work())
         self._on_end = on_end
-        # Held by the thread that runs the loop.
-        self._baton = Lock()
+        # One is held by the thread that runs the loop, and the other by one that is next.
+        self._baton, self._turnstile = Lock(), Lock()
         # When the loop next has something to do, sockets aside; and when the other thread wakes.
         self._due = self._alarm = inf
         self._watch = DefaultSelector()
         self._bell, self._rung = socket.socketpair()
-        self._bell.setblocking(False)
         self._watch.register(self._rung, EVENT_READ)
         self._watch.register(self._selector.fileno(), EVENT_READ)
         self._posted: list[Callable[[], None]] = []
@@ -92,9 +91,6 @@ class SharedLoop:
             self._visit(lambda: until() or bool(afterwards))
         finally:
             self._afterwards = None
-            if self._due < self._alarm:
-                with contextlib.suppress(OSError):  # It has been rung enough, or has ended.
-                    self._bell.send(b"!")
         for call in afterwards:
             call()
 
@@ -108,7 +104,7 @@ class SharedLoop:
             turns_left -= 1
             return [] if timeout == 0 and turns_left >= 0 else self._leave(timeout)
 
-        with self._baton:
+        with self._turnstile, self._baton:
             if self._task.done():
                 return
             self._watch.unregister(self._selector.fileno())
@@ -118,6 +114,9 @@ class SharedLoop:
                 self._turn(wait)
             finally:
                 self._watch.register(self._selector.fileno(), EVENT_READ)
+                if self._due < self._alarm:
+                    self._alarm = self._due
+                    self._bell.send(b"!")
 
     def _turn(self, wait: Callable[[float | None], _Events]) -> None:
         self._selector.wait, self._due = wait, 0.0
@@ -130,7 +129,7 @@ class SharedLoop:
         return []
 
     def _poll(self, timeout: float | None) -> _Events:
-        if self._afterwards is not None:
+        if self._turnstile.locked():
             return self._leave(timeout)
         return self._select(0) or ([] if timeout == 0 else self._leave(timeout))
 
@@ -149,16 +148,15 @@ class SharedLoop:
 
     def _work_while_needed(self) -> None:
         while True:
-            # Set first, so that the script's thread, if it is here, rings when it leaves.
-            self._alarm = inf
-            if self._afterwards is None and self._baton.acquire(blocking=False):
-                try:
-                    self._turn(self._poll)
-                    if self._task.done():
-                        return
-                    self._alarm = self._due
-                finally:
-                    self._baton.release()
+            with self._turnstile:
+                self._baton.acquire()
+            try:
+                self._turn(self._poll)
+                self._alarm = self._due
+                if self._task.done():
+                    return
+            finally:
+                self._baton.release()
             sleep_s = None if self._alarm == inf else self._alarm - time.monotonic()
             if any(key.fileobj is self._rung for key, _ in self._watch.select(sleep_s)):
                 self._rung.recv(4096)
