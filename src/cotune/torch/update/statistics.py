@@ -60,7 +60,7 @@ class Statistics:
             moment = self._optimizer.state.get(parameter, {}).get("exp_avg_sq")
             if first < last and moment is not None and moment.shape == parameter.shape:
                 moments[first:last] = moment.take(places[first:last]).float().numpy()
-        roots = torch.from_numpy(moments).sqrt().numpy()
+        roots = np.sqrt(moments)
         mean = float(roots.mean())
         if not mean > 0:
             return None
