@@ -84,7 +84,7 @@ def measure_streaming(values, tensors):
 
     def code(bits, seed):
         shards = range(stream.shards)
-        return [piece for shard in shards for piece in stream.code(shard, gradient, *bits, seed)]
+        return [piece for shard in shards for piece in stream.code(shard, gradient, *bits, seed, 1)]
 
     def read():
         # Three arrays' worth, as `code` must read.

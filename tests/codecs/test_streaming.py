@@ -33,7 +33,7 @@ class Pods:
         self.streams = [
             Stream(tensors(self.own[pod]), tensors(self.agreed[pod]), pod) for pod in self.shares
         ]
-        self.flying, self.steps = [], 0
+        self.flying, self.steps, self.noise_share = [], 0, 0.0
 
     def train(self, where=1):
         moves = self.random.normal(0, 0.01, (len(self.shares), len(self.live))) * where
@@ -47,7 +47,12 @@ class Pods:
             for pod, each in enumerate(self.streams)
             for shard in range(each.shards)
             for piece in each.code(
-                shard, None if gradients is None else gradients[pod], on_time, late, self.steps
+                shard,
+                None if gradients is None else gradients[pod],
+                on_time,
+                late,
+                self.steps,
+                self.noise_share,
             )
         ]
 
@@ -72,7 +77,7 @@ def drawn(seed):
     random = np.random.default_rng(seed)
     sizes = (2 ** random.uniform(-1, 14, random.integers(1, 40))).astype(int).tolist()
     pods = Pods(seed, sizes, random.dirichlet(np.ones(random.integers(2, 6))).tolist())
-    values = sum(sizes)
+    values, pods.noise_share = sum(sizes), seed % 3 / 2
     rows = np.repeat(random.random(values) < 0.8, random.choice([24, 64, 300]))[:values]
     scales = np.repeat(10 ** random.uniform(-2, 1, values), 500)[:values]
     return pods, rows * scales * (random.random(values) < random.choice([0.5, 0.999, 1]))
@@ -93,6 +98,7 @@ def test_pods_agree_keep_their_mean_and_their_zeros_and_stay_within_their_bits(s
         assert (pods.own[:, still] == pods.start[still]).all()
         assert (pods.agreed[:, still] == pods.start[still]).all()
         np.testing.assert_allclose(pods.mean(), mean, atol=1e-5)
+    pods.cross(0)
     pods.cross(32)
     np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-3)
 
@@ -108,9 +114,9 @@ def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
         monkeypatch.setattr(stream, "kernels", kernels)
         (pods, where), seen = drawn(seed), []
         pods.own[:, pods.live[::50]] = pods.agreed[:, pods.live[::50]] = -0.0
-        for step, rates in enumerate([*RATES, (1, 1), (1, 1), (0.1, 0.1)]):
+        for step, rates in enumerate([*RATES, (1, 1), (1, 1), (0.1, 0.1), (0.1, 0.5)]):
             gradients = pods.train(where) * np.float32(10.0 ** pods.random.integers(-20, 20))
-            if step == len(RATES) + 1:
+            if step == len(RATES) + 2:
                 odd = pods.random.choice(pods.live, 4)
                 pods.own[0, odd] = gradients[0, :4] = np.nan, -np.inf, 1e25, 1e17
             seen += pods.cross(*rates, gradients if step != 3 else None)
@@ -151,6 +157,22 @@ def test_a_late_piece_moves_nothing_until_it_is_due_and_is_coded_again_after_a_r
         each.recall()
     pods.cross(32)
     np.testing.assert_allclose(pods.agreed[0], mean, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("on_time", "noise_share", "steps"), [(1, 1, 1.03), (1, 0.5, 0.51), (0, 1, 0)]
+)
+def test_beside_an_on_time_piece_the_late_one_aims_ahead_of_a_moving_pod(
+    on_time, noise_share, steps
+):
+    pods = Pods(sizes=[2**14])
+    pods.noise_share, velocity = noise_share, pods.train()
+    for _ in range(15):
+        pods.own[:, pods.live] += velocity
+        pods.cross(on_time, 16)
+    pods.cross(0)
+    ahead = (pods.agreed - pods.own)[:, pods.live]
+    np.testing.assert_allclose(ahead, steps * velocity, atol=5e-4)
 
 
 def test_steep_blocks_go_first():
@@ -268,6 +290,7 @@ def test_the_match_is_the_ratio_of_a_pods_gradient_to_the_mean(shares, noise):
     match = Match(2000)
     assert match.rate(0) == 1
     watch(match, dict(enumerate(shares)), noise, range(200))
+    assert match.noise_share == pytest.approx(noise / (1 + noise), abs=0.08)
     for pod, share in enumerate(shares):
         ratio = ((1 + noise / share) / (1 + noise)) ** 0.5
         assert match.rate(pod) == pytest.approx(ratio, rel=0.06)

@@ -23,7 +23,12 @@ enum { FLATTEST = 10 * OCTAVE, INFINITE = 0x7F800000 };
 static const float STEEPNESS_GAIN = 0.02f, LEAST_STEEPNESS = 1e-30f, LARGEST_SCALE = 0x1p53f;
 
 typedef struct { int64_t start, stop, flat, own, agreed; } Tensor;
-typedef struct { const Tensor *first, *end; int number, shards, blocks; } Shard;
+typedef struct {
+    const Tensor *first, *end;
+    int number, shards, blocks;
+    Floats *trail;
+    float reach;
+} Shard;
 typedef struct { float *own, *agreed; const float *gradient; } Place;
 /* Some entries, and how far a pass has come through them. */
 typedef struct {
@@ -158,11 +163,8 @@ INLINE void fetch_ahead(const Shard *shard, Term *term) {
         fetch(shard, &term->fetched, term->positions[term->next + FETCH_AHEAD], NULL);
 }
 
-/* Returns the block's mask. */
-INLINE Bits distance_of(Place place, int32_t block, Term *ahead, Term *end, Floats out[ROWS]) {
-    EACH_ROW out[i] = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
-    Bits zeros = has_zero(out) ? zeros_in(out) : (Bits){0};
-    for (Term *term = ahead; term < end; term++) {
+INLINE void add_terms(int32_t block, Term *terms, Term *end, Floats out[ROWS]) {
+    for (Term *term = terms; term < end; term++) {
         while (position(term) < block) term->next_mask += term->scales[term->next++] >= MASKED;
         while (position(term) == block) {
             Floats values[ROWS];
@@ -170,8 +172,34 @@ INLINE Bits distance_of(Place place, int32_t block, Term *ahead, Term *end, Floa
             EACH_ROW out[i] += term->to_own * values[i];
         }
     }
+}
+
+/* Returns the block's mask. */
+INLINE Bits distance_of(const Shard *shard, Place place, int32_t block, Term *ahead, Term *end,
+                        Floats out[ROWS]) {
+    EACH_ROW out[i] = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
+    Bits zeros = has_zero(out) ? zeros_in(out) : (Bits){0};
+    if (shard->trail) {
+        const Floats *trail = shard->trail + (size_t)block * ROWS;
+        EACH_ROW out[i] += shard->reach * (out[i] - trail[i]);
+    }
+    add_terms(block, ahead, end, out);
     if (any(zeros)) wipe(out, zeros);
     return zeros;
+}
+
+FOR_EACH_PROCESSOR
+static void follow_blocks(const Shard *shard, Term *landed, Term *end, float gain) {
+    const Tensor *tensor = shard->first, *fetched = tensor;
+    for (int32_t block = 0; block < shard->blocks; block++) {
+        float spare[3][BLOCK];
+        fetch(shard, &fetched, block + FETCH_AHEAD, NULL);
+        Place place = open_block(shard, &tensor, block, NULL, spare);
+        Floats *own = (Floats *)place.own, *agreed = (Floats *)place.agreed;
+        Floats *trail = shard->trail + (size_t)block * ROWS;
+        add_terms(block, landed, end, trail);
+        EACH_ROW trail[i] += gain * (own[i] - agreed[i] - trail[i]);
+    }
 }
 
 FOR_EACH_PROCESSOR
@@ -191,7 +219,8 @@ static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const fl
             if (isfinite(moved)) steepness[block] = moved >= LEAST_STEEPNESS ? moved : 0;
         }
         total += bits_of(steepness[block]), steep += steepness[block] != 0;
-        Bits zeros = distance_of(place, block, ahead, end, distance), changes = changes_of(zeros);
+        Bits zeros = distance_of(shard, place, block, ahead, end, distance);
+        Bits changes = changes_of(zeros);
         needs[block] = bits_of(energy(distance)) & INT32_MAX;
         int bytes = 2 * any(zeros);
         for (int i = 0; bytes && i < BLOCK / 8; i++) bytes += changes.bytes[i] != 0;
@@ -238,11 +267,11 @@ static size_t choose_blocks(int32_t *needs, const uint8_t *mask_bytes, size_t bl
 FOR_EACH_PROCESSOR
 static void encode_blocks(const Shard *shard, Term *ahead, Term *end, Term *out) {
     const Tensor *tensor = shard->first;
-    for (int32_t block; (block = position(out)) != INT32_MAX;) {
+    for (int32_t block; (uint32_t)(block = position(out)) < (uint32_t)shard->blocks;) {
         float spare[3][BLOCK];
         Floats left[ROWS], rows[ROWS];
         Place place = open_block(shard, &tensor, block, NULL, spare);
-        Bits zeros = distance_of(place, block, ahead, end, left);
+        Bits zeros = distance_of(shard, place, block, ahead, end, left);
         for (;;) {
             Bits flips = flips_of(out);
             fetch_ahead(shard, out);
@@ -299,7 +328,7 @@ static void land_blocks(const Shard *shard, Term *terms, Term *end) {
 }
 
 /* What every call but `choose` is given. The last term may be the entries to fill. */
-typedef struct { Shard shard; Py_buffer table; Term *terms, *end; } Call;
+typedef struct { Shard shard; Py_buffer table, trail; Term *terms, *end; } Call;
 
 static void *refused(void) {
     return PyErr_Format(PyExc_ValueError, "the arrays do not fit the shard or each other");
@@ -323,12 +352,17 @@ static int add_term(Call *call, PyObject *entries, const char *format) {
 }
 
 static int begin(Call *call, PyObject *shard, PyObject *terms) {
-    PyObject *own, *agreed, *entries;
+    PyObject *own, *agreed, *trail, *entries;
     Shard *part = &call->shard;
     Py_ssize_t count = PyList_Size(terms);
-    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOO)", &call->table, &part->number, &part->shards,
-                                  &part->blocks, &own, &agreed))
+    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOOOf)", &call->table, &part->number, &part->shards,
+                                  &part->blocks, &own, &agreed, &trail, &part->reach))
         return 0;
+    if (trail != Py_None) {
+        if (PyObject_GetBuffer(trail, &call->trail, PyBUF_WRITABLE)) return 0;
+        if (call->trail.len != (int64_t)part->blocks * 4 * BLOCK) return !!refused();
+        part->trail = call->trail.buf;
+    }
     part->first = call->table.buf, part->end = part->first + call->table.len / sizeof(Tensor);
     if (!(call->end = call->terms = calloc(count + 1, sizeof(Term)))) return !!PyErr_NoMemory();
     for (Term *term = call->terms; term < call->terms + count; term++)
@@ -341,9 +375,22 @@ static int begin(Call *call, PyObject *shard, PyObject *terms) {
 
 static PyObject *ended(Call *call, PyObject *result) {
     for (Term *term = call->terms; term < call->end; term++) release(term->buffers, 4);
-    PyBuffer_Release(&call->table);
+    PyBuffer_Release(&call->table), PyBuffer_Release(&call->trail);
     free(call->terms);
     return result;
+}
+
+static PyObject *follow(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *shard, *landed;
+    float gain;
+    Call call = {0};
+    if (!PyArg_ParseTuple(args, "OOf", &shard, &landed, &gain)) return NULL;
+    if (!begin(&call, shard, landed)) return ended(&call, NULL);
+    if (!call.trail.obj) return ended(&call, refused());
+    Py_BEGIN_ALLOW_THREADS
+    follow_blocks(&call.shard, call.terms, call.end, gain);
+    Py_END_ALLOW_THREADS
+    return ended(&call, Py_NewRef(Py_None));
 }
 
 static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -416,6 +463,7 @@ static PyObject *land(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
+    {"follow", follow, METH_VARARGS, "follow(shard, landed, gain)"},
     {"measure", measure, METH_VARARGS, "measure(shard, ahead, gradient, steepness, needs, masks)"},
     {"choose", choose, METH_VARARGS, "choose(needs, masks, room, entry_bits, most_passes, out)"},
     {"encode", encode, METH_VARARGS, "encode(shard, ahead, entries)"},

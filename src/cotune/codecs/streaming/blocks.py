@@ -40,6 +40,14 @@ class Term(NamedTuple):
 
 
 @np.errstate(all="ignore")
+def follow(shard: Shard, landed: list[Term], gain: float, /) -> None:
+    """Adds `landed` to the shard's trail, and then moves it by `gain` toward the distance."""
+    assert shard.trail is not None
+    trail = _add_terms(shard.trail.reshape(-1, BLOCK), landed)
+    trail += np.float32(gain) * (_gather(shard, shard.own) - _gather(shard, shard.agreed) - trail)
+
+
+@np.errstate(all="ignore")
 def measure(
     shard: Shard,
     ahead: list[Term],
@@ -137,11 +145,17 @@ def _gather(shard: Shard, tensors: Sequence[Floats]) -> Floats:
 def _distance(shard: Shard, ahead: list[Term]) -> tuple[Floats, NDArray[np.bool_]]:
     distance = _gather(shard, shard.own) - _gather(shard, shard.agreed)
     zeros = distance == 0
-    for term in ahead:
-        for blocks, values in _decoded(term.entries):
-            distance[blocks] += np.float32(term.to_own) * values
-    distance[zeros] = 0
+    if shard.trail is not None:
+        distance += np.float32(shard.reach) * (distance - shard.trail.reshape(-1, BLOCK))
+    _add_terms(distance, ahead)[zeros] = 0
     return distance, zeros
+
+
+def _add_terms(total: Floats, terms: list[Term]) -> Floats:
+    for term in terms:
+        for blocks, values in _decoded(term.entries):
+            total[blocks] += np.float32(term.to_own) * values
+    return total
 
 
 def _decoded(entries: Entries) -> Iterator[tuple[Ints, Floats]]:

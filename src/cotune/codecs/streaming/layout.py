@@ -31,6 +31,10 @@ class Shard(NamedTuple):
     # These keep the addresses alive.
     own: Sequence[Floats]
     agreed: Sequence[Floats]
+    # A running mean of each value's distance. With it, the passes take the distance to be further
+    # from there, by `reach` times as much as it is.
+    trail: Floats | None = None
+    reach: float = 0.0
 
 
 def lay_out(own: Sequence[Floats], agreed: Sequence[Floats]) -> list[Shard]:

@@ -13,7 +13,7 @@ import numpy as np
 from cotune.codecs.streaming.blocks import mixed
 from cotune.core.gradients import Floats
 
-SAMPLES, SAMPLE_EVERY, GAIN = 512, 4, 0.1
+SAMPLES, SAMPLE_EVERY, GAIN = 256, 4, 0.1
 # Under any fp32 value's square. A running mean would otherwise stall just above zero.
 FORGOTTEN = 1e-100
 FORMAT = 1
@@ -28,6 +28,8 @@ class Match:
         # For each pick, running means of the mean gradient's square and of its noise.
         self._squares = np.zeros((2, len(self._picks)))
         self._rates: dict[int, float] = {}
+        # Of the mean gradient's square, at a usual coordinate.
+        self.noise_share = 0.0
 
     def sample(self, gradient: Floats, step: int) -> Floats:
         """Of the pod's mean gradient before clipping. It is empty on most steps."""
@@ -39,7 +41,7 @@ class Match:
         if any(len(each) not in (0, len(self._picks)) for each in samples.values()):
             raise ValueError(f"a sample of the gradient must have {len(self._picks)} values")
         if len(pods) < 2:
-            self._rates = {}
+            self._rates, self.noise_share = {}, 0.0
             return
         if not all(len(samples.get(pod, ())) and np.isfinite(samples[pod]).all() for pod in pods):
             return
@@ -49,11 +51,10 @@ class Match:
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
         self._squares[self._squares < FORGOTTEN] = 0
         mean, noise = self._squares[:, self._squares.any(axis=0)]
-        for pod in pods if len(mean) else ():
-            own = mean + noise * (1 / shares[pod] - 1)
-            # `fsum` is exact, so no processor's order of adding matters.
-            kept = (math.fsum((mean / own).tolist()) + 1) / (len(own) + 1)
-            self._rates[pod] = 1 / math.sqrt(max(kept, shares[pod]))
+        # `fsum` is exact, so no processor's order of adding matters.
+        kept = math.fsum((mean / (mean + noise * (len(pods) - 1))).tolist())
+        self.noise_share = min(((len(mean) + 1) / (kept + 1) - 1) / (len(pods) - 1), 1.0)
+        self._rates = {pod: math.sqrt(1 + self.noise_share * (1 / shares[pod] - 1)) for pod in pods}
 
     def rate(self, pod: int) -> float:
         """How much larger this pod's gradient is than the mean, in root mean square."""
@@ -61,12 +62,14 @@ class Match:
 
     def state(self) -> bytes:
         """For a worker that joins."""
-        return msgspec.msgpack.encode((FORMAT, self._squares.tobytes(), self._rates))
+        return msgspec.msgpack.encode(
+            (FORMAT, self._squares.tobytes(), self._rates, self.noise_share)
+        )
 
     def load(self, state: bytes) -> None:
-        layout = tuple[int, bytes, dict[int, float]]
-        version, squares, rates = msgspec.msgpack.decode(state, type=layout)
+        layout = tuple[int, bytes, dict[int, float], float]
+        version, squares, rates, noise_share = msgspec.msgpack.decode(state, type=layout)
         if version != FORMAT or len(squares) != self._squares.nbytes:
             raise ValueError("the matched rate's state is of another format or model")
         self._squares = np.frombuffer(squares).reshape(2, -1).copy()
-        self._rates = rates
+        self._rates, self.noise_share = rates, noise_share

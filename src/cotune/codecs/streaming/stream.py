@@ -10,7 +10,7 @@ from xxhash import xxh32_intdigest
 from cotune.codecs.streaming import payload
 from cotune.codecs.streaming.blocks import Ints, Term
 from cotune.codecs.streaming.kernels import kernels
-from cotune.codecs.streaming.layout import Shard, is_flat, lay_out, shard_count
+from cotune.codecs.streaming.layout import BLOCK, Shard, is_flat, lay_out, shard_count
 from cotune.codecs.streaming.payload import FLOORS, SCALE_UNIT, SIGN_BYTES, Entries
 from cotune.core.gradients import Floats
 
@@ -18,6 +18,11 @@ from cotune.core.gradients import Floats
 LEAST_BYTES = 128
 # They leave less of a block's distance than fp32 can tell.
 MOST_PASSES = 32
+# A pod's velocity is a running mean of its optimizer's updates, with this gain.
+VELOCITY_GAIN = 0.4
+# A late piece aims a step ahead, and further by about how long a block waits for its turn at so
+# many bits. Much more than this diverges. journal/streaming-coder.md has the figures.
+STEP_BITS, MOST_STEPS_AHEAD = 0.45, 4
 
 
 class Piece(NamedTuple):
@@ -48,14 +53,25 @@ class Stream:
         self._steepness = [np.zeros(shard.blocks, np.float32) for shard in self._shards]
         # By shard, oldest first: this pod's late pieces that have not landed.
         self._flying: list[list[Entries]] = [[] for _ in self._shards]
+        # Of the shards that this worker aims: the trail, and this pod's pieces that landed since.
+        self._trails: dict[int, tuple[Floats, list[Term]]] = {}
 
     def code(
-        self, shard: int, gradient: Floats | None, on_time_bits: float, late_bits: float, seed: int
+        self,
+        shard: int,
+        gradient: Floats | None,
+        on_time_bits: float,
+        late_bits: float,
+        seed: int,
+        noise_share: float = 0.0,
     ) -> list[Piece]:
         """An on-time piece and, with `late_bits`, a late one of what the first leaves.
 
         `gradient` is the pod's mean, if there is a new one. Bits are for each value of the whole
         model. Different shards may be coded at once, and the weights do not change.
+
+        Beside an on-time piece, the late one aims at where the pod will be, as far as the `Match`'s
+        `noise_share` allows. Without noise to damp them, the pods would swing against each other.
         """
         if gradient is not None and not is_flat(gradient, self._values):
             raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
@@ -65,8 +81,12 @@ class Stream:
         ahead = [Term(entries, -1) for entries in self._flying[shard]]
         needs, mask_bytes = np.empty(part.blocks, np.int32), np.empty(part.blocks, np.uint8)
         floor = _floor(kernels.measure(part, ahead, gradient, steepness, needs, mask_bytes))
-        pieces = []
+        pieces, trail = [], self._trails.pop(shard, None)
         for late, bits in enumerate([on_time_bits, late_bits] if late_bits else [on_time_bits]):
+            if late and on_time_bits and noise_share:
+                steps = min(1 + STEP_BITS / (on_time_bits + late_bits), MOST_STEPS_AHEAD)
+                part = self._aimed(part, trail, noise_share * steps)
+                floor = _floor(kernels.measure(part, ahead, None, steepness, needs, mask_bytes))
             size = piece_bytes(self._values, bits) // self.shards
             room, entry_bits = payload.room(size, part.blocks)
             positions = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
@@ -94,24 +114,28 @@ class Stream:
         if any(piece.pod != self._pod or not piece.late for piece in leaving):
             raise ValueError("only this pod's late pieces can leave")
 
-        def plan(part: Shard) -> tuple[list[Term], list[Entries]]:
-            terms, flying = [], self._flying[part.number]
+        def plan(part: Shard) -> tuple[list[Term], list[Entries], list[Term]]:
+            terms, sent, flying = [], [], self._flying[part.number]
             for piece in arriving[part.number]:
                 share, is_own = shares[piece.pod], piece.pod == self._pod
                 flying = flying[1:] if is_own and piece.late else flying
                 terms.append(
                     Term(payload.unpack(piece.payload, part.blocks), share - is_own, share)
                 )
+                if is_own and part.number in self._trails:
+                    sent.append(Term(payload.unpack(bytes(piece.payload), part.blocks), -1))
             # Copies, as the caller's buffers may not last.
             left = [
                 payload.unpack(bytes(piece.payload), part.blocks)
                 for piece in departing[part.number]
             ]
-            return terms, flying + left
+            return terms, flying + left, sent
 
         plans = list(each(plan, self._shards))
         list(each(lambda part: kernels.land(part, plans[part.number][0]), self._shards))
-        self._flying = [flying for _, flying in plans]
+        self._flying = [flying for _, flying, _ in plans]
+        for shard, (_, landed) in self._trails.items():
+            landed += plans[shard][2]
 
     def recall(self) -> None:
         """The late pieces in flight will never land, so what they hold is to be sent again."""
@@ -121,7 +145,16 @@ class Stream:
         """After a settling, drops what is left of the distance, in flight or not."""
         for own, agreed in zip(self._shards[0].own, self._shards[0].agreed, strict=True):
             np.copyto(own, agreed)
+        self._trails.clear()
         self.recall()
+
+    def _aimed(self, part: Shard, known: tuple[Floats, list[Term]] | None, steps: float) -> Shard:
+        """The trail follows the distance, and a landing moves both. So its step is the velocity."""
+        trail, landed = known or (np.zeros(part.blocks * BLOCK, np.float32), [])
+        part = part._replace(trail=trail, reach=steps * VELOCITY_GAIN / (1 - VELOCITY_GAIN))
+        kernels.follow(part, landed, VELOCITY_GAIN if known else 1)
+        self._trails[part.number] = trail, []
+        return part
 
     def _by_shard(self, pieces: Sequence[Piece], shares: Mapping[int, float]) -> list[list[Piece]]:
         """In an order that is the same in every pod."""
