@@ -53,7 +53,7 @@ class Trace(Struct):
 def train(workload: Workload, setting: Setting, seed: int, max_batches: int) -> Trace:
     """Until it is past its target, diverges, or has used `max_batches`.
 
-    Under local steps the loss is that of one pod's weights, as a job's own would be.
+    Where pods stream, the loss is that of the agreed weights, which a script would evaluate.
     """
     job = EmulatedJob(workload, setting, seed)
     trace = Trace(setting, [Row(0, workload.held_out_loss(job.model))])
