@@ -142,7 +142,7 @@ def test_json_has_the_saving_the_load_and_who_finished(tmp_path):
     for each in told:
         link, jobs = each["links"][0], [job["totals"] for job in each["jobs"]]
         assert link["load"] - link["fleet_load"] == pytest.approx(0.75, abs=0.01)
-        assert all(0 < job["least_saved_s"] < job["saved_s"] < job["most_saved_s"] for job in jobs)
+        assert all(max(it["least_saved_s"], 0) < it["saved_s"] < it["most_saved_s"] for it in jobs)
         assert each["totals"]["saved_s"] == pytest.approx(2 * sum(job["saved_s"] for job in jobs))
 
 

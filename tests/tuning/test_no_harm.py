@@ -98,11 +98,11 @@ FINITE = [
 
 @pytest.mark.parametrize("target", [None, 1.1])
 @pytest.mark.parametrize("schedule", FINITE, ids=lambda options: next(iter(options)))
-def test_a_finite_schedule_keeps_its_batch_and_at_least_4_bits(schedule, target):
+def test_a_finite_schedule_keeps_its_batch_and_streams_harmlessly(schedule, target):
     run = Run(declared(accumulation=2, target_loss=target, **schedule), CONGESTED_S)
     settings = run.train(40)
-    assert settings[0] == Setting(32, 2) and settings[-1] == Setting(4, 2)
-    assert all(each.bits >= 4 and each.accumulation == 2 for each in settings)
+    assert settings[0] == Setting(32, 2) and settings[-1] == Setting(0.35, 2, landing="split")
+    assert set(settings) == {settings[0], settings[-1]}
 
 
 @pytest.mark.parametrize("options", [{}, {"target_loss": 1.1, "scheduler": "kept by the script"}])
@@ -112,7 +112,14 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
 
 @pytest.mark.parametrize(
     ("word", "fewest_bits", "largest"),
-    [({"min_bits": 0.5}, 0.5, 1), ({"max_accumulation": 4}, 4, 4), ({"max_global_batch": 8}, 4, 2)],
+    [
+        ({"min_bits": 0.5}, 0.5, 1),
+        ({"min_bits": 0.125}, 0.125, 1),
+        ({"min_bits": 4}, 4, 1),
+        ({"max_local_steps": 1}, 8, 1),
+        ({"max_accumulation": 4}, 0.35, 4),
+        ({"max_global_batch": 8}, 0.35, 2),
+    ],
 )
 def test_the_owners_word_allows_what_it_names_and_no_more(word, fewest_bits, largest):
     settings = Run(declared(epochs=50, **word), 100 * CONGESTED_S).train(40)
@@ -214,11 +221,11 @@ def test_only_a_job_with_its_owners_word_and_no_budget_may_shrink_its_batch():
 def test_a_rate_that_is_seen_to_fall_makes_a_schedule_finite(has_fallen):
     run = Run(declared(target_loss=1.01, lr=lambda _: 0.1), CONGESTED_S)
     run.seen = {"learning_rate": 0.1, "rate_has_fallen": has_fallen}
-    assert (min(each.bits for each in run.train(100)) >= 4) == has_fallen
+    assert (min(each.bits for each in run.train(100)) >= 0.35) == has_fallen
 
 
 def test_a_script_that_counts_its_steps_gets_its_own_batch_back():
-    run = Run(declared(epochs=500, max_accumulation=8), CONGESTED_S)
+    run = Run(declared(epochs=500, max_accumulation=8, min_bits=4), CONGESTED_S)
     assert run.train(30)[-1].accumulation == 8
     run.seen = {"learning_rate": 0.1, "counts_steps": True}
     assert set(run.train(30)[33:]) == {Setting(4, 1)}
@@ -255,20 +262,12 @@ def test_a_warm_up_alone_is_no_finite_schedule(scheduler, decays):
     assert job._spec.finite == job._spec.decays == decays
 
 
-@pytest.mark.parametrize(("word", "goes_low"), [({}, False), ({"min_bits": 0.5}, True)])
+@pytest.mark.parametrize(("word", "goes_low"), [({}, False), ({"min_bits": 0.125}, True)])
 def test_a_finite_schedule_takes_a_low_rung_on_its_owners_word_but_not_on_a_reading(word, goes_low):
     run = Run(declared(scheduler=True, epochs=6, **word), CONGESTED_S, slowdown=-0.15)
     settings = run.train(600)
     assert {each.batches for each in settings} == {1}
-    assert any(each.bits < 4 for each in settings) == goes_low
-
-
-def test_a_short_schedule_keeps_8_bits_unless_its_owner_allows_fewer():
-    def least(**options):
-        return min(each.bits for each in Run(declared(**options), CONGESTED_S).train(40))
-
-    assert least(max_steps=400) == 8
-    assert least(max_steps=400, min_bits=4) == least(max_steps=4000) == 4
+    assert any(each.bits < 0.35 for each in settings) == goes_low
 
 
 def test_a_job_tells_how_long_its_schedule_is():
@@ -326,4 +325,4 @@ def test_a_risky_setting_holds_checkpoints_back_only_for_a_while(failovers):
 
 def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
     run = Run(declared(max_samples=10**9), CONGESTED_S)
-    assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} <= {4, 8}
+    assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} == {0.35}

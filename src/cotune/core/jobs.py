@@ -8,16 +8,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.harm import HARMLESS_BITS, is_mild
 
 Mode = Literal["observe", "rate-only", "full"]
 
 # Why a generation began.
 StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged", "undone"]
 
-# Below this, codecs err enough to cost a model its final loss, and the lookahead comes in.
-HARMLESS_BITS = 4.0
-# A schedule of fewer steps ends while its loss is still steep, so it needs twice the bits.
-_SHORT_SCHEDULE = 500
 DEFAULT_MAX_ACCUMULATION = 32
 
 
@@ -94,23 +91,30 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
-        is_short = self.length is not None and self.length < _SHORT_SCHEDULE
-        least = min(HARMLESS_BITS * (1 + is_short), own.bits) if min_bits is None else min_bits
+        least = min(HARMLESS_BITS, own.bits) if min_bits is None else min_bits
         harmless = tuple(
             each
             for each in self.offered
-            if each.bits >= least
-            and (not each.streams or local_steps > 1)
+            if each.bits * (local_steps if each.streams else 1) >= least
             and (each.accumulation == own.accumulation or frees_batch)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
-        """The job on these pods. One pod has no use for streaming, nor one worker for a codec."""
+        """The job on these pods. Their number decides how few bits it may stream at.
+
+        One pod has no use for streaming, nor one worker for a codec.
+        """
         spec = replace(self, pod_sizes=pod_sizes)
-        if len(pod_sizes) > 1:
-            return spec
-        return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
+        if len(pod_sizes) <= 1:
+            return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
+        batches = {each.accumulation for each in self.harmless}
+        mild = (
+            each
+            for each in self.offered
+            if each.streams and each.accumulation in batches and is_mild(each, len(pod_sizes))
+        )
+        return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.streams)

@@ -11,7 +11,7 @@ from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
-STREAMED_BITS = (1.0, 0.5, 0.25, 0.125, 0.0625)
+STREAMED_BITS = (2.0, 1.0, 0.7, 0.5, 0.35, 0.25, 0.125, 0.0625)
 Pin = tuple[float, int] | tuple[float, int, int | Landing]
 
 

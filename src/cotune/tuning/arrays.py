@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
 
 Reals = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -13,12 +13,24 @@ Mask = NDArray[np.bool_]
 
 
 def knobs(settings: Iterable[Setting]) -> Reals:
-    """A row for each setting: the logarithm of each knob, signed so that more sends less."""
-    rows = [(1 / each.bits, each.accumulation, each.local_steps) for each in settings]
+    """A row for each setting: the logarithm of each knob, signed so that more is bolder.
+
+    Bits that are summed and bits that are streamed do different harm, so each is a knob.
+    """
+    rows = [
+        (1 / each.gradient_bits, each.accumulation, FULL_BITS / each.step_bits * each.streams or 1)
+        for each in settings
+    ]
     return np.log(np.array(rows, dtype=np.float64).reshape(-1, 3), dtype=np.float64)
 
 
-BITS, ACCUMULATION, LOCAL_STEPS = range(3)
+BITS, ACCUMULATION, STREAMING = range(3)
+
+
+def code(setting: Setting) -> float:
+    """Equal for equal settings, in every process, which a string's hash is not."""
+    way = ("", *LANDINGS).index(setting.landing)
+    return hash((setting.bits, setting.accumulation, setting.local_steps, way))
 
 
 class Grid:
@@ -32,7 +44,13 @@ class Grid:
         self.bits, self.accumulation, self.local_steps = np.array(rows, dtype=float).T
         # A worker's micro-batches in one round.
         self.batches: Reals = self.accumulation * self.local_steps
-        self.rungs, self.rung_of = np.unique(self.bits, return_inverse=True)
+        self.streams: Mask = np.array([each.streams for each in self.settings])
+        # Of a streamed step's bits, the share that the next step waits for.
+        self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
+        # The logarithms of the two ways to send less.
+        self.thrift: Reals = np.log(np.c_[self.local_steps / self.bits, self.accumulation])
+        summed_bits = [each.gradient_bits for each in self.settings]
+        self.rungs, self.rung_of = np.unique(summed_bits, return_inverse=True)
 
     def __len__(self) -> int:
         return len(self.settings)

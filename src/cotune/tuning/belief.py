@@ -7,7 +7,7 @@ import numpy as np
 from cotune.core.configuration import Configuration
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
-from cotune.tuning.arrays import Grid, Mask, knobs
+from cotune.tuning.arrays import Grid, Mask, code, knobs
 from cotune.tuning.failures import Failure
 from cotune.tuning.family import Family
 from cotune.tuning.fit import estimate
@@ -26,6 +26,8 @@ LEAST_GAIN = 0.015
 _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
+# Going back to one model sends a whole state over the spine. It bars less than any failure.
+_REUNION = 0.75
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
@@ -42,7 +44,7 @@ class Belief:
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
         self._departures = (grid.knobs != knobs([spec.default])).sum(axis=1)
-        self._codes = np.array([hash(each) for each in grid.settings], dtype=float)
+        self._codes = np.array([code(each) for each in grid.settings], dtype=float)
         # Of each setting: its slowdown over the owner's, and the most that this may be.
         self.slowdown = self.worst_slowdown = np.zeros(len(grid))
         self._progress_made: list[float] = grid.batches.tolist()
@@ -118,12 +120,15 @@ class Belief:
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
+        if self.memory.setting and self.memory.setting.streams:
+            bars = np.maximum(bars, _REUNION * ~grid.streams)
         return Outlook(
             log_rounds=slowdown - np.log(grid.batches),
             reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
+            exposed=grid.on_time,
             recipe=self.default,
             recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
             ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),

@@ -51,7 +51,8 @@ class Seat:
 
 def round_times(outlook: Outlook, pace: float) -> Reals:
     """At each setting, where a byte takes `pace` to cross."""
-    return queueing.round_time(outlook.own_s, outlook.hidden_s, pace * outlook.sent_bytes)
+    crossing_s = pace * outlook.sent_bytes
+    return queueing.round_time(outlook.own_s, outlook.hidden_s, crossing_s, outlook.exposed)
 
 
 def costs(log_rounds: Reals, round_s: Reals, sent_bytes: Reals, price: Reals | float) -> Reals:
@@ -66,7 +67,7 @@ class Board:
         self.seats = list(seats)
         self.row = {seat.name: row for row, seat in enumerate(seats)}
         shape = len(seats), max(len(seat.grid) for seat in seats)
-        self.log_rounds, self.hidden_s, self.sent_bytes = np.zeros((3, *shape))
+        self.log_rounds, self.hidden_s, self.sent_bytes, self.exposed = np.zeros((4, *shape))
         self.own_s, self.charges = np.ones(shape), np.full(shape, np.inf)
         # Jobs by links: whether the job crosses the link, and its share at the last equilibrium.
         self.uses = np.array([seat.uses for seat in seats])
@@ -87,6 +88,7 @@ class Board:
         outlook, cells = seat.outlook, (row, slice(len(seat.grid)))
         self.log_rounds[cells], self.sent_bytes[cells] = outlook.log_rounds, outlook.sent_bytes
         self.own_s[cells], self.hidden_s[cells] = outlook.own_s, outlook.hidden_s
+        self.exposed[cells] = outlook.exposed
         self.charges[cells] = outlook.reluctance + seat.barred()
         self.progress_left[row] = outlook.progress_left
         self.recipe[row], self.recipe_work_s[row] = outlook.recipe, outlook.recipe_work_s
@@ -101,7 +103,16 @@ class Board:
     def congestion(self, capacity: Reals) -> queueing.Congestion:
         pace = self.uses / capacity
         own_s, hidden_s, sent = map(self.chosen, (self.own_s, self.hidden_s, self.sent_bytes))
-        demand = queueing.Demand(own_s, hidden_s, sent, self.value, pace, self.floor, self.ceiling)
+        demand = queueing.Demand(
+            own_s,
+            hidden_s,
+            sent,
+            self.value,
+            pace,
+            self.floor,
+            self.ceiling,
+            self.chosen(self.exposed),
+        )
         congestion = queueing.solve(demand, self.shares)
         self.shares = congestion.shares
         return congestion
@@ -109,7 +120,7 @@ class Board:
     def costs(self, pace: Reals, price: Reals, rows: slice) -> Reals:
         sent = self.sent_bytes[rows]
         round_s = queueing.round_time(
-            self.own_s[rows], self.hidden_s[rows], pace[rows, None] * sent
+            self.own_s[rows], self.hidden_s[rows], pace[rows, None] * sent, self.exposed[rows]
         )
         recipe, each = self.recipe[rows], np.arange(len(sent))
         # A slower setting sends for longer, or a job could dodge the price by making no progress.

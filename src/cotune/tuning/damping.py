@@ -4,8 +4,7 @@ import math
 
 import numpy as np
 
-from cotune.core.configuration import Setting
-from cotune.tuning.arrays import Grid, Mask, Reals, knobs
+from cotune.tuning.arrays import Grid, Mask, Reals
 
 # A move that undoes the last must gain this share more, which is forgotten over this long.
 _REVERSAL_GAIN, _REVERSAL_S = 0.1, 180.0
@@ -20,16 +19,15 @@ class Momentum:
     """The way in which each of a job's knobs last moved, and when."""
 
     def __init__(self) -> None:
-        self._ways, self._at = np.zeros(3), np.full(3, -math.inf)
+        self._ways, self._at = np.zeros(2), np.full(2, -math.inf)
 
-    def moved(self, now: float, old: Setting, new: Setting) -> None:
-        ways = np.diff(knobs([old, new]), axis=0)[0]
+    def moved(self, now: float, ways: Reals) -> None:
         self._ways, self._at = np.where(ways, ways, self._ways), np.where(ways, now, self._at)
 
     def resistance(self, now: float, grid: Grid, present: int, news_at: float) -> Reals:
         """The further gain that a move to each setting must show, if it undoes the last."""
         holds = (self._at >= news_at) | (now - news_at > _REACTION_S)
-        undoes = (grid.knobs - grid.knobs[present]) * self._ways < 0
+        undoes = (grid.thrift - grid.thrift[present]) * self._ways < 0
         undoing = undoes @ (holds * np.exp((self._at - now) / _REVERSAL_S))
         return np.asarray(_REVERSAL_GAIN * undoing)
 

@@ -1,7 +1,7 @@
 """Settings that stalled or diverged, and what that says about the others.
 
-A cause is a corner of the grid: so few bits or fewer, a batch so large, so many local
-steps, or several of those at once. Other failures support a cause that explains them too. A loss
+A cause is a corner of the grid: so few bits summed, a batch so large, so few bits streamed, or
+several of those at once. Other failures support a cause that explains them too. A loss
 seen to fall further, under a setting that the cause would have broken, speaks against it.
 """
 
@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from cotune.core.configuration import Reason, Setting
-from cotune.tuning.arrays import ACCUMULATION, BITS, LOCAL_STEPS, Grid, Mask, Reals
+from cotune.tuning.arrays import ACCUMULATION, BITS, STREAMING, Grid, Mask, Reals
 
 # The odds of an observation that a cause does not explain, against one that it does.
 _COINCIDENCE = 0.05
@@ -67,7 +67,7 @@ def _causes(settings: tuple[Setting, ...]) -> tuple[Mask, Reals]:
     """The settings that each cause would break, and its prior weight."""
     knobs = Grid(settings).knobs
     masks, prior = np.ones((1, len(settings)), bool), np.ones(1)
-    for knob in BITS, ACCUMULATION, LOCAL_STEPS:
+    for knob in BITS, ACCUMULATION, STREAMING:
         values = np.unique(knobs[:, knob])
         beyond = knobs[:, knob] >= values[1:, None]
         # Precise rungs seldom fail.

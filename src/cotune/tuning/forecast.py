@@ -46,6 +46,9 @@ class LinkForecast:
     def monitored(self, now: float) -> bool:
         return now - self._sampled_at < _STALE_AFTER_S
 
+    def is_crowded(self, now: float) -> bool:
+        return self.monitored(now) and self.memory.level < self._link.capacity / 2
+
     def capacity(self, now: float) -> float:
         link, free = self._link, self.memory.level
         if math.isnan(free):

@@ -5,10 +5,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
-from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Reason, Setting
-from cotune.core.jobs import HARMLESS_BITS, JobSpec, StartCause
+from cotune.core.harm import is_mild
+from cotune.core.jobs import JobSpec, StartCause
 from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.failures import Failure, FailureKind
 from cotune.tuning.family import Family
@@ -73,9 +73,10 @@ class Hazards:
         suspects = self._left_unproven() - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
         for failure in memory.failures:
-            # Only the rung can be to blame, and a coarser one would be no better.
-            if failure.kind == "diverged" and self._differs_only_in_rung(failure.setting):
-                bars[self._grid.bits <= failure.setting.bits] = 1.0
+            # Only the bits can be to blame, and fewer of their kind would be no better.
+            if failure.kind == "diverged" and self._differs_only_in_exchange(failure.setting):
+                alike = self._grid.streams == failure.setting.streams
+                bars[alike & (self._grid.bits <= failure.setting.bits)] = 1.0
         for age, failure in enumerate(memory.failures):
             if failure.kind != "interrupted" and failure.setting in index:
                 bars[index[failure.setting]] = 2 + age
@@ -92,13 +93,14 @@ class Hazards:
             yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
 
     def _is_as_written(self, setting: Setting) -> bool:
-        """The owner's setting, or that at a rung too precise to be why a loss stops falling."""
-        is_precise = setting.bits > HARMLESS_BITS
-        return setting == self._spec.default or (is_precise and self._differs_only_in_rung(setting))
+        """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
+        spec = self._spec
+        is_alike = self._differs_only_in_exchange(setting) and is_mild(setting, len(spec.pod_sizes))
+        return setting == spec.default or is_alike
 
-    def _differs_only_in_rung(self, setting: Setting) -> bool:
+    def _differs_only_in_exchange(self, setting: Setting) -> bool:
         own = self._spec.default
-        return setting != own and replace(setting, bits=own.bits) == own
+        return setting != own and setting.batches == own.batches
 
     def _check_for_stall(self, losses: Losses) -> None:
         memory, stall = self._memory, losses.find_stall(self._spec.target_loss)

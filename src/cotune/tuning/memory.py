@@ -6,7 +6,7 @@ from collections import deque
 from msgspec import Struct, field
 
 from cotune.core.configuration import Setting
-from cotune.core.jobs import HARMLESS_BITS
+from cotune.core.harm import HARMLESS_BITS
 from cotune.core.measurements import Measurement
 from cotune.tuning.failures import Failure
 from cotune.tuning.timing import Timing
@@ -69,7 +69,7 @@ class Observer:
             memory.noise_scale.add(signals.noise_scale, span)
         errors = memory.trace.codec_errors
         for bits, error in signals.codec_errors if step.step % 4 == 1 else ():
-            if 0 < error < LARGEST and 0 < bits < HARMLESS_BITS * 2:
+            if 0 < error < LARGEST and 0 < bits < HARMLESS_BITS:
                 (errors.get(bits) or errors.setdefault(bits, Mean())).add(error, span)
         if signals.loss is not None:
             self._recent_losses.append(signals.loss)

@@ -60,6 +60,10 @@ class Network:
     def is_monitored(self, now: float, uses: Reals) -> bool:
         return bool(uses @ [forecast.monitored(now) for forecast in self._forecasts.values()])
 
+    def is_crowded(self, now: float, uses: Reals) -> bool:
+        """Whether a monitor shows that other tenants fill most of one of these links."""
+        return bool(uses @ [forecast.is_crowded(now) for forecast in self._forecasts.values()])
+
     def news_at(self, uses: Reals) -> Reals:
         """For each job, when the load on one of its links last changed for good."""
         changed_at = [forecast.changed_at for forecast in self._forecasts.values()]

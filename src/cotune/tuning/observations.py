@@ -6,8 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cotune.core.jobs import HARMLESS_BITS
-from cotune.tuning.arrays import Reals, knobs
+from cotune.tuning.arrays import Reals, code, knobs
 from cotune.tuning.slowdown import WARM_UP_PHASE, Points
 from cotune.tuning.trace import Block, Trace
 
@@ -36,10 +35,10 @@ class Observations:
         self.end_phase = np.concatenate([each[1:] for each in edges])
         self.points = Points(
             knobs(block.setting for _, block in pairs),
-            column(lambda _, block: hash(block.setting)),
+            column(lambda _, block: code(block.setting)),
             (np.concatenate([each[:-1] for each in edges]) + self.end_phase) / 2,
             column(lambda _, block: abs(block.noise_scale.value)),
-            column(lambda trace, block: trace.codec_error(block.setting.bits)),
+            column(lambda trace, block: trace.codec_error(block.setting.gradient_bits)),
             column(lambda trace, _: trace.pods),
         )
 
@@ -64,7 +63,7 @@ class Observations:
         ceilings = np.where(self.earlier * self.has_loss, self.loss + margin, np.inf).min(axis=1)
         self.loss = np.minimum(self.loss, ceilings + margin)
         self.slowdown = column(lambda _, block: block.slowdown.value)
-        self.is_lossy = column(lambda _, block: block.setting.bits < HARMLESS_BITS)
+        self.is_lossy = column(lambda _, block: block.setting.gradient_bits < 4)
         self.slowdown_count = column(lambda _, block: block.slowdown.count)
 
         same_setting = self.points.code[:, None] == self.points.code

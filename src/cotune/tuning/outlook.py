@@ -17,6 +17,8 @@ class Outlook(NamedTuple):
     hidden_s: Reals
     # Over each of the job's links, in one round.
     sent_bytes: Reals
+    # The share of those that nothing can hide.
+    exposed: Reals
     # The owner's own setting, and the time of a round's compute and update there.
     recipe: int
     recipe_work_s: float

@@ -59,8 +59,8 @@ class Planner:
 
     def move(self, row: int, new: int, urgent: bool = False) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""
-        knobs = self.board.seats[row].grid.knobs
-        ways = knobs[new] - knobs[self.board.choice[row]]
+        thrift = self.board.seats[row].grid.thrift
+        ways = thrift[new] - thrift[self.board.choice[row]]
         if not self.budget.take(row, bool((ways > 0).any()), bool((ways < 0).any()), urgent):
             return False
         self.board.choice[row] = new
@@ -95,7 +95,7 @@ class Planner:
         if net[new] >= 0 or not self.move(row, new, urgent=bool(net[new] < -np.log(1.5))):
             return None
         old = seat.grid.settings[present]
-        seat.momentum.moved(now, old, seat.grid.settings[new])
+        seat.momentum.moved(now, seat.grid.thrift[new] - seat.grid.thrift[present])
         return Move(row, old, -float(np.expm1(min(extra[new], 1.0))))
 
     def _costs(self, rows: slice) -> Reals:

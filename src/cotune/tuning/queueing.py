@@ -31,6 +31,8 @@ class Demand(NamedTuple):
     pace: Reals
     floor: Reals
     ceiling: Reals | float = np.inf
+    # The share of its crossing that nothing can hide.
+    exposed: Reals | float = 0.0
 
 
 class Congestion(NamedTuple):
@@ -45,9 +47,13 @@ class Congestion(NamedTuple):
     blame: Reals
 
 
-def round_time(own_s: Reals, hidden_s: Reals, crossing_s: Reals) -> Reals:
+def round_time(
+    own_s: Reals, hidden_s: Reals, crossing_s: Reals, exposed: Reals | float = 0.0
+) -> Reals:
     """Waits vary from step to step, which rounds the corner where a crossing stops being hidden."""
-    return np.asarray(own_s + np.sqrt(np.hypot(hidden_s * hidden_s, crossing_s * crossing_s)))
+    behind_s = (1 - exposed) * crossing_s
+    longer_s = np.sqrt(np.hypot(hidden_s * hidden_s, behind_s * behind_s))
+    return np.asarray(own_s + exposed * crossing_s + longer_s)
 
 
 def solve(demand: Demand, shares: Reals) -> Congestion:
@@ -63,11 +69,13 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
         link_pace = paces.max(axis=1, initial=0.0)
         pace = np.maximum(link_pace, (link_pace > 0) / demand.ceiling)
         crossing_s = pace * demand.sent_bytes
-        round_s = round_time(demand.own_s, demand.hidden_s, crossing_s)
+        round_s = round_time(demand.own_s, demand.hidden_s, crossing_s, demand.exposed)
         updated = paces * (demand.sent_bytes / round_s)[:, None]
         blame = _eighth_power(paces / (pace[:, None] + _TINY))
         # The share by which a step slows, for each share by which its crossing does.
-        exposed = (crossing_s / (round_s - demand.own_s + _TINY)) ** 3 * crossing_s / round_s
+        before_s = demand.exposed * crossing_s
+        behind_s, longer_s = crossing_s - before_s, round_s - demand.own_s - before_s
+        exposed = (before_s + (behind_s / (longer_s + _TINY)) ** 3 * behind_s) / round_s
         # How a job's share grows with the other jobs' shares, and then with the link's total.
         growth = updated / stretch * yielding * (1 - blame * exposed[:, None])
         follows = growth / (1 + growth)

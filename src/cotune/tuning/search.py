@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from cotune.core.configuration import Reason, Setting
+from cotune.core.harm import is_mild
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
@@ -25,6 +26,8 @@ from cotune.tuning.timing import is_free
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
+# On a crowded link, a crossing this long is taken to hold a job up, before its steps are timed.
+_LONG_CROSSING_S = 0.02
 
 
 class SearchPolicy:
@@ -142,19 +145,31 @@ class SearchPolicy:
     def _opening(self, now: float, belief: Belief) -> Setting:
         """The owner's batch and optimizer, unless the job or a relative has been run.
 
-        Two steps pass before a change can land. So where the link is known to be crowded, and they
-        would hold it for long, they are sent at a precision that is harmless.
+        A control interval and two steps pass before a change can land. So where the link is known
+        to be too slow for them, the job opens with an exchange that is harmless.
         """
         seat = self._seats[belief.spec.name]
         is_monitored = self._network.is_monitored(now, seat.uses)
         if belief.timing.is_measured and (is_monitored or not belief.has_free_exchange):
             return self._best_opening(now, belief)
-        distance = np.abs(seat.grid.knobs - seat.grid.knobs[belief.default])
+        grid, own = seat.grid, belief.spec.default
         crowd = self._granter.shares.most_jobs(belief.spec)
         wait_s = crowd * self._pace_alone(now, seat) * seat.outlook.sent_bytes
+        is_crowded = self._network.is_crowded(now, seat.uses)
         is_known = crowd > 1 or is_monitored
         delay = np.log(np.maximum(wait_s / self._fleet.control_interval, 1.0)) * is_known
-        return seat.first_choice(delay + distance @ (0.1, 10, 10))
+        distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10)
+        if delay[belief.default] or (is_crowded and wait_s[belief.default] > _LONG_CROSSING_S):
+            mild = [
+                each
+                for each in belief.spec.harmless
+                if each.streams
+                and each.batches == own.batches
+                and is_mild(each, len(belief.spec.pod_sizes))
+            ]
+            if mild:
+                distance[grid.index[min(mild)]] -= AS_WRITTEN
+        return seat.first_choice(delay + distance)
 
     def _best_opening(self, now: float, belief: Belief) -> Setting:
         seat = self._seats[belief.spec.name]

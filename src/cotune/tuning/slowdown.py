@@ -5,7 +5,7 @@ that exact steps at accumulation 1 need. It is the sum of four parts. Each is a 
 Gaussian process over settings and phase, so what is seen at one setting bears on its neighbours.
 
     coding    log(1 + exp(z))   most models lose little to a rung, and a few lose a great deal
-    drifting  log(1 + exp(z))   the same for local steps
+    drifting  log(1 + exp(z))   the same for streaming
     batching  log((B + a) / (B + 1)), for a critical batch B = exp(-z)
     luck      z                 what the others cannot say, gains too
 
@@ -17,15 +17,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.polynomial.hermite_e import hermegauss
 
-from cotune.tuning.arrays import ACCUMULATION, BITS, LOCAL_STEPS, Reals
+from cotune.core.configuration import FULL_BITS
+from cotune.core.harm import streaming_harm
+from cotune.tuning.arrays import ACCUMULATION, BITS, STREAMING, Reals
 
 CODING, DRIFTING, BATCHING, LUCK = range(4)
 
 # A rung's usual penalty is this share of a power of the least error that its bits allow, and grows
-# as a power of the batches in a round. Local steps cost this share for each other pod, times this
-# power of their number. All are about the medians of the open corpus.
+# as a power of the batch. All are about the medians of the open corpus.
 _CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.25
-_DRIFTING_SHARE, _DRIFTING_POWER = 0.12, 0.4
 # Models differ by this much in the logarithm of a penalty, or of the critical batch.
 SPREAD = 1.15
 # The critical batch is this after 100 batches, and grows as this power of the progress; or, to
@@ -67,8 +67,9 @@ class Parts(NamedTuple):
 class Prior:
     def __init__(self, points: Points) -> None:
         self.points = points
-        bits, accumulation, local_steps = points.knobs.T
-        self._round = accumulation + local_steps
+        bits, self._round, streaming = points.knobs.T
+        # The usual model loses a quarter of the worst one's loss, and four times that in time.
+        harm = np.vectorize(streaming_harm)(FULL_BITS * np.exp(-streaming), points.pods)
         least_error = 1 / np.expm1(np.log(4) * np.exp(-bits))
         self._is_coded = np.minimum(least_error * 4**2, 1.0)
         # A reported error may be far off, so it moves the usual one only part of the way.
@@ -79,10 +80,7 @@ class Prior:
         self.mean = np.array(
             [
                 np.log(_CODING_SHARE * error**_ERROR_POWER) + _ROUND_POWER * self._round,
-                np.log(
-                    _DRIFTING_SHARE * (points.pods - 1) * np.expm1(local_steps) ** _DRIFTING_POWER
-                    + 1e-9
-                ),
+                np.log(harm * (streaming > 0) + 1e-9),
                 -log_batch,
                 np.zeros_like(bits),
             ]
@@ -101,9 +99,9 @@ class Prior:
         passing = np.sqrt(np.multiply(*both(1 - self._lasting**2, 1 - other._lasting**2)))
         in_time = passing * (2 * kinship(ours.phase, theirs.phase) - 1)
         in_time += np.multiply(*both(self._lasting, other._lasting))
-        bits, accumulation, local_steps = (
+        bits, accumulation, streaming = (
             kinship(ours.knobs[:, knob], theirs.knobs[:, knob])
-            for knob in (BITS, ACCUMULATION, LOCAL_STEPS)
+            for knob in (BITS, ACCUMULATION, STREAMING)
         )
         by_round = _ROUND_POWER**2 * np.multiply(*both(self._round, other._round))
         batch_spreads = np.multiply(*both(self._batch_spread, other._batch_spread))
@@ -112,7 +110,7 @@ class Prior:
         by_part = np.array(
             [
                 (SPREAD**2 + by_round) * bits,
-                SPREAD**2 * local_steps * accumulation,
+                SPREAD**2 * streaming * accumulation,
                 batch_spreads * accumulation,
                 _LUCK**2 * (same + 2 * coded * bits),
             ]

@@ -1,10 +1,10 @@
 """How long a job's rounds take at any setting, from the parts of the rounds that it has made.
 
-    one update a round:  compute + update + pod + coding + max(0, crossing - hidden)
-    local steps:         steps * (compute + local) + coding + max(0, crossing - hidden)
+    summed:    compute + update + max(pod + coding, crossing)
+    streamed:  trip + crossing on time + max(compute + the rest of the step, late crossing)
 
-The crossing hides behind the work in the pod, or behind all of the local steps. A rung that has not
-been run is scaled from the nearest that has, by its bytes and its coding as workers timed it.
+A rung that has not been run is scaled from the nearest that has, by its bytes and its coding as
+workers timed it.
 """
 
 import math
@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, IN_POD_BITS
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Mask, Reals
@@ -41,14 +41,15 @@ class Times(NamedTuple):
 class Timing(Struct, array_like=True):
     # By accumulation: the slowest worker's time for each micro-batch.
     micro_batch_s: dict[float, Mean] = {}
-    # By rung, with one update a round. The last is bytes sent over those that the rung implies.
+    # By rung, of summed rounds. The last is bytes sent over those that the rung implies.
     pod_s: dict[float, Mean] = {}
     coding_s: dict[float, Mean] = {}
     overhead: dict[float, Mean] = {}
     update_s: Mean = field(default_factory=Mean)
-    # What a local step takes beyond its compute.
-    local_s: Mean = field(default_factory=Mean)
-    # How much more of a crossing is hidden than the work explains: with one update, and with many.
+    # What a streamed step takes beyond its compute and its wait for other pods.
+    streamed_s: Mean = field(default_factory=Mean)
+    # How much more of a summed crossing is hidden than the work explains. And how much longer a
+    # streamed step waits than its bytes explain: the trip, and the slowest pod.
     slack_s: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
     # Of late: a round's time, its crossing's, and its bytes.
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
@@ -83,21 +84,23 @@ class Timing(Struct, array_like=True):
             # First rounds open connections, so a second of them does not count against the link.
             self.free_share.add(1.0, count=rounds_a_second)
         self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
+        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
+        slack, trip = self.slack_s
+        if setting.streams:
+            work_s, on_time_s = (
+                step.step_s - parts.spine_s,
+                busy_s * setting.parts()[0] / setting.bits,
+            )
+            _warmly(self.streamed_s, max(work_s - step.compute_s, 0.0) / setting.local_steps)
+            _warmly(trip, max(parts.spine_s - max(on_time_s, busy_s - work_s), 0.0))
+            return
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
             _add(self.overhead, setting.bits, sent / nominal)
-        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
-        work_s, is_local = parts.pod_s + parts.coding_s, setting.local_steps > 1
-        if is_local:
-            work_s = step.step_s - parts.spine_s
-            coding_s = self._coding_s(spec, np.array([setting.bits]))[0]
-            rest_s = work_s - step.compute_s - min(coding_s, parts.coding_s)
-            _warmly(self.local_s, max(rest_s, 0.0) / setting.local_steps)
-        else:
-            _add(self.pod_s, setting.bits, parts.pod_s)
-            _add(self.coding_s, setting.bits, parts.coding_s)
-            _warmly(self.update_s, parts.update_s)
+        _add(self.pod_s, setting.bits, parts.pod_s)
+        _add(self.coding_s, setting.bits, parts.coding_s)
+        _warmly(self.update_s, parts.update_s)
         # A crossing that was not waited for shows only that at least so much can hide.
-        slack, slack_s = self.slack_s[is_local], busy_s - parts.spine_s - work_s
+        slack_s = busy_s - parts.spine_s - parts.pod_s - parts.coding_s
         if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
             _warmly(slack, slack_s)
 
@@ -108,22 +111,25 @@ class Timing(Struct, array_like=True):
         coding_s = self._coding_s(spec, rungs)[grid.rung_of]
         pod_s = self._pod_s(spec, rungs)[grid.rung_of]
         compute_s, update_s = self.compute_s(grid.accumulation), _or_zero(self.update_s)
-        local_s = self.local_s.value if self.local_s.count else update_s + self._in_pod_s(spec)
-        is_local = grid.local_steps > 1
-        local_round_s = grid.local_steps * (compute_s + local_s) + coding_s
-        round_s = np.where(is_local, local_round_s, compute_s + update_s + pod_s + coding_s)
-        single, local = map(_or_zero, self.slack_s)
+        slack_s, trip_s = map(_or_zero, self.slack_s)
+        round_s = compute_s + update_s + pod_s + coding_s
         # With a negative slack, even the shortest crossing is waited for.
-        hidden_s = np.where(is_local, local_round_s + local, pod_s + coding_s + single)
-        own_s = np.maximum(round_s - hidden_s, 0.0)
-        return Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
+        own_s = np.maximum(compute_s + update_s - slack_s, 0.0)
+        summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
+        streamed = Times(
+            np.full(len(grid), max(trip_s, 0.0)),
+            grid.local_steps * (compute_s + self._streamed_s(spec)),
+            spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
+        )
+        return Times(*np.where(grid.streams, streamed, summed))
 
     def round_s(self, grid: Grid, spec: JobSpec) -> Reals:
         """Were bytes to cross as fast as they lately have."""
         own_s, hidden_s, sent_bytes = self.predict(grid, spec)
         _, busy_s, sent = self.latest
         pace = busy_s.value / sent.value if sent.value > 0 else 0.0
-        return np.asarray(own_s + np.maximum(hidden_s, pace * sent_bytes))
+        crossing_s = pace * sent_bytes
+        return np.asarray(own_s + np.maximum(hidden_s + grid.on_time * crossing_s, crossing_s))
 
     def compute_s(self, accumulation: Reals) -> Reals:
         each_s = _between(self.micro_batch_s, accumulation, 1.0)
@@ -133,12 +139,14 @@ class Timing(Struct, array_like=True):
         """What a round would take with no exchange at all."""
         return self.compute_s(accumulation) + _or_zero(self.update_s)
 
-    def _in_pod_s(self, spec: JobSpec) -> float:
-        """A guess at the sum inside a pod that each local step makes, with nothing to hide it."""
-        pod_size, bits = min(spec.pod_sizes.values(), default=1), Setting(1.0, 1, 2).gradient_bits
-        coding = (c.each_s + c.shared_s / pod_size for c in spec.costs if c.bits == bits)
-        pod_s = self._pod_s(spec, np.array([bits]))[0]
-        return float(pod_s + (pod_size > 1) * sum(coding) / spec.cores)
+    def _streamed_s(self, spec: JobSpec) -> float:
+        """Until it is measured: the update, the pod's sum, and the coding of the cheapest rung."""
+        if self.streamed_s.count:
+            return self.streamed_s.value
+        pod_size = min(spec.pod_sizes.values(), default=1)
+        coding = [(c.each_s + c.shared_s) / pod_size for c in spec.costs if c.bits < IN_POD_BITS]
+        pod_s = self._pod_s(spec, np.array([IN_POD_BITS]))[0] * (pod_size > 1)
+        return float(_or_zero(self.update_s) + pod_s + min(coding, default=0.0) / spec.cores)
 
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         """A pod whose time did not fall with the rung moves fp32 at all of them."""

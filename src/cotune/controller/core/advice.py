@@ -31,12 +31,10 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
     """The options by which an owner vouches for a setting that could do harm."""
     safe = (spec.default, *spec.harmless)
     options: dict[str, float] = {}
-    if setting.bits < min(each.bits for each in safe):
+    if all(setting.bits < each.bits for each in safe if each.streams == setting.streams):
         options["min_bits"] = setting.bits
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
-    if setting.streams and not any(each.streams for each in safe):
-        options["max_local_steps"] = 2
     return options
 
 

@@ -51,15 +51,16 @@ def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Re
             return spec.default, Reason("opening", "a job starts from its owner's recipe")
         if spec.needs_evidence(wanted):
             return _safe(held, spec), Reason("harm", f"nothing shows that {wanted} does no harm")
+    # The policy did not choose what follows, and may have seen a coarser setting fail.
+    finer = held if held and (held.streams, held.bits) > (wanted.streams, wanted.bits) else wanted
     if wanted.accumulation != spec.default.accumulation and (spec.fixed_batch or job.counts_steps):
-        own = Setting(max(wanted.bits, (held or wanted).bits), spec.default.accumulation)
+        own = replace(finer, accumulation=spec.default.accumulation)
         cause = "its script counts steps" if job.counts_steps else "no max_accumulation was given"
         return _safe(own, spec), Reason("batch", f"the job keeps its owner's batch, as {cause}")
     largest = job.spoilage.largest_accumulation(spec.default.accumulation)
     if wanted.accumulation > largest:
-        # The policy did not choose this setting, and may have seen a coarser one fail.
-        bits = max(wanted.bits, (held or wanted).bits)
-        fitting = (s for s in spec.harmless if s.bits == bits and s.accumulation <= largest)
+        alike = (s for s in spec.harmless if (s.bits, s.landing) == (finer.bits, finer.landing))
+        fitting = (each for each in alike if each.accumulation <= largest)
         why = Reason("spoilage", f"bad micro-batches would spoil too many steps at {wanted}")
         return _safe(max(fitting, default=None), spec), why
     return None

@@ -1,0 +1,51 @@
+"""When a job with default options streams, and at how many bits."""
+
+import pytest
+
+from cotune.core.configuration import Setting
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.measurements import LinkSample
+from cotune.tuning.policies import make_policy
+from tests.tuning.test_no_harm import CONGESTED_S, GRADIENT_BYTES, IDLE_S, Run, declared
+
+EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
+
+
+def opening(load, idle_crossing_s, pods=2, **options):
+    capacity = GRADIENT_BYTES / idle_crossing_s
+    policy = make_policy("joint", FleetSpec(tuple(LinkSpec(n, capacity) for n in range(pods))))
+    for pod in range(pods):
+        policy.observe_link(0.0, LinkSample(pod, 1.0, load * capacity, 0.0))
+    spec = declared(dict.fromkeys(range(pods), 1), max_steps=300, **options)
+    policy.admit(0.0, spec, None)
+    decision = policy.start(0.0, spec.name, "first", 0, {})
+    assert not decision.risky
+    return decision.setting
+
+
+@pytest.mark.parametrize(
+    ("load", "idle_crossing_s", "first"),
+    [(0.0, 0.05, EXACT), (0.8, 0.001, EXACT), (0.8, 0.05, FEWEST), (0.0, 5.0, FEWEST)],
+)
+def test_a_job_streams_from_its_first_step_only_on_a_link_known_to_be_slow(
+    load, idle_crossing_s, first
+):
+    assert opening(load, idle_crossing_s) == first
+
+
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 8), (8, 8)])
+def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
+    setting = opening(0.9, 5.0, pods)
+    assert (setting.bits, setting.streams) == (bits, pods <= 4)
+
+
+def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
+    assert opening(0.9, 5.0, min_bits=1) == Setting(1, 1, landing="split")
+    assert opening(0.9, 5.0, min_bits=8) == opening(0.9, 5.0, max_local_steps=1) == Setting(8, 1)
+
+
+def test_a_streaming_job_does_not_go_back_to_one_model_when_the_link_clears():
+    run = Run(declared(epochs=50), CONGESTED_S)
+    assert run.train(20)[-1] == FEWEST
+    run.capacity = GRADIENT_BYTES / IDLE_S
+    assert all(each.streams for each in run.train(300)[20:])
