@@ -8,6 +8,7 @@ from cotune.collective import Exchange
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
+from cotune.worker.core.bit_rate import Arrival
 from cotune.worker.core.crossing import Crossing, Parcel, Payload, Post
 
 
@@ -19,8 +20,8 @@ class Parcels:
         # Some step of this generation has waited for parcels.
         self.in_use = False
         self._clock = asyncio.get_running_loop().time
-        # By step and pod: when its first and last parcels came, and their bytes.
-        self._arrivals: dict[tuple[int, int], tuple[float, float, int]] = {}
+        # By step and pod.
+        self._arrivals: dict[tuple[int, int], Arrival] = {}
 
     def post(self, stamp: Stamp, parts: Iterable[tuple[Kind, int, Payload]]) -> None:
         """What this worker says for its pod: by kind and shard."""
@@ -29,8 +30,7 @@ class Parcels:
 
     def add(self, parcel: Parcel) -> None:
         key, now = (parcel.stamp.step, parcel.label.origin), self._clock()
-        first, _, size = self._arrivals.get(key, (now, now, 0))
-        self._arrivals[key] = first, now, size + len(parcel.payload)
+        self._arrivals[key] = Arrival(self._arrivals.get(key, (now,))[0], now)
         self._send(self._crossing.add(parcel))
         if self._awaited and self._awaited[:2] == parcel[:2] and not self._awaited[2].done():
             self._awaited[2].set_result(None)
@@ -42,17 +42,14 @@ class Parcels:
     def relink(self, peer: int) -> None:
         self._send(self._crossing.relink(peer))
 
-    def has_ballots(self, stamp: Stamp) -> bool:
-        labels = self._labels(Kind.BALLOT, self._plan.pods)
+    def has_all(self, stamp: Stamp, kind: Kind) -> bool:
+        labels = self._labels(kind, self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)
 
-    def slowest_arrival(self, stamp: Stamp, last_kind: Kind) -> tuple[float, int, bool]:
-        """Of a committed step's parcels: a pod's seconds and bytes, and whether all are here."""
-        labels = self._labels(last_kind, self._plan.pods)
-        is_over = all(self._crossing.get(stamp, label) for label in labels)
-        spans = (its for (step, _), its in self._arrivals.items() if step == stamp.step)
-        end = 0.0 if is_over else self._clock()
-        return *max((max(last, end) - first, size) for first, last, size in spans), is_over
+    def arrivals(self, step: int, is_over: bool) -> dict[int, Arrival]:
+        """By pod, of a committed step. Unless its crossing `is_over`, the last is still to come."""
+        came = {pod: self._arrivals[step, pod] for pod in self._plan.pods}
+        return came if is_over else {n: Arrival(it.first, self._clock()) for n, it in came.items()}
 
     async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
         """Waits for all of these pods' parcels of a kind. One under another stamp never counts."""

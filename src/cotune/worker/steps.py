@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS, Position
 from cotune.core.errors import CotuneError
+from cotune.core.labels import Kind
 from cotune.core.tickets import Address
 from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.worker.context import Context
@@ -96,7 +97,7 @@ class Generation:
         live, rounds, generation = self._holdings.live, self._rounds, self._rounds.stamp.generation
         if rounds.configuration.setting.streams:
             # Every pod has taken the step, so another may have landed it.
-            is_due = rounds.parcels.has_ballots(rounds.stamp)
+            is_due = rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         else:
             is_due = bool(live and live.position == (generation, committed[1] - 1) < committed)
         if is_due:

@@ -54,8 +54,9 @@ class Streaming:
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
-        self._rate, self._elsewhere, self._bits = BitRate(), 0.0, 0.0
-        self._last: Stamp | None = None
+        self._rate = BitRate()
+        # The other pods', in the last step.
+        self._ballots: dict[int, Ballot] = {}
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
         # Of the last step. Only the pod's head has it.
@@ -87,7 +88,7 @@ class Streaming:
         ballots, due, leaving = await self._gather(stamp, bool(bits[1]))
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
-        self._elsewhere = max(it.crossing * (pod != self._pod) for pod, it in ballots.items())
+        self._ballots = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
         verdict, vote = self._count(ballots.values(), waited_s)
         rounds.take(verdict)
         arrivals = Arrivals(
@@ -141,17 +142,17 @@ class Streaming:
 
     def _choose_bits(self, stamp: Stamp) -> tuple[float, float]:
         """Each worker's own choice, for the shards that it codes. A pin means its bits exactly."""
-        configuration, before, self._last = self._rounds.configuration, self._last, stamp
-        setting = configuration.setting
+        configuration, parcels = self._rounds.configuration, self._rounds.parcels
+        setting, others = configuration.setting, self._ballots
         if len(self._context.spec.offered) == 1 or configuration.warrant == "pin":
             return setting.parts()
-        if before:
-            kind = Kind.LATE if self._late else Kind.ON_TIME
-            seconds, size, is_over = self._rounds.parcels.slowest_arrival(before, kind)
-            bits = 32 * size / self._plan.gradient_bytes if is_over else self._bits
-            self._rate.observe(seconds / max(bits * self._own_s, 1e-9), is_over)
-        self._bits = self._rate.choose(setting.step_bits, self._elsewhere)
-        return setting.parts(self._bits)
+        if others:
+            is_over = not self._late or parcels.has_all(self._late, Kind.LATE)
+            sent_at = {pod: ballot.sent_at for pod, ballot in others.items()}
+            came = parcels.arrivals(stamp.step - 1, is_over)
+            self._rate.observe(self._own_s, sent_at, came, is_over)
+        elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
+        return setting.parts(self._rate.choose(setting.step_bits, elsewhere))
 
     def _decide_in_pod(self, vote: Ready) -> Sequel:
         if vote.digest is None:
@@ -175,14 +176,12 @@ class Streaming:
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
+        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
         if not self._decide:
-            return Ballot(vote, self._rate.crossing)
-        sequel = self._decide(vote)
-        return (
-            Ballot(vote, self._rate.crossing, commit_of(Ready(stamp, 0), sequel))
-            if type(sequel) is Sequel
-            else None
-        )
+            return ballot
+        if isinstance(sequel := self._decide(vote), Sequel):
+            return replace(ballot, sequel=commit_of(Ready(stamp, 0), sequel))
+        return None
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool

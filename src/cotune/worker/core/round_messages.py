@@ -82,8 +82,9 @@ class Ballot(Struct, frozen=True, array_like=True):
     """From a streaming pod to every worker: it has taken this step, and its pieces follow."""
 
     vote: Ready
-    # As in `BitRate`.
-    crossing: float
+    # By the clock of the pod's head; and as in its `BitRate`.
+    sent_at: float
+    strain: float
     # From the lead's pod: the commit, but for what the other pods' votes add to it.
     sequel: Committed | None = None
 
