@@ -70,6 +70,11 @@ def streamed(bits: float, accumulation: int = 1) -> Setting:
     return Setting(bits, accumulation, landing="split")
 
 
+def rung_for(bits: float) -> Setting:
+    """The coarsest that sends at least so many."""
+    return Setting(min(rung for rung in RUNGS if rung >= bits), 1)
+
+
 def read(path: Path) -> trace.Trace:
     return msgspec.msgpack.decode(path.read_bytes(), type=Done).run
 
@@ -132,15 +137,13 @@ class Model:
         task = partial(Task, "annealed", self.name)
         yield from (task(EXACT, seed) for seed in range(max(3, seeds)))
         yield from (task(Setting(FULL_BITS, accumulation)) for accumulation in (2, 4))
-        yield from (
-            task(Setting(bits, 1)) for bits in RUNGS if bits < 8 and bits not in STREAMED_BITS
-        )
+        yield from (task(Setting(bits, 1)) for bits in RUNGS if bits < 8)
         for bits, seed in product(STREAMED_BITS, range(seeds)):
-            yield from (task(Setting(bits, 1), seed), task(streamed(bits), seed))
+            yield from (task(rung_for(bits), seed), task(streamed(bits), seed))
 
     def missing(self, seeds: int) -> Iterator[Task]:
         yield from (task for task in self.grid() if task.setting not in self.runs)
-        yield from (task for task in self.annealed(seeds) if task not in self.ends)
+        yield from (task for task in dict.fromkeys(self.annealed(seeds)) if task not in self.ends)
 
     def gather(self) -> None:
         """Runs at settings that the grid no longer has are dropped."""
@@ -162,7 +165,7 @@ class Model:
 
     def excess(self, bits: float) -> tuple[float, ...]:
         """Of the final loss over exact training's: streamed, and at the rung. Seeds are paired."""
-        wanted = EXACT, streamed(bits), Setting(bits, 1)
+        wanted = EXACT, streamed(bits), rung_for(bits)
         by_seed = (
             [self.ends.get(Task("annealed", self.name, setting, seed)) for setting in wanted]
             for seed in {task.seed for task in self.ends}
@@ -213,7 +216,9 @@ def thinned(run: Run) -> Run:
 
 
 def compare(models: list[Model]) -> None:
-    print("Final loss over exact training's, annealed: streamed / at the rung of as many bits")
+    print(
+        "Final loss over exact training's, annealed: streamed / at the rung of as many bits or more"
+    )
     table = {model.name: [model.excess(bits) for bits in STREAMED_BITS] for model in models}
     columns = [list(filter(None, column)) for column in zip(*table.values(), strict=True)]
     for name, summary in ("median", median), ("worst", max):
