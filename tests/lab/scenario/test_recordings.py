@@ -188,3 +188,13 @@ def test_thousands_are_told_from_decimals_by_the_rest_of_the_file(tmp_path, row,
     path.write_text(f"bits;accumulation;step;loss;noise_scale\n32;1;1;3;1\n32;1;{row}", "utf-8")
     last = read_recording(path).runs[0].rows[-1]
     assert (last.step, last.loss, last.noise_scale) == values
+
+
+def test_a_landing_is_read_as_people_write_it_and_written_back(tmp_path):
+    text = "bits,accumulation,step,loss,landing\n1,1,1,3,\n1,1,1,3,On time\n1,1,1,3,SPLIT\n"
+    runs = runs_in(tmp_path, text)
+    assert [run.setting.landing for run in runs] == ["", "on-time", "split"]
+    write_recording(tmp_path / "again.csv", runs)
+    assert repr(read_recording(tmp_path / "again.csv").runs) == repr(runs)
+    with pytest.raises(InputError, match="line 4: landing must be empty or one of"):
+        runs_in(tmp_path, text.replace("SPLIT", "soon"))

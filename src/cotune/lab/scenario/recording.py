@@ -108,7 +108,7 @@ class Recording(Struct, frozen=True, dict=True):
 
     @cached_property
     def in_one_pod(self) -> "Recording":
-        return Recording(self.path, tuple(run for run in self.runs if run.setting.local_steps == 1))
+        return Recording(self.path, tuple(run for run in self.runs if not run.setting.streams))
 
     @cached_property
     def on_one_worker(self) -> "Recording":

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import astuple
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.inputs.units import parse_number
 from cotune.core.text import read_text
@@ -22,7 +22,7 @@ MAX_RECORDING_BYTES = 32_000_000
 MAX_SETTINGS = 1024
 MAX_TITLE_LINES = 50
 
-COLUMNS = ("bits", "accumulation", *Row._fields, "local_steps")
+COLUMNS = ("bits", "accumulation", *Row._fields, "local_steps", "landing")
 REQUIRED_COLUMNS = COLUMNS[:4]
 NEVER_NEGATIVE = ("noise_scale", "codec_error", "learning_rate", "slowdown_noise")
 SEPARATORS = ",;\t| "
@@ -69,10 +69,10 @@ def write_recording(path: Path, runs: Iterable[Run]) -> None:
     table = []
     for run in runs:
         last = [Row(run.diverges_at, math.inf)] if run.diverges_at < math.inf else []
-        bits, accumulation, local_steps, _ = astuple(run.setting)
+        bits, accumulation, local_steps, landing = astuple(run.setting)
         for step, *values in run.rows + last:
             cells = [_cell(value) for value in values]
-            table.append([f"{bits:g}", accumulation, int(step), *cells, local_steps])
+            table.append([f"{bits:g}", accumulation, int(step), *cells, local_steps, landing])
     used = [
         name in REQUIRED_COLUMNS or any(row[column] not in ("", 1) for row in table)
         for column, name in enumerate(COLUMNS)
@@ -146,7 +146,7 @@ def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, Row]:
         raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
     named = dict(zip(header.names, cells, strict=False))
     bits, accumulation, *values, local_steps = (
-        _parse_cell(column, named.get(column, "")) for column in COLUMNS
+        _parse_cell(column, named.get(column, "")) for column in COLUMNS[:-1]
     )
     row = Row(*values)
     if not 0 < bits <= FULL_BITS:
@@ -161,7 +161,19 @@ def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, Row]:
     for column in NEVER_NEGATIVE:
         if getattr(row, column) < 0:
             raise ValueError(f"{column} is negative")
-    return Setting(bits, int(accumulation), int(local_steps)), row
+    landing = _parse_landing(named.get("landing", ""))
+    if landing and local_steps > 1:
+        raise ValueError("a run has a landing or local steps, not both")
+    return Setting(bits, int(accumulation), int(local_steps), landing), row
+
+
+def _parse_landing(text: str) -> Landing:
+    if text.lower() in ABSENT:
+        return ""
+    for landing in LANDINGS:
+        if _column_name(text) == _column_name(landing):
+            return landing
+    raise ValueError(f"landing must be empty or one of {', '.join(LANDINGS)}, not {text!r}")
 
 
 def _parse_cell(column: str, text: str) -> float:
