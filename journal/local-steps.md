@@ -1,5 +1,7 @@
 # Local steps
 
+[Streaming](streaming.md) replaced this design. Its last commit is f41ea56.
+
 ## The problem
 
 Streaming DiLoCo reached our benchmark's targets in about 0.8 of our time. Its steps never wait for the spine, while each
