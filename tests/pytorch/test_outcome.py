@@ -32,6 +32,41 @@ def test_a_target_may_be_claimed_after_the_last_step_and_stays_so(issue_ticket, 
         assert pair.run(claim_after_the_last_step) == [(0, "reached")] * 2
 
 
+def judged(**options):
+    model = classifier()
+    options |= {"target_loss": 0.01, "stop_at_target": False}
+    return Job(model, torch.optim.SGD(model.parameters()), points(), **options), model
+
+
+def test_a_worker_that_joins_a_job_as_it_ends_learns_that_the_target_was_claimed():
+    (job, model), (joiner, _) = judged(), judged()
+    train(job, model, lambda _: job.stop(reached_target=True))
+    joiner._learner.restore(job._learner.state.pack())
+    assert job.outcome == "reached" and joiner._learner.reached_target
+
+
+def test_a_claim_is_not_of_a_model_that_has_trained_on_since(tmp_path):
+    job, model = judged()
+    train(job, model, lambda _: job.stop(reached_target=True))
+    job.export(tmp_path / "export")
+    later, model = judged(resume=tmp_path / "export", max_steps=5)
+    assert len(train(later, model)) == 3 and later.outcome == "missed"
+
+
+@pytest.mark.parametrize(("taken_up", "ending"), [(3, (4, "reached")), (2, (7, "missed"))])
+def test_a_request_to_stop_outlasts_a_restore_unless_that_goes_back(taken_up, ending):
+    """As when streaming pods unite, just after one rank has asked."""
+    (job, model), states = judged(max_steps=6), []
+
+    def after_step(_):
+        states.append(job._learner.state.pack())
+        if len(states) == 3:
+            job.stop(reached_target=True)
+            job._learner.restore(states[taken_up - 1])
+
+    assert (len(train(job, model, after_step)), job.outcome) == ending
+
+
 @pytest.mark.parametrize(
     ("claimant", "options", "expected"),
     [

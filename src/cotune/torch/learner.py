@@ -62,9 +62,8 @@ class Learner(Generic[Batch]):
     state: TrainingState
     goal: Goal
     stop_requested: bool = False
-    # This rank's script says that the target is reached; and, as of the last step, any rank's.
+    # This rank's script says that the target is reached.
     claims_target: bool = False
-    target_claimed: bool = False
     # The budget is spent, and an empty round is to carry the script's word on the last step.
     _awaits_word: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
@@ -82,7 +81,8 @@ class Learner(Generic[Batch]):
 
     @property
     def reached_target(self) -> bool:
-        return self.target_claimed or self.goal.reached_target(self.state.progress)
+        """By the state alone, so that every rank that holds it says the same."""
+        return self.state.progress.target_claimed or self.goal.reached_target(self.state.progress)
 
     @property
     def has_ended(self) -> bool:
@@ -94,16 +94,17 @@ class Learner(Generic[Batch]):
 
     def restore(self, shards: Sequence[bytes]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
-        stream = self.state.load(shards)
+        left_at, stream = self.state.progress.step, self.state.load(shards)
         progress = self.state.progress
         progress.finished = self.goal.met(progress)
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
-        self.stop_requested, self._awaits_word = bool(progress.stopping), False
-        self.target_claimed = progress.target_claimed and progress.finished
-        self.claims_target, progress.stopping = progress.stopping == "reached", ""
-        self._step_is_open = False
+        # The script will not say it again, so its word lapses only with the steps that it rests on.
+        if progress.stopping or progress.step < left_at:
+            self.stop_requested = bool(progress.stopping)
+            self.claims_target, progress.stopping = progress.stopping == "reached", ""
+        self._step_is_open = self._awaits_word = False
         self.forget()
         return stream
 
@@ -231,8 +232,7 @@ class Learner(Generic[Batch]):
             self.batches.adopt(offer.next_opening)
             progress.pass_data(self.batches.span(accumulation), epoch_ends=not tally.more)
         was_finished = progress.finished
-        self.target_claimed = bool(tally.reached) or (was_finished and self.target_claimed)
-        progress.target_claimed = self.target_claimed
+        progress.target_claimed = bool(tally.reached) or (was_finished and progress.target_claimed)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         return result, self._signals(result, tally)
