@@ -73,3 +73,9 @@ def test_a_table_that_is_hardly_used_does_not_hide_harm_to_the_rest():
 
     job = EmulatedJob(replace(WORKLOAD, model=WithTable), Setting(0.03125, 1), seed=0)
     assert reports(job, PATH_STEPS)[-1] > 0.3
+
+
+def test_streaming_is_not_passed_off_as_exact():
+    job = EmulatedJob(WORKLOAD, Setting(0.5, 1, landing="split"), seed=0)
+    assert set(reports(job, 2 * PATH_STEPS)) == {None}
+    assert job.signals.loss > 0

@@ -64,9 +64,10 @@ def test_a_users_own_model_gives_a_recording_that_can_be_replayed(record, tmp_pa
     assert runs[Setting(32, 1)].noise_scales[-1] == pytest.approx(2, rel=0.5)
 
 
-def test_a_decay_is_replaced_by_its_mean_rate(record, tmp_path):
-    result = record("own_model:DECAYING --out r.csv --bits 8 --accumulation 2")
-    (together,) = read_recording(tmp_path / "r.csv").runs
+def test_local_steps_are_recorded_and_a_decay_is_replaced_by_its_mean_rate(record, tmp_path):
+    result = record("own_model:DECAYING --out r.csv --bits 8 --accumulation 2 --local-steps 4")
+    together, apart = read_recording(tmp_path / "r.csv").runs
+    assert apart.setting == Setting(8, 2, 4) and apart.lowest_loss < 0.1
     assert together.steps[-1] > 20 and 0 < result["loss_noise"] < 0.1
     assert together.learning_rates[1:] == pytest.approx([0.5] * (len(together.steps) - 1))
 
