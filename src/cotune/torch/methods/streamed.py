@@ -195,7 +195,8 @@ class Streamed:
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         def code(shard: int) -> list[Piece]:
-            return self._stream.code(shard, gradient, sending.on_time_bits, sending.late_bits, seed)
+            bits = sending.on_time_bits, sending.late_bits
+            return self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
 
