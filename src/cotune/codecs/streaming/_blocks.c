@@ -27,7 +27,7 @@ typedef struct {
     const Tensor *first, *end;
     int number, shards, blocks;
     Floats *trail;
-    float reach;
+    float gain, reach;
 } Shard;
 typedef struct { float *own, *agreed; const float *gradient; } Place;
 /* Some entries, and how far a pass has come through them. */
@@ -155,6 +155,7 @@ INLINE void fetch(const Shard *shard, const Tensor **tensor, uint32_t block,
     UNROLL for (int at = 0; at < BLOCK; at += LINE) {
         __builtin_prefetch(place.own + at), __builtin_prefetch(place.agreed + at);
         if (gradient) __builtin_prefetch(place.gradient + at);
+        if (shard->trail) __builtin_prefetch((float *)shard->trail + (size_t)block * BLOCK + at);
     }
 }
 
@@ -188,24 +189,25 @@ INLINE Bits distance_of(const Shard *shard, Place place, int32_t block, Term *ah
     return zeros;
 }
 
-FOR_EACH_PROCESSOR
-static void follow_blocks(const Shard *shard, Term *landed, Term *end, float gain) {
-    const Tensor *tensor = shard->first, *fetched = tensor;
-    for (int32_t block = 0; block < shard->blocks; block++) {
-        float spare[3][BLOCK];
-        fetch(shard, &fetched, block + FETCH_AHEAD, NULL);
-        Place place = open_block(shard, &tensor, block, NULL, spare);
-        Floats *own = (Floats *)place.own, *agreed = (Floats *)place.agreed;
-        Floats *trail = shard->trail + (size_t)block * ROWS;
-        add_terms(block, landed, end, trail);
-        EACH_ROW trail[i] += gain * (own[i] - agreed[i] - trail[i]);
+/* Moves the block's trail, and aims `distance` by it. */
+INLINE void follow(const Shard *shard, Place place, int32_t block, Term *landed, Term *end,
+                   Floats distance[ROWS]) {
+    Floats *trail = shard->trail + (size_t)block * ROWS;
+    add_terms(block, landed, end, trail);
+    EACH_ROW {
+        Floats now = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
+        trail[i] += shard->gain * (now - trail[i]);
+        distance[i] += shard->reach * (now - trail[i]);
     }
 }
 
 FOR_EACH_PROCESSOR
-static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const float *gradient,
-                            float *steepness, int32_t *needs, uint8_t *mask_bytes) {
+static float measure_blocks(const Shard *shard, Term *ahead, Term *landed, Term *end,
+                            const float *gradient, float *steepness, int32_t *needs,
+                            uint8_t *mask_bytes) {
     const Tensor *tensor = shard->first, *fetched = tensor;
+    Shard unaimed = *shard;
+    unaimed.trail = NULL;
     int64_t total = 0, steep = 0;
     int32_t largest = 0, blocks = shard->blocks;
     for (int32_t block = 0; block < blocks; block++) {
@@ -219,20 +221,27 @@ static float measure_blocks(const Shard *shard, Term *ahead, Term *end, const fl
             if (isfinite(moved)) steepness[block] = moved >= LEAST_STEEPNESS ? moved : 0;
         }
         total += bits_of(steepness[block]), steep += steepness[block] != 0;
-        Bits zeros = distance_of(shard, place, block, ahead, end, distance);
+        Bits zeros = distance_of(&unaimed, place, block, ahead, landed, distance);
         Bits changes = changes_of(zeros);
         needs[block] = bits_of(energy(distance)) & INT32_MAX;
+        if (shard->trail) {
+            follow(shard, place, block, landed, end, distance);
+            if (any(zeros)) wipe(distance, zeros);
+            needs[blocks + block] = bits_of(energy(distance)) & INT32_MAX;
+        }
         int bytes = 2 * any(zeros);
         for (int i = 0; bytes && i < BLOCK / 8; i++) bytes += changes.bytes[i] != 0;
         mask_bytes[block] = bytes;
     }
     int32_t flattest = total / most(steep, 1) - FLATTEST;
-    for (int32_t block = 0; block < blocks; block++) {
-        int32_t bits = needs[block], weight = bits_of(steepness[block]);
-        int32_t level = ((uint32_t)bits + (weight > flattest ? weight : flattest) / 2) / LEVEL + 1;
-        needs[block] = bits >= INFINITE ? LEVELS - 1 : bits ? level : 0;
-        bits = bits < INFINITE ? bits : 0;
-        largest = bits > largest ? bits : largest;
+    for (int32_t *row = needs; row < needs + (shard->trail ? 2 : 1) * blocks; row += blocks) {
+        for (int32_t block = 0; block < blocks; block++) {
+            int32_t bits = row[block], weight = bits_of(steepness[block]);
+            uint32_t need = (uint32_t)bits + (weight > flattest ? weight : flattest) / 2;
+            row[block] = bits >= INFINITE ? LEVELS - 1 : bits ? need / LEVEL + 1 : 0;
+            bits = bits < INFINITE ? bits : 0;
+            largest = bits > largest ? bits : largest;
+        }
     }
     return float_of(largest);
 }
@@ -355,8 +364,8 @@ static int begin(Call *call, PyObject *shard, PyObject *terms) {
     PyObject *own, *agreed, *trail, *entries;
     Shard *part = &call->shard;
     Py_ssize_t count = PyList_Size(terms);
-    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOOOf)", &call->table, &part->number, &part->shards,
-                                  &part->blocks, &own, &agreed, &trail, &part->reach))
+    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOOOff)", &call->table, &part->number, &part->shards,
+                                  &part->blocks, &own, &agreed, &trail, &part->gain, &part->reach))
         return 0;
     if (trail != Py_None) {
         if (PyObject_GetBuffer(trail, &call->trail, PyBUF_WRITABLE)) return 0;
@@ -380,41 +389,32 @@ static PyObject *ended(Call *call, PyObject *result) {
     return result;
 }
 
-static PyObject *follow(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *shard, *landed;
-    float gain;
-    Call call = {0};
-    if (!PyArg_ParseTuple(args, "OOf", &shard, &landed, &gain)) return NULL;
-    if (!begin(&call, shard, landed)) return ended(&call, NULL);
-    if (!call.trail.obj) return ended(&call, refused());
-    Py_BEGIN_ALLOW_THREADS
-    follow_blocks(&call.shard, call.terms, call.end, gain);
-    Py_END_ALLOW_THREADS
-    return ended(&call, Py_NewRef(Py_None));
-}
-
 static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *shard, *ahead, *result = NULL;
+    PyObject *shard, *ahead, *landed, *result = NULL;
     Py_buffer given[4], *gradient = given, *steepness = given + 1, *needs = given + 2;
     Py_buffer *masks = given + 3;
     Call call = {0};
-    if (!PyArg_ParseTuple(args, "OOz*w*w*w*", &shard, &ahead, gradient, steepness, needs, masks))
+    if (!PyArg_ParseTuple(args, "OOOz*w*w*w*", &shard, &ahead, &landed, gradient,
+                          steepness, needs, masks))
         return NULL;
-    if (begin(&call, shard, ahead)) {
+    Py_ssize_t count = PyList_Size(ahead);
+    PyObject *terms = count < 0 ? NULL : PySequence_Concat(ahead, landed);
+    if (terms && begin(&call, shard, terms)) {
         const Tensor *end = call.shard.end;
         int64_t values = end > call.shard.first ? end[-1].flat + end[-1].stop - end[-1].start : 0;
         int64_t blocks = call.shard.blocks;
         int valid = (!gradient->buf || gradient->len == 4 * values) && steepness->len == 4 * blocks
-            && needs->len == 4 * blocks && masks->len == blocks;
+            && needs->len == (call.trail.obj ? 8 : 4) * blocks && masks->len == blocks;
         float largest = 0;
         Py_BEGIN_ALLOW_THREADS
         if (valid)
-            largest = measure_blocks(&call.shard, call.terms, call.end, gradient->buf,
-                                     steepness->buf, needs->buf, masks->buf);
+            largest = measure_blocks(&call.shard, call.terms, call.terms + count, call.end,
+                                     gradient->buf, steepness->buf, needs->buf, masks->buf);
         Py_END_ALLOW_THREADS
         result = valid ? PyFloat_FromDouble(largest) : refused();
     }
     release(given, 4);
+    Py_XDECREF(terms);
     return ended(&call, result);
 }
 
@@ -463,8 +463,7 @@ static PyObject *land(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"follow", follow, METH_VARARGS, "follow(shard, landed, gain)"},
-    {"measure", measure, METH_VARARGS, "measure(shard, ahead, gradient, steepness, needs, masks)"},
+    {"measure", measure, METH_VARARGS, "measure(shard, ahead, landed, gradient, ...)"},
     {"choose", choose, METH_VARARGS, "choose(needs, masks, room, entry_bits, most_passes, out)"},
     {"encode", encode, METH_VARARGS, "encode(shard, ahead, entries)"},
     {"land", land, METH_VARARGS, "land(shard, terms)"},

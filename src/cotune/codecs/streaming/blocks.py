@@ -40,17 +40,10 @@ class Term(NamedTuple):
 
 
 @np.errstate(all="ignore")
-def follow(shard: Shard, landed: list[Term], gain: float, /) -> None:
-    """Adds `landed` to the shard's trail, and then moves it by `gain` toward the distance."""
-    assert shard.trail is not None
-    trail = _add_terms(shard.trail.reshape(-1, BLOCK), landed)
-    trail += np.float32(gain) * (_gather(shard, shard.own) - _gather(shard, shard.agreed) - trail)
-
-
-@np.errstate(all="ignore")
 def measure(
     shard: Shard,
     ahead: list[Term],
+    landed: list[Term],
     gradient: Floats | None,
     steepness: Floats,
     needs: Ints,
@@ -60,14 +53,21 @@ def measure(
     """Updates `steepness` and fills the last two. Returns the largest finite energy of a block.
 
     A need is the level of a block's energy times the root of its steepness, or 0 with no energy.
+    A trail takes up `landed` and moves on, and a second row of needs is for the aimed distance.
     """
     if gradient is not None:
         tensors = np.split(gradient, shard.table[1:, 2])
         squares = _add_up(np.square(_gather(shard, tensors)))
         moved = steepness + STEEPNESS_GAIN * (squares - steepness)
         np.copyto(steepness, moved * (moved >= LEAST_STEEPNESS), where=np.isfinite(moved))
-    distance, zeros = _distance(shard, ahead)
-    energies = _add_up(np.square(distance))
+    distance, zeros = _distance(shard._replace(trail=None), ahead)
+    distances = [distance]
+    if shard.trail is not None:
+        now = _gather(shard, shard.own) - _gather(shard, shard.agreed)
+        trail = _add_terms(shard.trail.reshape(-1, BLOCK), landed)
+        trail += np.float32(shard.gain) * (now - trail)
+        distances.append(np.where(zeros, 0, distance + np.float32(shard.reach) * (now - trail)))
+    energies = np.stack([_add_up(np.square(each)) for each in distances])
     steep = steepness.view(np.int32).astype(np.int64)
     usual = steep.sum() // max(np.count_nonzero(steep), 1)
     levels = (energies.view(np.int32) + np.maximum(steep, usual - FLATTEST) // 2) // LEVEL + 1

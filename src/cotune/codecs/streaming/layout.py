@@ -31,9 +31,10 @@ class Shard(NamedTuple):
     # These keep the addresses alive.
     own: Sequence[Floats]
     agreed: Sequence[Floats]
-    # A running mean of each value's distance. With it, the passes take the distance to be further
-    # from there, by `reach` times as much as it is.
+    # A running mean, with this `gain`, of each value's distance. An aimed distance lies further
+    # from there, by `reach` times as much as the true one does.
     trail: Floats | None = None
+    gain: float = 0.0
     reach: float = 0.0
 
 

@@ -78,19 +78,22 @@ class Stream:
         if not (0 <= on_time_bits < math.inf and 0 <= late_bits < math.inf):
             raise ValueError("bits must be finite, and not negative")
         part, steepness = self._shards[shard], self._steepness[shard]
+        steps = 0.0
+        if on_time_bits and late_bits:
+            steps = noise_share * min(1 + STEP_BITS / (on_time_bits + late_bits), MOST_STEPS_AHEAD)
+        aimed, landed = self._aimed(part, steps)
         ahead = [Term(entries, -1) for entries in self._flying[shard]]
-        needs, mask_bytes = np.empty(part.blocks, np.int32), np.empty(part.blocks, np.uint8)
-        floor = _floor(kernels.measure(part, ahead, gradient, steepness, needs, mask_bytes))
-        pieces, trail = [], self._trails.pop(shard, None)
+        measured = np.empty((2 if steps else 1, part.blocks), np.int32)
+        masks = np.empty(part.blocks, np.uint8)
+        floor = _floor(kernels.measure(aimed, ahead, landed, gradient, steepness, measured, masks))
+        pieces, needs = [], measured[0].copy()
         for late, bits in enumerate([on_time_bits, late_bits] if late_bits else [on_time_bits]):
-            if late and on_time_bits and noise_share:
-                steps = min(1 + STEP_BITS / (on_time_bits + late_bits), MOST_STEPS_AHEAD)
-                part = self._aimed(part, trail, noise_share * steps)
-                floor = _floor(kernels.measure(part, ahead, None, steepness, needs, mask_bytes))
+            if late:  # The on-time passes are taken to lower an aimed need as they did the plain.
+                part, needs = aimed, np.maximum(measured[-1] - (measured[0] - needs), 0)
             size = piece_bytes(self._values, bits) // self.shards
             room, entry_bits = payload.room(size, part.blocks)
             positions = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
-            count = kernels.choose(needs, mask_bytes, room, entry_bits, MOST_PASSES, positions)
+            count = kernels.choose(needs, masks, room, entry_bits, MOST_PASSES, positions)
             own_seed = xxh32_intdigest(f"{seed} {self._pod} {shard} {late}".encode())
             entries = _encoded(part, ahead, own_seed, floor, positions[:count])
             ahead.append(Term(entries, -1))
@@ -148,13 +151,15 @@ class Stream:
         self._trails.clear()
         self.recall()
 
-    def _aimed(self, part: Shard, known: tuple[Floats, list[Term]] | None, steps: float) -> Shard:
+    def _aimed(self, part: Shard, steps: float) -> tuple[Shard, list[Term]]:
         """The trail follows the distance, and a landing moves both. So its step is the velocity."""
+        known = self._trails.pop(part.number, None)
+        if not steps:
+            return part, []
         trail, landed = known or (np.zeros(part.blocks * BLOCK, np.float32), [])
-        part = part._replace(trail=trail, reach=steps * VELOCITY_GAIN / (1 - VELOCITY_GAIN))
-        kernels.follow(part, landed, VELOCITY_GAIN if known else 1)
         self._trails[part.number] = trail, []
-        return part
+        reach = steps * VELOCITY_GAIN / (1 - VELOCITY_GAIN)
+        return part._replace(trail=trail, gain=VELOCITY_GAIN if known else 1, reach=reach), landed
 
     def _by_shard(self, pieces: Sequence[Piece], shares: Mapping[int, float]) -> list[list[Piece]]:
         """In an order that is the same in every pod."""
