@@ -4,15 +4,17 @@
     python benchmarks/step.py ddp 32 0.5:split --model resnet --workers 2 --steps 200 --turn 10
     python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
 
-A contender is `alone`, `ddp`, `ddp16` (its fp16 hook) or a rung, which `@FOLDER` takes from
-another version's source; `0.5:split` streams. With `--hosts`, run the same command on each
-machine, with its own `--machine`; the first prints.
+A contender is `alone`, `ddp`, `pod` (DDP within each pod), `diloco:PERIOD`, `powersgd:RANK`, a rung
+or `joint` (default options, which needs `--cluster`). `ddp16`, `pod16` and `diloco16:PERIOD` sum
+with the fp16 hook, `0.5:split` streams, and `@FOLDER` takes cotune from another version's source.
+With `--hosts`, run the same command on each machine, with its own `--machine`; the first prints.
 `--tenant` fills part of a spine that you have limited yourself.
 """
 
 import argparse
 import json
 import os
+import re
 import secrets
 import socket
 import subprocess
@@ -28,7 +30,9 @@ from threading import Thread
 from torch.distributed import TCPStore
 
 DATAGRAM_BYTES = 8192
-TASK = ("loop", "model", "width", "layers", "vocabulary", "tokens", "steps", "warm_up", "turn")
+NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
+SIZES = ("width", "layers", "vocabulary", "tokens")
+TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose")
 
 
 def be_a_tenant(options):
@@ -42,6 +46,21 @@ def be_a_tenant(options):
         for sent in count():
             time.sleep(max(0.0, began + sent * gap_s - time.monotonic()))
             sock.sendto(bytes(DATAGRAM_BYTES), (facing, options.port))
+
+
+def far_hosts(options):
+    """The addresses of the machines beyond this one's spine."""
+    pods = [place * options.pods // len(options.hosts) for place in range(len(options.hosts))]
+    placed = zip(options.hosts, pods, strict=True)
+    return [socket.gethostbyname(host) for host, pod in placed if pod != pods[options.machine]]
+
+
+def new_ticket(cluster):
+    job = f"step-{secrets.token_hex(4)}"
+    if cluster:
+        command = sys.executable, "-m", "cotune", "ticket", job, "--cluster", cluster
+        return subprocess.check_output(command)
+    return json.dumps({"job": job, "key": b64encode(secrets.token_bytes(32)).decode()})
 
 
 def start_rank(options, rank, contender, seed, port, folder):
@@ -59,10 +78,11 @@ def start_rank(options, rank, contender, seed, port, folder):
         "OMP_NUM_THREADS": threads,
         "COTUNE_PORT": port + 1,
         "COTUNE_POD": rank * options.pods // workers,
-        "COTUNE_TICKET": folder / "ticket.json",
+        "COTUNE_TICKET": folder / f"{port}.json",
         "COTUNE_HISTORY": folder / f"{port}-{rank}",
     } | ({"PYTHONPATH": source} if source else {})
-    task = {"contender": name, "seed": seed} | {key: getattr(options, key) for key in TASK}
+    task = {"contender": name, "seed": seed, "far_hosts": far_hosts(options)}
+    task |= {key: getattr(options, key) for key in TASK}
     return subprocess.Popen(
         [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
         env=os.environ | {key: str(value) for key, value in variables.items()},
@@ -92,18 +112,21 @@ def take_turns(groups):
 
 
 def measure(options, folder):
-    """Contenders take turns. Parts and losses are rank 0's; time and memory, the worst rank's."""
+    """Contenders take turns. Parts and losses are rank 0's; time and memory, the worst rank's.
+
+    `spine_mb` is what a pod receives in a step.
+    """
     machines, leads = len(options.hosts), options.machine == 0
     store = TCPStore(options.hosts[0], options.port, machines, leads, timedelta(hours=1))
-    if leads:
-        key = b64encode(secrets.token_bytes(32)).decode()
-        store.set("ticket", json.dumps({"job": "step", "key": key}))
-    (folder / "ticket.json").write_bytes(store.get("ticket"))
     seeds = range(options.seed, options.seed + options.repeats)
     mine = range(options.machine * options.workers, (options.machine + 1) * options.workers)
     ports, names = count(options.port + 1, 2), options.contenders
     for seed, together in product(seeds, [names] if options.turn else [[each] for each in names]):
         by_port = {port: contender for contender, port in zip(together, ports, strict=False)}
+        for port in by_port:
+            if leads:
+                store.set(f"{port}/ticket", new_ticket(options.cluster))
+            (folder / f"{port}.json").write_bytes(store.get(f"{port}/ticket"))
         groups = {
             port: [start_rank(options, rank, contender, seed, port, folder) for rank in mine]
             for port, contender in by_port.items()
@@ -114,7 +137,8 @@ def measure(options, folder):
             if None in ranks:
                 raise SystemExit(f"{by_port[port]} failed on rank {ranks.index(None)}")
             worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
-            yield {"contender": by_port[port], "seed": seed, **ranks[0], **worst}
+            spine = {"spine_mb": sum(each["spine_mb"] for each in ranks) / options.pods}
+            yield {"contender": by_port[port], "seed": seed, **ranks[0], **worst, **spine}
     store.set(f"done/{options.machine}", "")
     if leads:
         store.wait([f"done/{machine}" for machine in range(machines)])
@@ -142,10 +166,17 @@ def main():
     add("--turn", type=int, help="steps for which each contender runs; by default, all of them")
     add("--repeats", type=int, default=1)
     add("--seed", type=int, default=0)
+    add("--cluster", help="a running cluster's folder, on the first machine, to issue the tickets")
+    add("--verbose", action="store_true", help="each rank prints each step")
     add("--json", action="store_true")
     options = parser.parse_args()
-    if options.loop != "plain" and {"alone", "ddp16"} & {*options.contenders}:
+    names = {each.partition("@")[0] for each in options.contenders if not each[0].isdigit()}
+    if unknown := [name for name in names if not NAMED.fullmatch(name)]:
+        parser.error(f"{unknown[0]} is not a contender")
+    if options.loop != "plain" and names - {"ddp"}:
         parser.error("under a trainer, a contender is `ddp` or a rung")
+    if "joint" in names and not options.cluster:
+        parser.error("`joint` needs --cluster")
     if options.tenant:
         Thread(target=be_a_tenant, args=(options,), daemon=True).start()
     rows = []

@@ -7,12 +7,17 @@ import json
 import os
 import re
 import resource
+import socket
 import statistics
+import struct
 import sys
 import sysconfig
 import tempfile
 import time
 import zlib
+from contextlib import suppress
+from datetime import timedelta
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -21,11 +26,14 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 from torch.nn import functional
 from torch.utils.data import DataLoader
 
-CONTEXT, HEAD_WIDTH = 256, 64
+CONTEXT, HEAD_WIDTH, HELD_OUT_ROWS = 256, 64, 16
+# What the races' sweep found for a small transformer. A fragment leaves after every step.
+DILOCO = {"bits": 4, "flight": 0.25, "outer_rate": 1.0, "momentum": 0.0, "merge": "keep"}
+# Linux's `tcp_info`, up to `tcpi_bytes_received`.
+TCP_INFO = struct.Struct("128xQ")
 
 
 class Block(nn.Module):
@@ -81,11 +89,17 @@ class OfWorkload(nn.Module):
         return loss / count
 
 
-def texts(vocabulary):
-    paths = sorted(Path(sysconfig.get_path("stdlib")).glob("*.py"))
+def texts(vocabulary, files="*.py"):
+    paths = sorted(Path(sysconfig.get_path("stdlib")).glob(files))
     words = (word for path in paths for word in re.findall(rb"\w+|\S", path.read_bytes()))
     tokens = torch.tensor([zlib.crc32(word) % vocabulary for word in words])
     return tokens.unfold(0, CONTEXT + 1, CONTEXT)
+
+
+@torch.no_grad()
+def held_out_loss(model):
+    rows = texts(len(model.words), "asyncio/*.py")
+    return model(rows[:: len(rows) // HELD_OUT_ROWS][:HELD_OUT_ROWS]).item()
 
 
 def recipe(name, width, layers, vocabulary, tokens, samples_for):
@@ -108,21 +122,38 @@ def recipe(name, width, layers, vocabulary, tokens, samples_for):
     return model, torch.optim.AdamW(model.parameters(), 1e-4), numbers, size, data.__getitem__
 
 
-def stock_loop(model, optimizer, loader, contender, end_step):
+def stock_loop(model, optimizer, loader, contender, end_step, pods):
     """`alone` exchanges nothing, and only waits for the slowest rank."""
-    dist.init_process_group("gloo")
-    if contender != "alone":
-        model = nn.parallel.DistributedDataParallel(model)
-    if contender == "ddp16":
-        model.register_comm_hook(None, fp16_compress_hook)
+    from races import diloco, methods
+
+    dist.init_process_group("gloo", timeout=timedelta(hours=1))
+    ranks = np.arange(dist.get_world_size()).reshape(pods, -1)
+    name, _, number = contender.partition(":")
+    pod = streams = None
+    if name.startswith(("pod", "diloco")):
+        pod, _ = dist.new_subgroups_by_enumeration(ranks.tolist(), timedelta(hours=1))
+    if name.startswith("diloco"):
+        facing, _ = dist.new_subgroups_by_enumeration(ranks.T.tolist(), timedelta(hours=1))
+        options = DILOCO | {"period": int(number), "fragments": int(number)}
+        route = partial(diloco.Sliced, pod=pod, facing=facing)
+        streams = diloco.Streams(list(model.parameters()), options, route)
     own = list(islice(loader.batch_sampler, dist.get_rank(), None, dist.get_world_size()))
-    for batch in DataLoader(loader.dataset, batch_sampler=own, collate_fn=loader.collate_fn):
+    batches = DataLoader(loader.dataset, batch_sampler=own, collate_fn=loader.collate_fn)
+    if name != "alone":
+        hook = contender if name == "powersgd" else "fp16" if name.endswith("16") else "fp32"
+        model, dummy_steps = methods.hooked(model, hook, pod)
+        for batch in islice(batches, dummy_steps):
+            model(batch).backward()
+            optimizer.zero_grad()
+    for step, batch in enumerate(batches, 1):
         (loss := model(batch)).backward()
-        if contender == "alone":
+        if name == "alone":
             dist.barrier()
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
+        if streams:
+            streams.after(step)
         end_step(loss.item())
 
 
@@ -229,23 +260,36 @@ def parts(steps):
     return dict(zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True))
 
 
+def bytes_from(hosts):
+    """What this process's open connections have received from these addresses."""
+    total = 0
+    for path in filter(Path.is_socket, Path("/proc/self/fd").iterdir() if hosts else ()):
+        with suppress(OSError), socket.socket(fileno=os.dup(int(path.name))) as sock:
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+            if sock.getpeername()[0].removeprefix("::ffff:") in hosts:
+                total += TCP_INFO.unpack(info)[0]
+    return total
+
+
 class Reading(NamedTuple):
     time_s: float
     cpu_s: float
     sleeps: int
     faults: int
+    spine_bytes: int
 
 
-def read_meters():
+def read_meters(far_hosts):
     usage = resource.getrusage(resource.RUSAGE_SELF)
-    return Reading(time.perf_counter(), time.process_time(), usage.ru_nvcsw, usage.ru_minflt)
+    counts = usage.ru_nvcsw, usage.ru_minflt, bytes_from(far_hosts)
+    return Reading(time.perf_counter(), time.process_time(), *counts)
 
 
 def report(**figures):
     print("\nreport", json.dumps(figures), flush=True)
 
 
-def main(contender, loop, model, steps, warm_up, turn, seed, **sizes):
+def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, verbose, **sizes):
     torch.manual_seed(seed)
     # Not timed: the first step of each turn, and the last of all, in which a job ends.
     timed = [warm_up + n + (1 + n // turn if turn else 0) for n in range(steps)]
@@ -257,15 +301,19 @@ def main(contender, loop, model, steps, warm_up, turn, seed, **sizes):
 
     def end_step(loss):
         losses.append(loss)
-        ends.append(read_meters())
+        ends.append(read_meters(far_hosts))
+        if verbose:
+            print(contender, len(ends), f"loss {loss:.4f}", ends[-1], file=sys.stderr, flush=True)
         if turn and len(ends) >= warm_up and (len(ends) - warm_up) % (turn + 1) == 0:
             report()
             input()
 
     bits, *landing = contender.split(":")
     pin = (float(bits), 1, *landing) if contender[0].isdigit() else None
-    if loop == "plain":
-        (job_loop if pin else stock_loop)(model, optimizer, loader, pin or contender, end_step)
+    if loop == "plain" and (pin or contender == "joint"):
+        job_loop(model, optimizer, loader, pin, end_step)
+    elif loop == "plain":
+        stock_loop(model, optimizer, loader, contender, end_step, pods)
     else:
         trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
         trainers[loop](model, optimizer, loader, pin, end_step)
@@ -278,8 +326,10 @@ def main(contender, loop, model, steps, warm_up, turn, seed, **sizes):
         "sleeps": spent.sleeps.mean(),
         "faults": spent.faults.mean(),
         "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000,
+        "spine_mb": spent.spine_bytes.mean() / 1e6,
         "first_loss": losses[0],
         "last_loss": losses[-1],
+        **({"held_out_loss": held_out_loss(model)} if isinstance(model, GPT) else {}),
         **parts(timed),
     }
 

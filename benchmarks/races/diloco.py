@@ -1,4 +1,4 @@
-"""Streaming DiLoCo (Douillard et al., 2025), with one worker in each pod.
+"""Streaming DiLoCo (Douillard et al., 2025), with one worker in each pod, or two pods of several.
 
 Every `period` steps, and in turn, each fragment's change since the shared weights is sent in 4
 bits. Training goes on for `flight` steps, and then an outer Nesterov step moves the shared weights.
@@ -9,6 +9,7 @@ sends fewer bytes than telling everyone everything.
 
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import torch
 import torch.distributed as dist
@@ -58,9 +59,9 @@ class Coder:
         return payload if self._exact else decode(payload, len(self._error))
 
 
-def _to_all(payload):
-    payloads = [torch.empty_like(payload) for _ in range(dist.get_world_size())]
-    return payloads, dist.all_gather(payloads, payload, async_op=True)
+def _to_all(payload, group=None):
+    payloads = [torch.empty_like(payload) for _ in range(dist.get_world_size(group))]
+    return payloads, dist.all_gather(payloads, payload, group, async_op=True)
 
 
 class Gathered:
@@ -102,11 +103,31 @@ class Scattered:
         return torch.cat(list(map(coder.decode, means)))[: len(change)]
 
 
+class Sliced:
+    """Each worker swaps a slice with those `facing` it, and hands their payloads round its pod."""
+
+    def __init__(self, length, bits, pod, facing):
+        self._pod, self._facing, self._padding = pod, facing, -length % pod.size()
+        self._coder = Coder((length + self._padding) // pod.size(), bits)
+
+    def start(self, change):
+        own = pad(change, (0, self._padding)).chunk(self._pod.size())[self._pod.rank()]
+        payloads, transfer = _to_all(self._coder.encode(own), self._facing)
+        length, decode = len(change), self._coder.decode
+
+        def mean():
+            transfer.wait()
+            slices, handing = _to_all(torch.stack(payloads), self._pod)
+            handing.wait()
+            return torch.cat([sum(map(decode, each)) / len(each) for each in slices])[:length]
+
+        return mean
+
+
 class Fragment:
-    def __init__(self, own, shared, options, thread):
+    def __init__(self, own, shared, options, route):
         self._own, self._shared, self._options = own, shared, options
-        self._velocity, size = torch.zeros_like(own), (len(own), options["bits"])
-        self._route = Scattered(*size, thread) if dist.get_world_size() > 2 else Gathered(*size)
+        self._velocity, self._route = torch.zeros_like(own), route(len(own), options["bits"])
 
     def send(self):
         self._when_sent = self._own.clone()
@@ -124,7 +145,7 @@ class Fragment:
 
 
 class Streams:
-    def __init__(self, weights, options):
+    def __init__(self, weights, options, route=None):
         own = torch.nn.utils.parameters_to_vector(weights).detach()
         lay_over(own, weights)
         self.shared = own.clone()
@@ -132,8 +153,9 @@ class Streams:
         pieces = zip(
             *(each.chunk(options["fragments"]) for each in (own, self.shared)), strict=True
         )
-        thread = ThreadPoolExecutor(1)
-        self._fragments = [Fragment(*piece, options, thread) for piece in pieces]
+        scattered = partial(Scattered, thread=ThreadPoolExecutor(1))
+        route = route or (scattered if dist.get_world_size() > 2 else Gathered)
+        self._fragments = [Fragment(*piece, options, route) for piece in pieces]
         self._in_flight = deque()
 
     def after(self, step):

@@ -21,7 +21,7 @@ from .suite import sample_order, trained
 # Stock DDP: the reference for every loss.
 EXACT = {"hook": "fp32"}
 # PowerSGD fails on gloo with several buckets, whose callbacks start collectives in any order.
-ONE_BUCKET_MB = 1024
+ONE_BUCKET_MB = 2000
 # PowerSGD sends this many steps in fp32, while DDP lays out its buckets.
 LAYOUT_STEPS = 2
 ADDED_MOMENTUM = 0.9
@@ -85,40 +85,46 @@ class Peer:
 
 
 class Ddp(Peer):
-    """`hook` is fp32, fp16 or powersgd:RANK."""
-
     def __init__(self, workload, options, seed):
         super().__init__(workload, options, seed)
-        hook = options["hook"]
-        self.called = DistributedDataParallel(
-            self.model,
-            gradient_as_bucket_view=True,
-            broadcast_buffers=False,
-            bucket_cap_mb=None if hook in ("fp32", "fp16") else ONE_BUCKET_MB,
-            **_no_opening_broadcast(),
+        self.called, dummy_steps = hooked(
+            self.model, options["hook"], gradient_as_bucket_view=True, broadcast_buffers=False
         )
-        if hook == "fp16":
-            self.called.register_comm_hook(None, default_hooks.fp16_compress_hook)
-        elif hook != "fp32":
-            self._start_power_sgd(rank=int(hook.removeprefix("powersgd:")))
-
-    def _start_power_sgd(self, rank):
-        """Buckets are laid out on dummy steps, which spares the peer two gradients in fp32."""
-
-        def hook(state, bucket):
-            if state.iter >= LAYOUT_STEPS:
-                return powerSGD_hook.powerSGD_hook(state, bucket)
-            state.maybe_increase_iter(bucket)
-            unsent = torch.futures.Future()
-            unsent.set_result(bucket.buffer())
-            return unsent
-
-        state = powerSGD_hook.PowerSGDState(
-            None, rank, start_powerSGD_iter=LAYOUT_STEPS, min_compression_rate=1
-        )
-        self.called.register_comm_hook(state, hook)
-        for _ in range(LAYOUT_STEPS):
+        for _ in range(dummy_steps):
             self.backward(list(range(self.workload.batch_size)))
+
+
+def hooked(model, hook, group=None, **options):
+    """Stock DDP under fp32, fp16 or powersgd:RANK, and how many backward passes it needs first.
+
+    Buckets are laid out on those, which spares PowerSGD two gradients in fp32.
+    """
+    called = DistributedDataParallel(
+        model,
+        process_group=group,
+        bucket_cap_mb=None if hook in ("fp32", "fp16") else ONE_BUCKET_MB,
+        **_no_opening_broadcast(),
+        **options,
+    )
+    if hook == "fp16":
+        called.register_comm_hook(group, default_hooks.fp16_compress_hook)
+    if hook in ("fp32", "fp16"):
+        return called, 0
+    rank = int(hook.removeprefix("powersgd:"))
+    state = powerSGD_hook.PowerSGDState(
+        group, rank, start_powerSGD_iter=LAYOUT_STEPS, min_compression_rate=1
+    )
+    called.register_comm_hook(state, _power_sgd)
+    return called, LAYOUT_STEPS
+
+
+def _power_sgd(state, bucket):
+    if state.iter >= LAYOUT_STEPS:
+        return powerSGD_hook.powerSGD_hook(state, bucket)
+    state.maybe_increase_iter(bucket)
+    unsent = torch.futures.Future()
+    unsent.set_result(bucket.buffer())
+    return unsent
 
 
 def _no_opening_broadcast():
