@@ -11,6 +11,7 @@ from cotune.core.configuration import Setting
 from cotune.lab.scenario.generator import Model
 from cotune.lab.scenario.generator.recordings import log_uniform
 from cotune.lab.scenario.recording import Row, Run
+from cotune.torch.limits import STREAMED_BITS
 
 # The target lies at a progress of 1. Every function of progress is an array over this one.
 PROGRESS = 1.2 * np.linspace(0, 1, 400) ** 2
@@ -23,7 +24,7 @@ LADDERS = (
     (32, 16, 8, 2, 1),
 )
 ACCUMULATIONS = ((1, 2, 4, 8, 16), (1, 2, 4), (1, 3, 9, 27), (2, 4, 8, 16, 32), (1, 2, 5, 10, 20))
-LOCAL_STEPS = ((), (), (4, 16), (2, 8, 32), (5, 25), (8,))
+STREAMED = ((), *[STREAMED_BITS] * 3, (1, 0.4, 0.1), (2, 0.5, 0.25))
 
 
 def sigmoid(values):
@@ -72,37 +73,40 @@ def harm(draws: random.Random, ladder) -> Callable[[Setting], np.ndarray]:
     onset = draws.choice([0, *lossy, *lossy, *[bits for bits in ladder[1:] if bits >= 4][-1:]])
     first, steepness = log_uniform(draws, 1.2, 3), draws.choice((0, 0.1, 0.25))
     alone, with_batch = draws.random() < 0.12, draws.choice((-0.3, 0, 0, 0.2))
-    usual, rung_part, local_part = draws.uniform(0, 0.03), when(draws), when(draws)
-    drift, bend = log_uniform(draws, 0.01, 0.35), draws.uniform(0.4, 0.8)
+    usual, rung_part, streamed_part = draws.uniform(0, 0.03), when(draws), when(draws)
+    # At one bit, and about as one over the bits. A few suffer far more than any real model.
+    drift, bend = log_uniform(draws, 0.002, 0.08), draws.uniform(0.7, 1.2)
 
     def slowdown(setting: Setting):
+        if setting.streams:
+            return 1 + min(drift / setting.bits**bend, 2) * streamed_part
         rung = 0.0
         if setting.bits == onset or (setting.bits < onset and not alone):
             rung = (
                 first * (onset / setting.bits) ** steepness - 1
             ) * setting.accumulation**with_batch
         mild = 1 + usual * max(0, math.log2(4 / setting.bits))
-        local = drift * (setting.local_steps - 1) ** bend
-        return mild * (1 + min(rung, 2) * rung_part) * (1 + min(local, 2) * local_part)
+        return mild * (1 + min(rung, 2) * rung_part)
 
     return slowdown
 
 
 def trap(draws: random.Random, grid: list[Setting]) -> Callable[[Setting], bool]:
     """Settings at least as bold as one of them, in one knob or two. Never the owner's."""
-    own = max(grid, key=lambda each: (-each.local_steps, each.bits, -each.accumulation))
+    own = max(grid, key=lambda each: (not each.streams, each.bits, -each.accumulation))
     edge = draws.choice(
         [each for each in grid if each.bits < 4 and each.accumulation > own.accumulation]
     )
+
+    def coarser(each: Setting) -> bool:
+        return each.streams == edge.streams and each.bits <= edge.bits
+
     tests = [
-        lambda each: each.bits <= edge.bits,
-        lambda each: each.bits <= edge.bits,
+        coarser,
+        coarser,
         lambda each: each.accumulation >= edge.accumulation,
-        lambda each: each.bits <= edge.bits and each.accumulation < edge.accumulation,
+        lambda each: coarser(each) and each.accumulation < edge.accumulation,
     ]
-    if local := [each.local_steps for each in grid if each.local_steps > 1]:
-        most = draws.choice(local)
-        tests += [lambda each: each.local_steps >= most] * 2
     return draws.choice(tests)
 
 
@@ -122,7 +126,7 @@ def reporting(draws: random.Random):
 
     def report(setting: Setting, critical, slowdown):
         error = error_off * min(0.97, 0.9 * 3.2**-setting.bits) * (setting.bits < 32)
-        lossy = setting.bits < 16 or setting.local_steps > 1
+        lossy = setting.gradient_bits < 16
         told = (seen * np.log(slowdown) + offset) * lossy
         return noise_off * critical, error, math.nan, told, deviation * lossy + 0 * seen
 
@@ -131,14 +135,14 @@ def reporting(draws: random.Random):
 
 def settings(draws: random.Random) -> list[Setting]:
     ladder, batches = draws.choice(LADDERS), draws.choice(ACCUMULATIONS)
-    local = product(ladder[1::2], batches[:2], draws.choice(LOCAL_STEPS))
-    knobs = (*product(ladder, batches, [1]), *local)
-    return [Setting(float(bits), batch, updates) for bits, batch, updates in knobs]
+    summed = [Setting(float(bits), batch) for bits, batch in product(ladder, batches)]
+    streamed = product(draws.choice(STREAMED), batches)
+    return summed + [Setting(float(bits), batch, landing="split") for bits, batch in streamed]
 
 
 def model(draws: random.Random) -> Model:
     grid, shape, (critical, gain) = settings(draws), curve(draws), batching(draws)
-    slowdown_of = harm(draws, list(dict.fromkeys(each.bits for each in grid)))
+    slowdown_of = harm(draws, list(dict.fromkeys(each.gradient_bits for each in grid)))
     report = reporting(draws)
     fall = log_uniform(draws, 0.02, 20)
     target = fall * draws.choice((0.1, 0.4, 1, 3, -0.5))

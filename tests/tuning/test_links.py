@@ -109,7 +109,7 @@ def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds
     adding = timed(setting, [(busy_s, 0.3, 0, busy_s) for busy_s in crossings])
     assert hiding(setting) == pytest.approx((1, 0.3), abs=0.04)
     assert adding(setting) == pytest.approx((1.3, 0), abs=0.04)
-    assert adding(Setting(2.0, 1, 8)) == pytest.approx((0, 8 * 1.3), abs=0.04)
+    assert adding(Setting(2.0, 1, landing="split")) == pytest.approx((0, 1.3), abs=0.04)
 
 
 def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_coding():

@@ -43,16 +43,16 @@ def settings_used(tmp_path, policy):
 
 
 @pytest.mark.parametrize("policy", ["bandit", "independent"])
-def test_a_joint_rival_takes_up_local_steps_where_they_pay(tmp_path, policy):
+def test_a_joint_rival_streams_where_that_pays(tmp_path, policy):
     last = settings_used(tmp_path, policy)[-1]
-    assert last.bits == 1 and last.local_steps >= 4
+    assert last.streams and last.bits <= 1
 
 
 def test_a_single_knob_leaves_the_others_as_an_owner_does(tmp_path):
     used = settings_used(tmp_path, "precision-only")
     assert {each.batches for each in used} == {1} and used[-1].bits == 1
     used = settings_used(tmp_path, "accumulation-only")
-    assert {(each.bits, each.local_steps) for each in used} == {(16, 1)}
+    assert {(each.bits, each.streams) for each in used} == {(16, False)}
     assert used[-1].accumulation == 2
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
@@ -29,8 +30,7 @@ BITS, ACCUMULATION, STREAMING = range(3)
 
 def code(setting: Setting) -> float:
     """Equal for equal settings, in every process, which a string's hash is not."""
-    way = ("", *LANDINGS).index(setting.landing)
-    return hash((setting.bits, setting.accumulation, setting.local_steps, way))
+    return hash((*astuple(setting)[:-1], ("", *LANDINGS).index(setting.landing)))
 
 
 class Grid:
@@ -40,15 +40,13 @@ class Grid:
         self.settings = tuple(sorted(set(settings)))
         self.index = {setting: index for index, setting in enumerate(self.settings)}
         self.knobs = knobs(self.settings)
-        rows = [(each.bits, each.accumulation, each.local_steps) for each in self.settings]
-        self.bits, self.accumulation, self.local_steps = np.array(rows, dtype=float).T
-        # A worker's micro-batches in one round.
-        self.batches: Reals = self.accumulation * self.local_steps
+        rows = [(each.bits, each.accumulation) for each in self.settings]
+        self.bits, self.accumulation = np.array(rows, dtype=float).T
         self.streams: Mask = np.array([each.streams for each in self.settings])
         # Of a streamed step's bits, the share that the next step waits for.
         self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
         # The logarithms of the two ways to send less.
-        self.thrift: Reals = np.log(np.c_[self.local_steps / self.bits, self.accumulation])
+        self.thrift: Reals = np.log(np.c_[1 / self.bits, self.accumulation])
         summed_bits = [each.gradient_bits for each in self.settings]
         self.rungs, self.rung_of = np.unique(summed_bits, return_inverse=True)
 

@@ -27,7 +27,7 @@ _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
 # Going back to one model sends a whole state over the spine. It bars less than any failure.
-_REUNION = 0.75
+REUNION = 0.75
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
@@ -47,7 +47,7 @@ class Belief:
         self._codes = np.array([code(each) for each in grid.settings], dtype=float)
         # Of each setting: its slowdown over the owner's, and the most that this may be.
         self.slowdown = self.worst_slowdown = np.zeros(len(grid))
-        self._progress_made: list[float] = grid.batches.tolist()
+        self._progress_made: list[float] = grid.accumulation.tolist()
         # What the last outlook took in: the family's failures and fits, and the job's own rounds.
         self._alarms, self._fits, self._unseen = -1, -1, 0.0
         memory.trace.pods = max(len(spec.pod_sizes), 1)
@@ -81,8 +81,6 @@ class Belief:
             return
         memory.timing.observe(step, self.spec)
         self.family.heritage.timings[self.spec.recipe] = memory.timing
-        if step.updates == 0:
-            return
         self._unseen += (step.setting != memory.setting) + 4 / (step.step + 2)
         if step.signals.learning_rate is not None:
             was, self._signals = self._signals, step.signals
@@ -114,16 +112,16 @@ class Belief:
         slowdown, (doubt, doubt_of_harm) = estimate(points, references, family.fit)
         self.slowdown = slowdown - slowdown[self.default]
         self.worst_slowdown = self.slowdown + _DEVIATIONS * doubt_of_harm
-        self._progress_made = (grid.batches * np.exp(-slowdown)).tolist()
+        self._progress_made = (grid.accumulation * np.exp(-slowdown)).tolist()
         self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
 
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
         if self.memory.setting and self.memory.setting.streams:
-            bars = np.maximum(bars, _REUNION * ~grid.streams)
+            bars = np.maximum(bars, REUNION * ~grid.streams)
         return Outlook(
-            log_rounds=slowdown - np.log(grid.batches),
+            log_rounds=slowdown - np.log(grid.accumulation),
             reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
             own_s=own_s,
             hidden_s=hidden_s,

@@ -43,8 +43,7 @@ class Seat:
         return setting in self.grid.index and bool(self.outlook.unproven[self.grid.index[setting]])
 
     def first_choice(self, costs: Reals) -> Setting:
-        """A generation never opens with a trial, nor with rounds that would take long to leave."""
-        costs = costs + RULED_OUT / 4 * (self.grid.local_steps > 4)
+        """A generation never opens with a trial."""
         charges = self.outlook.reluctance + self.barred() + RULED_OUT / 2 * self.outlook.unproven
         return self.grid.settings[int((costs + charges).argmin())]
 

@@ -3,8 +3,6 @@
 import math
 from collections.abc import Mapping, Sequence
 
-from msgspec.structs import astuple
-
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
@@ -15,10 +13,11 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     """The offered setting fewest doublings from `wanted`; of equals, the more precise."""
 
-    def distance(setting: Setting) -> tuple[bool, float, float]:
-        knobs = zip(astuple(setting)[:3], astuple(wanted)[:3], strict=True)
-        doublings = sum(abs(math.log2(mine / other)) for mine, other in knobs)
-        return setting.landing != wanted.landing, round(doublings, 9), -setting.bits
+    def distance(setting: Setting) -> tuple[bool, bool, float, float]:
+        ratios = setting.bits / wanted.bits, setting.accumulation / wanted.accumulation
+        doublings = round(sum(abs(math.log2(ratio)) for ratio in ratios), 9)
+        is_unlike = setting.streams != wanted.streams
+        return is_unlike, setting.landing != wanted.landing, doublings, -setting.bits
 
     return min(offered, key=distance)
 

@@ -100,7 +100,7 @@ class Hazards:
 
     def _differs_only_in_exchange(self, setting: Setting) -> bool:
         own = self._spec.default
-        return setting != own and setting.batches == own.batches
+        return setting != own and setting.accumulation == own.accumulation
 
     def _check_for_stall(self, losses: Losses) -> None:
         memory, stall = self._memory, losses.find_stall(self._spec.target_loss)

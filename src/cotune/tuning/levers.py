@@ -10,7 +10,6 @@ class Levers(Struct, frozen=True):
     # Holds a knob at the offered value nearest to this.
     bits: float | None = None
     accumulation: int | None = None
-    local_steps: int | None = None
     prices: bool = True
     priority: bool = True
     learning: bool = True
@@ -19,10 +18,7 @@ class Levers(Struct, frozen=True):
 
     def off_limits(self, grid: Grid) -> Mask:
         held = np.zeros(len(grid), dtype=bool)
-        wishes = self.bits, self.accumulation, self.local_steps
-        for values, wanted in zip(
-            (grid.bits, grid.accumulation, grid.local_steps), wishes, strict=True
-        ):
+        for values, wanted in (grid.bits, self.bits), (grid.accumulation, self.accumulation):
             if wanted is not None:
                 # Of two that are equally near, the larger.
                 held |= values != values[(np.abs(np.log(values / wanted)) - 1e-9 * values).argmin()]

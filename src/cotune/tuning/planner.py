@@ -52,9 +52,6 @@ class Planner:
         levels = np.unique(batch)
         apart = np.abs(levels.searchsorted(batch) - levels.searchsorted(batch[present]))
         jumps = (apart > 1) & (np.abs(batch - batch[present]) > np.log(2.01))
-        fewest_local = seat.grid.local_steps.min(where=seat.grid.local_steps > 1, initial=np.inf)
-        # A round cannot be cut short, so local steps are not multiplied by more than 4 at once.
-        jumps |= seat.grid.local_steps > 4 * max(seat.grid.local_steps[present], fewest_local / 4)
         return np.asarray(costs - costs[present] + jumps * RULED_OUT / 10)
 
     def move(self, row: int, new: int, urgent: bool = False) -> bool:

@@ -13,8 +13,8 @@ from cotune.tuning.search import SearchPolicy
 # The search with some of its levers taken away: the rivals, and then the ablations.
 SEARCHES = {
     "joint": Levers(),
-    "precision-only": Levers(accumulation=1, local_steps=1, priority=False),
-    "accumulation-only": Levers(bits=16.0, local_steps=1, priority=False),
+    "precision-only": Levers(accumulation=1, priority=False),
+    "accumulation-only": Levers(bits=16.0, priority=False),
     "selfish": Levers(prices=False, priority=False),
     "joint-no-prices": Levers(prices=False),
     "joint-no-priority": Levers(priority=False),
@@ -23,7 +23,7 @@ SEARCHES = {
     "joint-no-learning": Levers(learning=False, checks=False),
 }
 FORETOLD = ("informed", "oracle")
-_FIXED = "fixed:BITS:ACCUMULATION[:LOCAL_STEPS]"
+_FIXED = "fixed:BITS:ACCUMULATION[:LANDING]"
 
 
 def make_policy(name: str, fleet: FleetSpec) -> Policy:
@@ -46,15 +46,15 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
 
 def _fixed_setting(name: str) -> Setting:
     try:
-        _, bits, *counts = name.split(":")
-        landing = next((each for each in LANDINGS if counts[1:] == [each]), None)
-        numbers = [int(count) for count in (counts[:1] if landing else counts)]
-        setting = Setting(float(bits), *numbers, landing=landing or "")  # type: ignore[arg-type, misc]
-    except (ValueError, TypeError):
-        setting = None
-    if setting is None or not 0 < setting.bits <= FULL_BITS or min(numbers) < 1:
-        raise InputError(
-            f"policy {name!r} should be {_FIXED}, such as fixed:2:4, "
-            "with bits above 0 and at most 32, and whole numbers from 1 after them"
-        )
-    return setting
+        _, bits, accumulation, *rest = name.split(":")
+        (way,) = rest or ["1"]
+        landing = next((each for each in LANDINGS if each == way), None)
+        counts = int(accumulation), 1 if landing else int(way)
+        if 0 < float(bits) <= FULL_BITS and min(counts) >= 1:
+            return Setting.of(float(bits), counts[0], landing or counts[1])
+    except ValueError:
+        pass
+    raise InputError(
+        f"policy {name!r} should be {_FIXED}, such as fixed:2:4 or fixed:0.5:1:split, "
+        "with bits above 0 and at most 32, and an accumulation that is a whole number from 1"
+    )

@@ -164,7 +164,7 @@ class SearchPolicy:
                 each
                 for each in belief.spec.harmless
                 if each.streams
-                and each.batches == own.batches
+                and each.accumulation == own.accumulation
                 and is_mild(each, len(belief.spec.pod_sizes))
             ]
             if mild:

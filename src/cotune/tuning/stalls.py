@@ -37,7 +37,7 @@ class Losses:
     def __init__(self, trace: Trace, stalled_at: Sequence[float]) -> None:
         self._trace, edges = trace, trace.edges()
         rows = [
-            (at, sum(edges[at : at + 2]) / 2, b.loss.value, b.loss_batches, b.steps)
+            (at, sum(edges[at : at + 2]) / 2, b.loss.value, b.loss_batches, b.rounds)
             for at, b in enumerate(trace.blocks)
             if b.loss.count
         ]
@@ -54,7 +54,7 @@ class Losses:
         or is above its best. A switch would begin that wait again. 0 if waiting is no use."""
         if len(self._loss) < 2:
             return 0
-        steps, lowest = sum(block.steps for block in self._trace.stay), self._loss - self._margin
+        steps, lowest = sum(block.rounds for block in self._trace.stay), self._loss - self._margin
         if lowest[0] < self.best:
             # Each wait is as long as all before it, so one of them outlasts any hump.
             return steps * (steps < max(1.5 * _WARM_UP_STEPS, self._steps.sum() - steps))

@@ -69,7 +69,7 @@ class Timing(Struct, array_like=True):
         return (min(busy_s / round_s, 1.0), sent / round_s) if round_s > 0 else (0.0, 0.0)
 
     def observe(self, step: Measurement, spec: JobSpec) -> None:
-        if step.attempts > 1 or step.updates is not None:
+        if step.attempts > 1:
             return
         setting, exchange_s = step.setting, max(step.step_s - step.compute_s, 0.0)
         parts = step.parts or Parts(step.compute_s, 0.0, 0.0, 0.0, exchange_s, 0.0)
@@ -84,14 +84,14 @@ class Timing(Struct, array_like=True):
             # First rounds open connections, so a second of them does not count against the link.
             self.free_share.add(1.0, count=rounds_a_second)
         self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
-        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.batches)
+        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.accumulation)
         slack, trip = self.slack_s
         if setting.streams:
             work_s, on_time_s = (
                 step.step_s - parts.spine_s,
                 busy_s * setting.parts()[0] / setting.bits,
             )
-            _warmly(self.streamed_s, max(work_s - step.compute_s, 0.0) / setting.local_steps)
+            _warmly(self.streamed_s, max(work_s - step.compute_s, 0.0))
             _warmly(trip, max(parts.spine_s - max(on_time_s, busy_s - work_s), 0.0))
             return
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
@@ -118,7 +118,7 @@ class Timing(Struct, array_like=True):
         summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
         streamed = Times(
             np.full(len(grid), max(trip_s, 0.0)),
-            grid.local_steps * (compute_s + self._streamed_s(spec)),
+            compute_s + self._streamed_s(spec),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
         return Times(*np.where(grid.streams, streamed, summed))

@@ -58,10 +58,6 @@ class Block(Struct, array_like=True):
         return self.rounds * self.setting.batches
 
     @property
-    def steps(self) -> int:
-        return self.rounds * self.setting.local_steps
-
-    @property
     def loss_batches(self) -> float:
         """The batches that its loss is the mean of."""
         return self.setting.batches * self.loss.count

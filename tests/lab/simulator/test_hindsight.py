@@ -11,7 +11,7 @@ from cotune.lab.simulator.hindsight import compute_only_s
 from tests.lab.scenario.samples import JOB, RECORDING, background, sample
 
 HEADER, *ROWS = RECORDING.splitlines()
-# Eight local steps need a fifth more updates.
+# Eight local steps, as 0.2.0 recorded them, need a fifth more updates.
 LOCAL = "\n".join([f"{HEADER},local_steps", *ROWS, "4,1,1,3,8,0,8", "4,1,121,1,8,0,8"])
 HEAVY = JOB.format(name="b").replace("1 GB", "6 GB") + 'start = "20 s"\n'
 
@@ -22,7 +22,7 @@ def uneven(folder, load, recording=LOCAL):
 
 
 def fixed(setting):
-    return f"fixed:{setting.bits}:{setting.accumulation}:{setting.local_steps}"
+    return f"fixed:{setting.bits}:{setting.accumulation}:{setting.landing or 1}"
 
 
 @pytest.mark.parametrize("load", [0, 0.7, 1])
@@ -42,7 +42,7 @@ def test_best_fixed_is_the_best_of_all_and_the_estimate_is_near_each(tmp_path, l
 def test_best_per_job_gives_the_heavy_job_its_own_setting(tmp_path):
     scenario = uneven(tmp_path, 0.3, LOCAL.replace(",121,", ",141,"))
     held, _ = resolve(scenario, "best-per-job")
-    assert [job.offered[0].local_steps for job in held.jobs] == [1, 1, 8]
+    assert [job.offered[0].streams for job in held.jobs] == [False, False, True]
     per_job, one = (run_policy(scenario, name) for name in ("best-per-job", "best-fixed"))
     assert per_job.geomean_s < 0.95 * one.geomean_s and not per_job.violations
 
@@ -50,7 +50,7 @@ def test_best_per_job_gives_the_heavy_job_its_own_setting(tmp_path):
 def test_best_single_knob_holds_the_other_knobs_at_their_best(tmp_path):
     scenario = uneven(tmp_path, 0.94)
     best = run_policy(scenario, "best-single-knob", tmp_path / "run")
-    assert "8 local steps" in best.policy
+    assert best.policy.startswith(("precision-only", "accumulation-only"))
     assert results(read_history(tmp_path / "run")).geomean_s == best.geomean_s
     for policy in "precision-only", "accumulation-only":
         assert best.geomean_s < 0.7 * run_policy(scenario, policy).geomean_s

@@ -58,14 +58,25 @@ def test_a_lone_job_takes_the_time_worked_out_by_hand(tmp_path, parts, policy, e
     assert time_to_loss(sample(tmp_path, **parts), policy) == pytest.approx(expected, rel=0.03)
 
 
-@pytest.mark.parametrize(("load_share", "round_s"), [(0, 4), (0.9, 10 * WIRE_OVERHEAD)])
-def test_a_round_of_local_steps_hides_the_shorter_of_compute_and_crossing(
-    tmp_path, load_share, round_s
-):
-    recording = "bits,accumulation,local_steps,step,loss\n32,1,,1,3\n32,1,,9,1\n"
-    recording += "32,1,4,1,3\n32,1,4,100,1\n"
+@pytest.mark.parametrize(
+    ("load_share", "way", "step_s"),
+    [(0, "late", 1), (0.9, "late", 2.5 * WIRE_OVERHEAD), (0.9, "on-time", 1 + 2.5 * WIRE_OVERHEAD)],
+)
+def test_only_bits_that_land_late_cross_behind_the_next_step(tmp_path, load_share, way, step_s):
+    recording = "bits,accumulation,landing,step,loss\n32,1,,1,3\n32,1,,9,1\n"
+    recording += f"8,1,{way},1,3\n8,1,{way},100,1\n"
     scenario = sample(tmp_path, recording=recording, rest=background((0, load_share)))
-    assert time_to_loss(scenario, "fixed:32:1:4") == pytest.approx(25 * round_s, rel=0.03)
+    assert time_to_loss(scenario, f"fixed:8:1:{way}") == pytest.approx(100 * step_s, rel=0.03)
+
+
+def test_a_streaming_job_rides_out_a_spike_on_fewer_bits(tmp_path):
+    """In the spike, its setting's bits would take over twice as long as a step."""
+    recording = "bits,accumulation,landing,step,loss\n4,1,late,1,3\n4,1,late,100,1\n"
+    spike = background((0, 0.0), (60, 0.94), (70, 0.0))
+    scenario = sample(tmp_path, recording=recording, rest=spike)
+    measured = (each for each in simulate(scenario, "untuned") if isinstance(each, ev.StepMeasured))
+    in_spike = [each.measurement for each in measured if 67 < each.at < 70]
+    assert len(in_spike) == 3 and all(step.parts.spine_s < 0.01 for step in in_spike)
 
 
 def test_jobs_that_fill_a_link_end_when_it_has_carried_all_their_bytes(tmp_path):

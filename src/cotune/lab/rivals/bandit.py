@@ -13,7 +13,6 @@ from statistics import fmean
 import msgspec
 import numpy as np
 from msgspec import Struct, field
-from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
@@ -25,8 +24,8 @@ from cotune.tuning.fixed import nearest
 Reals = NDArray[np.float64]
 
 OPENING = Setting(1.0, 2)
-# An arm is played for at least this many updates, and this many rounds.
-PULL_STEPS, PULL_ROUNDS = 20, 2
+# An arm is played for at least this many steps.
+PULL_STEPS = 20
 # Samples are drawn this much closer to the mean than the posterior says, since runs are short.
 DARING = 0.1
 # Another arm must be drawn this much better, since a switch can cost steps.
@@ -37,7 +36,7 @@ EXPECTED_CRITICAL_BATCH = 8.0
 PROGRESS_OFFSET, PHASE_SPAN = 5.0, 4.0
 # Prior mean and deviation of each effect on the fall per step, as shares of the fall.
 BATCH_EFFECT, COARSE_EFFECT, LEVEL_EFFECT = (0.0, 0.02), (-0.06, 0.03), (0.0, 0.03)
-LOCAL_EFFECT = (-0.06, 0.03)
+STREAMED_EFFECT = (-0.02, 0.02)
 # How far the fall itself, and each effect, drift in one unit of phase.
 FALL_DRIFT, EFFECT_DRIFT = 0.5, 0.03
 # Past the first steps, an arm whose fall is surely below this share of the usual one is dropped.
@@ -99,11 +98,11 @@ class _Bandit:
         self._random = np.random.default_rng(
             [seed, zlib.crc32(spec.name.encode() + (memory or b""))]
         )
-        self._bits, self._batch, self._local = np.array(
-            [astuple(setting)[:3] for setting in spec.offered]
-        ).T
+        knobs = [(each.bits, each.accumulation, each.streams) for each in spec.offered]
+        self._bits, self._batch, self._streams = np.array(knobs, dtype=float).T
+        self._exposed = np.array([_exposed(each) for each in spec.offered])
         self._worth = self._batch / (self._batch + EXPECTED_CRITICAL_BATCH)
-        self._features, priors = _fall_features(self._bits, self._batch, self._local)
+        self._features, priors = _fall_features(self._bits, self._batch, self._streams)
         # The first weight is the loss itself, and the second its fall for an ordinary arm.
         means, deviations = np.array([(0.0, 100.0), (1.0, 0.5), *priors]).T
         self._prior = _Belief(means, np.diag(deviations**2))
@@ -114,7 +113,8 @@ class _Bandit:
         self._state = _State(nearest(spec.offered, OPENING))
         if memory:
             self._state = msgspec.msgpack.decode(memory, type=_State)
-        if self._state.belief:  # Version 0.1.0 saved one of another shape, under another name.
+        # An earlier release saved one of another shape.
+        if len(self._state.belief) == len(self._fall.to_bytes()):
             self._fall.restore(self._state.belief)
         self.setting = self._state.setting
 
@@ -136,7 +136,7 @@ class _Bandit:
         if self._pull and self._pull[0].setting != measurement.setting:
             self._learn()
         self._pull.append(measurement)
-        if len(self._pull) >= max(PULL_ROUNDS, PULL_STEPS / measurement.setting.local_steps):
+        if len(self._pull) >= PULL_STEPS:
             self._learn()
             self._may_choose = True
 
@@ -165,25 +165,26 @@ class _Bandit:
         rewards = fall / np.maximum(self._update_s(), 1e-6)
         held = self._spec.offered.index(current)
         rewards[held] *= LOYALTY
+        # Going back to one model would send a whole state.
+        near &= self._streams >= current.streams
         return np.where(near if near.any() else allowed, rewards, -np.inf)
 
     def _update_s(self) -> Reals:
-        """For each arm. Under local steps only the longer of training and crossing counts."""
+        """For each arm. Bits that land late cross behind the next step."""
         batch_s, rest_s, bit_s = self._state.times
         training = batch_s * self._batch + rest_s
-        crossing = bit_s * self._bits / self._congestion.free(self._spec) / self._local
-        return np.asarray(np.maximum(training, crossing + training * (self._local == 1)))
+        crossing = bit_s * self._bits / self._congestion.free(self._spec)
+        return np.asarray(np.maximum(crossing, training + crossing * self._exposed))
 
     def _learn_times(self, pull: list[Measurement]) -> None:
         setting, old = pull[0].setting, self._state.times
         step_s, compute_s = fmean(m.step_s for m in pull), fmean(m.compute_s for m in pull)
         busy_s = fmean(max((each.busy_s for each in m.transfers), default=0.0) for m in pull)
-        rest_s = max(step_s - compute_s - busy_s, 0.0)
-        if setting.local_steps > 1:
-            hidden = busy_s < 0.9 * step_s
-            rest_s = (step_s - compute_s) / setting.local_steps if hidden else old[1]
+        rest_s = max(step_s - compute_s - busy_s * _exposed(setting), 0.0)
+        if setting.streams and busy_s > 0.9 * step_s:
+            rest_s = old[1]
         bit_s = busy_s * self._congestion.free(self._spec) / setting.bits
-        new, kept = (compute_s / setting.batches, rest_s, bit_s), TIME_MEMORY * any(old)
+        new, kept = (compute_s / setting.accumulation, rest_s, bit_s), TIME_MEMORY * any(old)
         self._state.times = [kept * a + (1 - kept) * b for a, b in zip(old, new, strict=True)]
 
     def _learn(self) -> None:
@@ -204,15 +205,15 @@ class _Bandit:
             self._fall.mean[0] = belief.mean[0]
 
     def _learn_fall(self, arm: int, losses: Reals) -> None:
-        state, batch = self._state, self._batch[arm] * self._local[arm]
+        state, batch = self._state, self._batch[arm]
         if not state.unit:
             end = self._spec.target_loss if self._spec.target_loss is not None else losses[0] / 2
             state.unit = max(float(losses[0] - end), 1e-3) / PHASE_SPAN
-        if len(losses) > 2 and self._local[arm] == 1:
+        if len(losses) > 2:
             variance = float(np.diff(losses).var() / 2 * batch)
             state.loss_variance += (variance - state.loss_variance) * (0.2 if state.progress else 1)
         before = math.log(PROGRESS_OFFSET + state.progress)
-        state.progress += float(self._worth[arm] * self._local[arm]) * len(losses)
+        state.progress += float(self._worth[arm]) * len(losses)
         phase = math.log(PROGRESS_OFFSET + state.progress) - before
         move = np.eye(len(self._fall.mean))
         move[0, 1:] = -phase * self._features[arm]
@@ -224,11 +225,18 @@ class _Bandit:
         self._fall.observe(middle, float(losses.mean()) / state.unit, noise)
 
 
+def _exposed(setting: Setting) -> float:
+    """The share of its crossing that a step always waits for."""
+    return setting.parts()[0] / setting.bits if setting.streams else 1.0
+
+
 def _fall_features(
-    bits: Reals, batch: Reals, local: Reals
+    bits: Reals, batch: Reals, streams: Reals
 ) -> tuple[Reals, list[tuple[float, float]]]:
     """For each arm: 1, three trends, and a flag for the value of each knob; and their priors."""
-    levels = [column == value for column in (bits, batch, local) for value in np.unique(column)]
-    trends = np.log2(batch / 4), np.maximum(np.log2(2 / bits), 0), np.log2(local)
+    rung = np.where(streams, -bits, bits)
+    levels = [column == value for column in (rung, batch, streams) for value in np.unique(column)]
+    summed, streamed = np.maximum(np.log2(2 / bits), 0), np.maximum(np.log2(1 / bits), 0)
+    trends = np.log2(batch / 4), summed * (1 - streams), streamed * streams
     features = np.column_stack([np.ones_like(bits), *trends, *levels])
-    return features, [BATCH_EFFECT, COARSE_EFFECT, LOCAL_EFFECT, *[LEVEL_EFFECT] * len(levels)]
+    return features, [BATCH_EFFECT, COARSE_EFFECT, STREAMED_EFFECT, *[LEVEL_EFFECT] * len(levels)]

@@ -14,14 +14,13 @@ from cotune.tuning.fixed import nearest
 
 OPENING = Setting(2.0, 4)
 # Precision falls while the crossing takes more of a step than the first share, and rises below
-# the second. Below one bit, codecs cost too many steps to be chosen by the clock alone.
+# the second. Sums below one bit cost too many steps to be chosen by the clock alone.
 CROSSING_SHARES = (0.15, 0.05)
 LEAST_BITS = 1.0
 # Accumulation follows the same rule, on all that is not compute.
 WAITING_SHARES = (0.45, 0.2)
-# Local steps rise while the step waits for the crossing for more than the first share of its time,
-# and fall once the crossing, hidden or not, lasts less than the second.
-LOCAL_SHARES = (0.3, 0.1)
+# A job starts to stream once it waits for the crossing for this share of its time.
+STREAMING_SHARE = 0.3
 # The rate is cut to this share of what the job last got while its link is full, and restored after.
 FULL_LINK, RATE_CUT = 0.97, 0.7
 # As a share of the open ceiling, for links that give no floor.
@@ -74,10 +73,12 @@ class _Knobs:
 
     def _turn(self, setting: Setting, crossing: float, waiting: float) -> None:
         exposed = min(crossing, waiting)
-        rungs = (each.bits for each in self._allowed if each.bits >= LEAST_BITS)
+        landing = setting.landing
+        if exposed > STREAMING_SHARE and not landing:
+            landing = max(each.landing for each in self._allowed)
+        alike = (each.bits for each in self._allowed if each.landing == landing)
+        rungs = (bits for bits in alike if landing or bits >= LEAST_BITS)
         bits = _next(setting.bits, rungs, -_pressure(exposed, crossing, *CROSSING_SHARES))
-        way = _pressure(exposed, crossing, *LOCAL_SHARES)
-        local_steps = _next(setting.local_steps, (each.local_steps for each in self._allowed), way)
         batches = (each.accumulation for each in self._allowed)
         accumulation = _next(
             setting.accumulation, batches, _pressure(waiting, waiting, *WAITING_SHARES)
@@ -85,7 +86,7 @@ class _Knobs:
         compute_after = (1 - waiting) * accumulation / setting.accumulation
         if waiting / (waiting + compute_after) > max(WAITING_SHARES[0], waiting):
             accumulation = setting.accumulation  # On a coarse grid it would only jump back.
-        self.setting = nearest(self._allowed, Setting(bits, int(accumulation), int(local_steps)))
+        self.setting = nearest(self._allowed, Setting(bits, int(accumulation), landing=landing))
 
     def _still_allowed(self) -> list[Setting]:
         shunned = shunned_after(self._spec.offered, self._diverged)

@@ -9,8 +9,8 @@ import numpy as np
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec
 from cotune.lab.rivals.future import Future
-from cotune.tuning.arrays import Grid, Reals
-from cotune.tuning.belief import Belief
+from cotune.tuning.arrays import Reals
+from cotune.tuning.belief import REUNION, Belief
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.search import SearchPolicy
@@ -35,7 +35,7 @@ class _Recording:
         reaching = self.steps[np.isfinite(self.steps[:, -1])]
         self.progress: Reals = np.median(reaching, axis=0) if len(reaching) else np.zeros(_LEVELS)
 
-    def outlook(self, loss: float, grid: Grid, timed: Outlook, whole_run: bool) -> Outlook:
+    def outlook(self, loss: float, timed: Outlook, whole_run: bool) -> Outlook:
         progress = float(np.interp(-loss, -self.losses, self.progress))
         end = int(np.searchsorted(self.progress, _WINDOW[1] * progress + _LEAST_WINDOW))
         end = min(max(end, 1), _LEVELS - 1)
@@ -46,10 +46,10 @@ class _Recording:
         steps = np.where(fails, 1e3, self.steps[:, end] - np.nan_to_num(self.steps[:, start]))
         made = self.progress[end] - self.progress[start]
         return timed._replace(
-            log_rounds=np.log((steps + 0.1) / (made + 0.1) / grid.local_steps),
+            log_rounds=np.log((steps + 0.1) / (made + 0.1)),
             reluctance=0 * timed.reluctance,
             unproven=timed.unproven & False,
-            ruled_out=fails * 1.0,
+            ruled_out=np.maximum(fails, REUNION * (timed.ruled_out == REUNION)),
             recipe_work_s=0.0,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )
@@ -79,5 +79,5 @@ class OraclePolicy(SearchPolicy):
         if job not in self._recordings:
             self._recordings[job] = _Recording(self._future, belief)
         return self._recordings[job].outlook(
-            self._future.best_loss(job), belief.grid, super()._outlook(belief), self._whole_run
+            self._future.best_loss(job), super()._outlook(belief), self._whole_run
         )

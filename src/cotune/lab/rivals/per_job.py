@@ -112,6 +112,6 @@ def shunned_after(offered: Sequence[Setting], failed: Sequence[Setting]) -> set[
         for bad in failed
         if each.bits <= bad.bits
         and each.accumulation >= bad.accumulation
-        and each.local_steps >= bad.local_steps
+        and each.streams == bad.streams
     }
     return next((ban for ban in (riskier, set(failed)) if set(offered) - ban), set())

@@ -133,11 +133,9 @@ class _Loader:
             ),
             **fields,
         )
-        if len(job.pods_used) == 1:
-            whole = job.recording
-            job = replace(
-                job, recording=whole.in_one_pod if job.workers > 1 else whole.on_one_worker
-            )
+        whole = job.recording
+        in_one_pod = whole.in_one_pod if job.workers > 1 else whole.on_one_worker
+        job = replace(job, recording=whole.across_pods if len(job.pods_used) > 1 else in_one_pod)
         if not job.offered:
             largest = job.max_accumulation or DEFAULT_MAX_ACCUMULATION
             limits = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"

@@ -83,8 +83,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
 
     def spec(self) -> JobSpec:
         offered = self.offered
-        default = max(offered, key=lambda each: (-each.local_steps, each.bits, -each.accumulation))
-        rungs = tuple(sorted({each.bits for each in offered}, reverse=True))
+        default = max(offered, key=lambda each: (not each.streams, each.bits, -each.accumulation))
+        rungs = tuple(sorted({each.bits for each in offered if not each.streams}, reverse=True))
         spec = JobSpec(
             name=self.name,
             offered=offered,

@@ -107,6 +107,16 @@ class Recording(Struct, frozen=True, dict=True):
         return {run.setting: run for run in self.runs}
 
     @cached_property
+    def across_pods(self) -> "Recording":
+        """A run of local steps stands for late streaming, unless one of fewer has as many bits."""
+        runs: dict[Setting, Run] = {}
+        for run in sorted(self.runs, key=lambda run: -run.setting.local_steps):
+            old = run.setting
+            setting = Setting.of(old.bits, old.accumulation, old.landing or old.local_steps)
+            runs[setting] = replace(run, setting=setting)
+        return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
+
+    @cached_property
     def in_one_pod(self) -> "Recording":
         return Recording(self.path, tuple(run for run in self.runs if not run.setting.streams))
 

@@ -49,8 +49,8 @@ class Replay:
         self.credit = 0.0
         self.job = job
         self._last_setting: Setting | None = None
-        self._mean_loss = math.nan
-        self._precisions = sorted({setting.bits for setting in job.offered}, reverse=True)
+        summed = {setting.bits for setting in job.offered if not setting.streams}
+        self._precisions = sorted(summed, reverse=True)
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.
         self._row: tuple[Setting, int] | None = None
@@ -78,26 +78,21 @@ class Replay:
         """One round, on `share` of its batch. Smaller batches are worth only their samples."""
         self.credit -= 1 - share
         if self.credit <= -1 and self.cursor.setting:
-            self.credit, self._mean_loss = self.credit + 1, self.cursor.loss
+            self.credit += 1
             return
-        self._last_setting, losses = setting, 0.0
-        for _ in range(setting.local_steps):
-            self.cursor = advance(self.cursor, self.job.recording, setting)
-            losses += self.cursor.loss
-        self._mean_loss = losses / setting.local_steps
+        self._last_setting = setting
+        self.cursor = advance(self.cursor, self.job.recording, setting)
 
     def signals(self) -> Signals:
         """What the workers report of the last round."""
-        setting, loss = self.cursor.setting, self._mean_loss
+        setting, loss = self.cursor.setting, self.cursor.loss
         if setting is None or math.isnan(loss):
             return Signals(math.nan)
         self._look_up(setting)
         deviation, factors = next(self._draws)
         errors = zip(self._codec_errors, factors, strict=False)
-        # Under local steps the lead hears the loss of its own pod alone.
-        batches = setting.batches / (len(self.job.pods_used) if setting.local_steps > 1 else 1)
         return Signals(
-            loss + deviation * self.job.loss_noise / math.sqrt(batches),
+            loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
             _or_absent(self._now.noise_scale * factors[-1]),
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
             _or_absent(self._now.learning_rate),
@@ -128,11 +123,8 @@ class Replay:
         """For each offered precision, the run whose accumulation is nearest."""
         if accumulation not in self._probed:
             farthest_first = sorted(
-                (run for run in self.job.recording.runs if run.steps),
-                key=lambda run: (
-                    -run.setting.local_steps,
-                    -abs(math.log(run.setting.accumulation / accumulation)),
-                ),
+                (run for run in self.job.recording.in_one_pod.runs if run.steps),
+                key=lambda run: -abs(math.log(run.setting.accumulation / accumulation)),
             )
             nearest = {run.setting.bits: run for run in farthest_first}
             self._probed[accumulation] = [nearest[b] for b in self._precisions if b in nearest]

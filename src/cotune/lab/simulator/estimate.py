@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.configuration import Setting
-from cotune.lab.costs import round_cost, step_cost
+from cotune.lab.costs import WIRE_OVERHEAD, step_cost
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.simulator.future import ScenarioFuture
 from cotune.lab.simulator.steps import VERDICT_S
@@ -26,12 +26,14 @@ REFINEMENTS = 3
 
 
 class Pace(NamedTuple):
-    """A round takes `max(least_s, serial_s + crossing)`. Infinite `rounds` never get there."""
+    """A round takes `max(least_s + on-time crossing, serial_s + whole crossing)`."""
 
+    # Infinite if it never gets there.
     rounds: float
     least_s: float
     serial_s: float
     wire_bytes: float
+    on_time_bytes: float
 
 
 def steps_to_target(job: ReplayJob, setting: Setting) -> float:
@@ -44,34 +46,31 @@ def steps_to_target(job: ReplayJob, setting: Setting) -> float:
 def pace(job: ReplayJob, setting: Setting) -> Pace:
     """The mean of what `Steps` draws."""
     whole = step_cost(job.stand_in, setting, job.pod_sizes.values())
-    cost = round_cost(job.stand_in, setting.bits, job.pod_sizes.values())
-    overlap_s = job.stand_in.overlap_s
-    closing_s = whole.stream.landing_s if whole.stream else whole.update_s
+    cost, stream = whole.exchange, whole.stream
     # Blom's approximation to the largest of so many normal deviations.
     slowest = NormalDist().inv_cdf((job.workers - 0.375) / (job.workers + 0.25))
     jitter = job.compute_jitter * math.sqrt(setting.accumulation) * slowest
     compute_s = job.compute * (setting.accumulation + jitter)
-    ready_s, trained_s = compute_s - overlap_s, compute_s + VERDICT_S
-    if setting.local_steps > 1:
-        beside_s = max(whole.exchange.least_s - overlap_s, 0) + whole.update_s
-        ready_s, trained_s = 0.0, setting.local_steps * (compute_s + beside_s)
-    return Pace(
-        float(np.ceil(steps_to_target(job, setting) / setting.local_steps)),
-        max(trained_s, ready_s + cost.least_s + VERDICT_S) + closing_s,
-        ready_s + cost.before_s + cost.after_s + VERDICT_S + closing_s,
-        cost.wire_bytes,
-    )
+    ready_s = compute_s - job.stand_in.overlap_s
+    rounds, closing_s = float(np.ceil(steps_to_target(job, setting))), VERDICT_S + whole.update_s
+    least_s = max(compute_s, ready_s + cost.least_s) + closing_s
+    if stream is None:
+        serial_s = ready_s + cost.before_s + cost.after_s + closing_s
+        return Pace(rounds, least_s, serial_s, cost.wire_bytes, 0.0)
+    least_s += stream.coding_s + stream.landing_s
+    on_time, late = WIRE_OVERHEAD * stream.on_time_bytes, WIRE_OVERHEAD * stream.late_bytes
+    return Pace(rounds, least_s, 0.0, on_time + late, on_time)
 
 
 def alone_s(paces: Reals, rate: float | Reals) -> Reals:
     """Times to loss if every crossing runs at `rate`. The last axis holds a `Pace`."""
-    rounds, least_s, serial_s, wire_bytes = np.moveaxis(paces, -1, 0)
-    return np.asarray(rounds * np.maximum(least_s, serial_s + wire_bytes / rate))
+    rounds, least_s, serial_s, wire_bytes, on_time = np.moveaxis(paces, -1, 0)
+    return np.asarray(rounds * np.maximum(least_s + on_time / rate, serial_s + wire_bytes / rate))
 
 
 def mean_log_times(scenario: Scenario, jobs: Sequence[ReplayJob], paces: Reals) -> Reals:
     """`paces` is by choice, then by job, and finite. A job that the deadline stops is very late."""
-    rounds, least_s, serial_s, wire_bytes = np.moveaxis(paces, -1, 0)
+    rounds, least_s, serial_s, wire_bytes, on_time = np.moveaxis(paces, -1, 0)
     future, starts = ScenarioFuture(scenario, {}), np.array([job.start for job in jobs])
     pods = sorted({pod for job in jobs for pod in job.pods_used})
     links = {pod: np.array([pod in job.pods_used for job in jobs]) for pod in pods}
@@ -92,7 +91,7 @@ def mean_log_times(scenario: Scenario, jobs: Sequence[ReplayJob], paces: Reals) 
             for pod, on in links.items():
                 sharing = 1 + (mine @ on)[:, None] - mine
                 np.maximum(byte_s, on * sharing / free[pod], out=byte_s)
-            round_s = np.maximum(least_s, serial_s + wire_bytes * byte_s)
+            round_s = np.maximum(least_s + on_time * byte_s, serial_s + wire_bytes * byte_s)
             crossing = wire_bytes * byte_s / round_s
         done_at = began + left * round_s
         ends = np.where((left > 0) & (done_at <= until), done_at, ends)

@@ -14,7 +14,14 @@ from numpy.typing import NDArray
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.lab.scenario.model import ReplayJob, Scenario
 from cotune.lab.scenario.recording import Recording
-from cotune.lab.simulator.estimate import Reals, alone_s, mean_log_times, pace, steps_to_target
+from cotune.lab.simulator.estimate import (
+    Pace,
+    Reals,
+    alone_s,
+    mean_log_times,
+    pace,
+    steps_to_target,
+)
 from cotune.lab.simulator.simulation import replay_jobs
 from cotune.tuning.fixed import nearest
 
@@ -63,7 +70,7 @@ def entrants(scenario: Scenario, policies: Sequence[str]) -> dict[str, list[Entr
             found[BEST_PER_JOB] = search.per_job() + fixed
         if BEST_SINGLE_KNOB in found:
             found[BEST_SINGLE_KNOB] = [
-                *search.held("precision-only", lambda each: replace(each, bits=FULL_BITS)),
+                *search.held("precision-only", lambda each: Setting(FULL_BITS, each.accumulation)),
                 *search.held("accumulation-only", lambda each: replace(each, accumulation=1)),
             ]
     return found
@@ -87,7 +94,7 @@ class _Search:
         self._scenario, self._jobs = scenario, replay_jobs(scenario)
         self._menus = [job.offered for job in self._jobs]
         # By job and setting. What a shorter menu lacks never gets there.
-        self._paces = np.ones((len(self._jobs), max(map(len, self._menus)), 4))
+        self._paces = np.ones((len(self._jobs), max(map(len, self._menus)), len(Pace._fields)))
         self._paces[..., 0] = math.inf
         for row, job, menu in zip(self._paces, self._jobs, self._menus, strict=True):
             row[: len(menu)] = [pace(job, setting) for setting in menu]
@@ -185,11 +192,10 @@ def _holding(
 
 
 def _fixed_name(setting: Setting) -> str:
-    local = f":{setting.local_steps}" if setting.local_steps > 1 else ""
-    return f"fixed:{setting.bits:g}:{setting.accumulation}{local}"
+    landing = f":{setting.landing}" if setting.landing else ""
+    return f"fixed:{setting.bits:g}:{setting.accumulation}{landing}"
 
 
 def _held_label(policy: str, value: Setting) -> str:
     knob = f"x{value.accumulation}" if policy == "precision-only" else f"{value.bits:g} bits"
-    local = f", {value.local_steps} local steps" if value.local_steps > 1 else ""
-    return f"{policy} at {knob}{local}"
+    return f"{policy} at {knob}{', streaming' * value.streams}"

@@ -1,6 +1,6 @@
 """How long a job's steps take: its workers compute, and then a round crosses the spine.
 
-Under local steps the last round's changes cross while they compute.
+A streamed step waits only for its on-time bytes, behind the late ones of the step before.
 """
 
 from collections.abc import Callable
@@ -8,12 +8,14 @@ from functools import cache, partial
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Parts, Transfer
-from cotune.lab.costs import RoundCost, StepCost, round_cost, step_cost
+from cotune.lab.costs import WIRE_OVERHEAD, StepCost, StreamCost, step_cost
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import ComputeTimes
 from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.gateways import Gateways
+from cotune.lab.simulator.outbox import Outbox
 from cotune.lab.simulator.world import World
+from cotune.worker.core.bit_rate import Arrival, BitRate
 
 # The votes go up the tree, and the verdict comes down. On a busy link they wait in its queue too.
 VERDICT_S = 0.005
@@ -34,37 +36,36 @@ class Steps:
         self._overlap_s = job.stand_in.overlap_s
         self._compute_times = ComputeTimes(job, world.scenario.seed)
         self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
-        self._round_of = partial(round_cost, job.stand_in, pod_sizes=job.pod_sizes.values())
+        self._state_bytes = job.checkpoint_bytes
+        self._outbox, self._rate = Outbox(world.clock, gateways), BitRate()
         self._timer: Timer | None = None
-        self._computed_at = self._trained_at = self._ready_at = self._crossing_since = 0.0
-        self._local_steps = 0
-        self._whole: StepCost
-        self.cost: RoundCost
+        self._computed_at = self._ready_at = 0.0
+        # When the step would have been settled, on a link without limit.
+        self._unhindered_at = 0.0
+        # Of the last streamed step: its time apart from the spine, when it posted its bytes, and
+        # how long the first of them waited in the link's queue.
+        self._own_s = self._posted_at = self._queued_s = 0.0
+        self._setting: Setting | None = None
+        self._cost: StepCost
         self.began = self.compute_s = 0.0
         self.attempts = 1
         self.transfers: tuple[Transfer, ...] = ()
 
     def begin(self, setting: Setting, micro_batches: int, pause_s: float = 0.0) -> None:
         """`micro_batches` are those of the worker that has most."""
+        if self._setting and self._setting.streams and not setting.streams:
+            # Going back to one model takes one pod's state to the others.
+            self._outbox.post(WIRE_OVERHEAD * self._state_bytes)
         self.began, self.attempts = self._clock.now + pause_s, 1
-        self._whole = whole = self._cost_of(setting)
-        self.cost = self._round_of(setting.bits)
-        self._closing_s = whole.stream.landing_s if whole.stream else whole.update_s
-        slowest, updates = self._compute_times.slowest_worker, setting.local_steps
-        self._local_steps = updates * (updates > 1)
-        self.compute_s = sum([slowest(micro_batches) for _ in range(updates)])
-        self._mean_compute_s = self._micro_batch_s * setting.batches
-        if updates > 1:
-            beside_s = updates * (max(whole.exchange.least_s - self._overlap_s, 0) + whole.update_s)
-            self._trained_at = self.began + self.compute_s + beside_s
-            self._attempt(self.began)
-        else:
-            self._computed_at = self.began + self.compute_s
-            self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
+        self._setting, self._cost = setting, self._cost_of(setting)
+        self.compute_s = self._compute_times.slowest_worker(micro_batches)
+        self._mean_compute_s = self._micro_batch_s * setting.accumulation
+        self._computed_at = self.began + self.compute_s
+        self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
 
     def abort(self) -> None:
         self._clock.cancel(self._timer)
-        self._gateways.end_crossing()
+        self._outbox.clear()
 
     def redo(self) -> None:
         """Try an aborted round again. Its gradient is not computed anew."""
@@ -72,46 +73,54 @@ class Steps:
         self._attempt(max(self._ready_at, self._clock.now))
 
     def _attempt(self, ready_at: float) -> None:
+        exchange, stream = self._cost.exchange, self._cost.stream
         self._ready_at = ready_at
-        action = self._cross if self.cost.spine_bytes else self._await_verdict
-        self._timer = self._clock.at(ready_at + self.cost.before_s, action)
+        self._unhindered_at = max(ready_at + exchange.least_s, self._computed_at)
+        if stream:
+            posted_at = self._unhindered_at + self._cost.update_s + stream.coding_s
+            self._unhindered_at = posted_at + stream.least_s
+            self._timer = self._clock.at(posted_at, self._stream, stream)
+        else:
+            self._timer = self._clock.at(ready_at + exchange.before_s, self._sum)
 
-    def _cross(self) -> None:
-        self._crossing_since = self._clock.now
-        self._gateways.cross(self.cost.wire_bytes, self._crossed)
+    def _sum(self) -> None:
+        exchange = self._cost.exchange
+        self._outbox.post(exchange.wire_bytes, partial(self._settle, exchange.after_s))
 
-    def _crossed(self) -> None:
-        capped_s = self._gateways.end_crossing()
-        sent, busy_s = int(self.cost.wire_bytes), self._clock.now - self._crossing_since
-        self.transfers = tuple([Transfer(pod, sent, busy_s, capped_s) for pod in self._pods])
-        self._await_verdict()
+    def _stream(self, stream: StreamCost) -> None:
+        setting, outbox = self._setting, self._outbox
+        assert setting
+        now, first = self._clock.now, self._posted_at + self._queued_s
+        if self._own_s:
+            came = Arrival(first, max(first, outbox.busy_until))
+            self._rate.observe(self._own_s, {0: self._posted_at}, {0: came}, outbox.is_empty)
+        on_time, late = setting.parts(self._rate.choose(setting.bits))
+        self._own_s, self._posted_at = now - self.began + stream.landing_s, now
+        bytes_a_bit = WIRE_OVERHEAD * (stream.on_time_bytes + stream.late_bytes) / setting.bits
+        outbox.post(on_time * bytes_a_bit, partial(self._settle, 0.0))
+        outbox.post(late * bytes_a_bit)
 
-    def _await_verdict(self) -> None:
-        summed_at = max(
-            self._clock.now + self.cost.after_s,
-            self._ready_at + self.cost.least_s,
-            self._computed_at,
-        )
-        verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
-        settled_at = max(summed_at + verdict_s, self._trained_at)
+    def _settle(self, after_s: float) -> None:
+        sent, busy_s, capped_s = self._outbox.take_usage()
+        pods = self._pods if sent else ()
+        self.transfers = tuple([Transfer(pod, int(sent), busy_s, capped_s) for pod in pods])
+        self._queued_s = self._queue_s * self._gateways.meets_a_queue
+        verdict_s = VERDICT_S + self._queued_s
+        settled_at = max(self._clock.now + after_s, self._unhindered_at) + verdict_s
         self._timer = self._clock.at(settled_at + self._closing_s, self._done)
+
+    @property
+    def _closing_s(self) -> float:
+        return self._cost.stream.landing_s if self._cost.stream else self._cost.update_s
 
     @property
     def parts(self) -> Parts:
         """The spine's is what a link without limit would have saved."""
-        whole, settled_at = self._whole, self._clock.now - self._closing_s
-        unhindered_at = max(self._ready_at + self.cost.least_s, self._computed_at) + VERDICT_S
-        unhindered_at = min(max(unhindered_at, self._trained_at), settled_at)
-        updates_s = self._local_steps * whole.update_s
-        exchange_s = max(unhindered_at - self.began - self.compute_s - updates_s, 0.0)
-        # A real worker cannot tell the coding of local steps from their sums.
-        coding_s = 0.0 if self._local_steps else min(self.cost.codec_s, exchange_s)
+        cost, now = self._cost, self._clock.now
+        spine_s = max(now - self._closing_s - self._unhindered_at - VERDICT_S, 0.0)
+        exchange_s = max(now - self._computed_at - spine_s - cost.update_s, 0.0)
+        streamed_s = cost.stream.coding_s + cost.stream.landing_s if cost.stream else 0.0
+        coding_s = min(cost.exchange.codec_s + streamed_s, exchange_s)
         mean_s = min(self._mean_compute_s, self.compute_s)
-        return Parts(
-            mean_s,
-            self.compute_s - mean_s,
-            exchange_s - coding_s,
-            coding_s,
-            settled_at - unhindered_at,
-            updates_s + self._closing_s,
-        )
+        stragglers_s = self.compute_s - mean_s
+        return Parts(mean_s, stragglers_s, exchange_s - coding_s, coding_s, spine_s, cost.update_s)

@@ -161,8 +161,9 @@ def _keys(draws: random.Random, model: Model, path: Path, stretch: int) -> Table
 
 def _target(draws: random.Random, runs: Runs) -> float:
     """A little above where the most precise runs end."""
-    bits = max(run.setting.bits for run in runs)
-    precise = [run for run in runs if (run.setting.bits, run.setting.local_steps) == (bits, 1)]
+    summed = [run for run in runs if not run.setting.streams]
+    bits = max(run.setting.bits for run in summed)
+    precise = [run for run in summed if run.setting.bits == bits]
     first, last = precise[0].losses[0], max(run.lowest_loss for run in precise)
     return last + (first - last) * draws.uniform(0.015, 0.05)
 
