@@ -37,7 +37,7 @@ def settings_used(tmp_path, policy):
     grid = [(bits, *rest) for bits in (32, 16, 4, 1) for rest in ((1, 1), (2, 1), (1, 4), (1, 8))]
     rows = (f"{b},{a},{h},0,3\n{b},{a},{h},{400 // a},1\n" for b, a, h in grid)
     recording = "bits,accumulation,local_steps,step,loss\n" + "".join(rows)
-    network, job = 'fleet_cap = "80 Mb/s"', "min_bits = 1"
+    network, job = 'fleet_cap = "80 Mb/s"', "min_bits = 0.125"
     events = simulate(sample(tmp_path, network=network, job=job, recording=recording), policy)
     return [each.measurement.setting for each in events if isinstance(each, StepMeasured)]
 
@@ -45,12 +45,12 @@ def settings_used(tmp_path, policy):
 @pytest.mark.parametrize("policy", ["bandit", "independent"])
 def test_a_joint_rival_streams_where_that_pays(tmp_path, policy):
     last = settings_used(tmp_path, policy)[-1]
-    assert last.streams and last.bits <= 1
+    assert last.streams and last.bits <= 0.25
 
 
 def test_a_single_knob_leaves_the_others_as_an_owner_does(tmp_path):
     used = settings_used(tmp_path, "precision-only")
-    assert {each.batches for each in used} == {1} and used[-1].bits == 1
+    assert {each.batches for each in used} == {1} and used[-1].bits <= 0.25
     used = settings_used(tmp_path, "accumulation-only")
     assert {(each.bits, each.streams) for each in used} == {(16, False)}
     assert used[-1].accumulation == 2
