@@ -127,10 +127,10 @@ def stock_loop(model, optimizer, loader, contender, end_step, pods):
     from races import diloco, methods
 
     dist.init_process_group("gloo", timeout=timedelta(hours=1))
-    ranks = np.arange(dist.get_world_size()).reshape(pods, -1)
     name, _, number = contender.partition(":")
     pod = streams = None
     if name.startswith(("pod", "diloco")):
+        ranks = np.arange(dist.get_world_size()).reshape(pods, -1)
         pod, _ = dist.new_subgroups_by_enumeration(ranks.tolist(), timedelta(hours=1))
     if name.startswith("diloco"):
         facing, _ = dist.new_subgroups_by_enumeration(ranks.T.tolist(), timedelta(hours=1))
