@@ -21,8 +21,8 @@ MOST_PASSES = 32
 # A pod's velocity is a running mean of its optimizer's updates, with this gain.
 VELOCITY_GAIN = 0.4
 # A late piece aims a step ahead, and further by about how long a block waits for its turn at so
-# many bits. Much more than this diverges. journal/streaming-coder.md has the figures.
-STEP_BITS, MOST_STEPS_AHEAD = 0.45, 4
+# many bits. Near 4 steps, some runs diverge. journal/streaming-coder.md has the figures.
+STEP_BITS, MOST_STEPS_AHEAD = 0.45, 2
 
 
 class Piece(NamedTuple):
