@@ -5,7 +5,8 @@ the script sees the same loss, data position and end on all ranks, as under a su
 """
 
 import math
-from collections.abc import Iterator, Mapping
+import struct
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from itertools import chain
@@ -22,11 +23,15 @@ from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
+from cotune.torch.methods import moments
 from cotune.torch.methods.weights import PodWeights
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+
+# A piece begins with the length of the second moments that ride with it.
+_RIDER = struct.Struct("<I")
 
 
 class _Update(NamedTuple):
@@ -55,6 +60,8 @@ class Streamed:
         self._weights: PodWeights | None = None
         # Of the weights that the script was shown last.
         self._digest = 0
+        optimizer = learner.updater.schedule.optimizer
+        self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
         self.reset()
 
     def reset(self) -> None:
@@ -106,7 +113,7 @@ class Streamed:
         needs_one_model = any(update.needs_one_model for update, _ in updates.values())
         if not needs_one_model:  # Or else buffers that are too large to send may differ by pod.
             learner.check_agreement(tally, offer, len(learner.shift.crew))
-        self._stream.land(arrivals.due, arrivals.leaving, arrivals.shares, cores.each)
+        self._land(arrivals)
         weights.show_agreed()
         if applied := {pod: each for pod, each in updates.items() if each[0].applied}:
             result = self._outcome(result, applied)
@@ -130,7 +137,7 @@ class Streamed:
 
     def settle(self, arrivals: Arrivals) -> int:
         weights = self._started()
-        self._stream.land(arrivals.due, (), arrivals.shares, cores.each)
+        self._land(arrivals)
         self._stream.adopt_agreed()
         weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
@@ -194,11 +201,25 @@ class Streamed:
         return any(_length(each - weight) < _length(weight) / 2 for each in alike)
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
+        on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
+        pools = gradient is not None and self._pods >= moments.LEAST_PODS and self._moments.exist()
+        pooled = pools * moments.SHARE * (on_time + late)
+        bits = (on_time, late - pooled) if late else (on_time - pooled, late)
+
         def code(shard: int) -> list[Piece]:
-            bits = sending.on_time_bits, sending.late_bits
-            return self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
+            *first, last = self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
+            rider = self._moments.part(pooled, seed, shard, shards) if pools else b""
+            return [*(_with_rider(piece, b"") for piece in first), _with_rider(last, rider)]
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
+
+    def _land(self, arrivals: Arrivals) -> None:
+        (due, riders), (leaving, _) = _apart(arrivals.due), _apart(arrivals.leaving)
+        self._stream.land(due, leaving, arrivals.shares, cores.each)
+        self._pods = len(arrivals.shares)
+        for piece, rider in zip(due, riders, strict=True):
+            if rider and piece.pod != self._pod:
+                self._moments.take(rider, arrivals.shares[piece.pod])
 
     def _hear(
         self, arrivals: Arrivals, step: int
@@ -229,6 +250,21 @@ class Streamed:
             lr=rates.lr,
             lr_factor=rates.lr_factor,
         )
+
+
+def _with_rider(piece: Piece, rider: bytes) -> Piece:
+    return piece._replace(payload=b"".join([_RIDER.pack(len(rider)), rider, piece.payload]))
+
+
+def _apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
+    """The coder's pieces and their riders, in an order that is the same on every worker."""
+    plain, riders = [], []
+    for piece in sorted(pieces, key=lambda piece: piece[:3]):
+        (length,) = _RIDER.unpack_from(piece.payload)
+        rest = memoryview(piece.payload)[_RIDER.size :]
+        plain.append(piece._replace(payload=rest[length:]))
+        riders.append(rest[:length])
+    return plain, riders
 
 
 def _length(tensor: Tensor) -> float:

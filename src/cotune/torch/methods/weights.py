@@ -35,7 +35,7 @@ class PodWeights:
         self._pointed: list[tuple[Tensor, Tensor, Tensor]] = []
         self._copied: list[tuple[Tensor, Tensor, Tensor]] = []
         for parameter, own in zip(parameters, self.own, strict=True):
-            is_plain = parameter.dtype == torch.float32 and _is_dense(parameter)
+            is_plain = parameter.dtype == torch.float32 and is_dense(parameter)
             agreed = parameter.data if is_plain else _contiguous_floats(parameter)
             laid_out = torch.from_numpy(own).as_strided(agreed.shape, agreed.stride())
             self.agreed.append(agreed.as_strided(own.shape, (1,)).numpy())
@@ -100,7 +100,7 @@ def share_memory(parameters: Sequence[Tensor]) -> bool:
     return any(start + size > following for (start, size), (following, _) in pairwise(spans))
 
 
-def _is_dense(tensor: Tensor) -> bool:
+def is_dense(tensor: Tensor) -> bool:
     return tensor.stride() == torch.empty_like(tensor, device="meta").stride()
 
 

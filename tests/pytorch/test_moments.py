@@ -1,0 +1,58 @@
+import pytest
+import torch
+from torch import nn
+
+from cotune.torch.methods.moments import Moments
+
+BITS, SHARDS = 0.5, 3
+
+
+def pod(seed, optimizer=torch.optim.Adam, dtype=torch.float32, unused=0):
+    torch.manual_seed(seed)
+    model = nn.ModuleList([nn.Embedding(50, 7), nn.Conv2d(3, 4, 3), nn.Linear(5, 2)])
+    parameters = list(model.to(dtype, memory_format=torch.channels_last).parameters())
+    stepper = optimizer(parameters, lr=0.1)
+    for parameter in parameters[unused:]:
+        parameter.grad = torch.randn_like(parameter)
+    stepper.step()
+    return Moments(parameters, stepper), [stepper.state.get(each, {}) for each in parameters]
+
+
+def every_part(moments):
+    steps = range(7, 7 + int(8 / BITS))
+    return [moments.part(BITS, step, shard, SHARDS) for step in steps for shard in range(SHARDS)]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    ("optimizer", "key"),
+    [
+        (torch.optim.AdamW, "exp_avg_sq"),
+        (torch.optim.Adagrad, "sum"),
+        (torch.optim.RMSprop, "square_avg"),
+    ],
+)
+def test_one_cycle_moves_every_value_once_by_the_other_pods_share(optimizer, key, dtype):
+    (ours, our_states), (theirs, their_states) = (pod(seed, optimizer, dtype) for seed in (0, 1))
+    before = [state[key].clone().float() for state in our_states]
+    for part in every_part(theirs):
+        ours.take(part, 0.25)
+    for old, new, other in zip(before, our_states, their_states, strict=True):
+        wanted, other = new[key].float(), other[key].float()
+        error = (wanted - old.lerp(other, 0.25)).abs()
+        assert (error <= 0.25 * other / 3 + wanted / 100).all()
+
+
+def test_a_moment_that_either_pod_lacks_is_left_alone():
+    (ours, our_states), (theirs, their_states) = pod(0), pod(1, unused=1)
+    before = our_states[0]["exp_avg_sq"].clone()
+    for mine, other in zip(every_part(ours), every_part(theirs), strict=True):
+        ours.take(other, 0.5)
+        theirs.take(mine, 0.5)
+    assert torch.equal(our_states[0]["exp_avg_sq"], before)
+    assert not their_states[0]
+
+
+def test_an_optimizer_with_no_second_moment_keeps_all_bits_for_the_weights():
+    assert pod(0)[0].exist()
+    assert not pod(0, torch.optim.SGD)[0].exist()
