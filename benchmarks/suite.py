@@ -63,7 +63,7 @@ def scenario_path(seed: int, models: Models, suite: str, corpus: Path, folder: P
 @cache
 def sources(with_search: bool) -> str:
     def counts(path: Path) -> bool:
-        searches = path.parent.name == "tuning" and path.stem not in ("fixed", "grants")
+        searches = "tuning" in path.parts[-3:] and path.stem not in ("fixed", "grants")
         return with_search or not (searches or path.stem == "oracle")
 
     return digest(*(path.read_bytes() for path in sorted(SOURCE.rglob("*.py")) if counts(path)))

@@ -4,8 +4,8 @@
 other models it followed the table, and could not tell that a rung had halved a job's progress.
 
 **Choice.** A slowdown is the sum of four parts (coding, drifting, batching, luck), each a Gaussian process over settings
-and phase, with wide priors (`tuning/slowdown.py`). One fit joins them with a family's loss curve, and with
-[what workers measure](measuring-harm.md) (`tuning/fit.py`). It also fits how far real losses stray from a smooth curve,
+and phase, with wide priors (`tuning/learning/slowdown.py`). One fit joins them with a family's loss curve, and with
+[what workers measure](measuring-harm.md) (`tuning/learning/fit.py`). It also fits how far real losses stray from a smooth curve,
 so a rough model leaves more doubt. The planner pays for doubt, and a trial is made only if its answer could repay it.
 
 All figures are simulated, on open models. They are `joint`'s time over `best-fixed`'s, unless they say otherwise. One

@@ -3,7 +3,7 @@
 **Problem.** A job's bytes slow the others, and forty tuners that each react to that move as a herd.
 
 **Choice.** The link is a closed queueing network, solved by mean-value analysis, and the price is the
-derivative of the other jobs' weighted log times (`tuning/queueing.py`). The other way, raising a price
+derivative of the other jobs' weighted log times (`tuning/planning/queueing.py`). The other way, raising a price
 until demand fits capacity, gives no price at all on a link that is 80% used, and has no answer for
 three jobs. Jobs move one at a time on each link, and the price is solved again after each, so forty like
 jobs split between two settings and do not flip together.

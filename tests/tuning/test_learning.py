@@ -8,12 +8,13 @@ from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid, knobs
-from cotune.tuning.failures import Failure, suspicion
-from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
+from cotune.tuning.learning.failures import Failure, suspicion
+from cotune.tuning.learning.knowledge import Knowledge, decode, encode
+from cotune.tuning.learning.slowdown import BATCHING, Points, Prior
+from cotune.tuning.learning.trace import MOST_BLOCKS, Trace
 from cotune.tuning.levers import Levers
 from cotune.tuning.policies import make_policy
-from cotune.tuning.slowdown import BATCHING, Points, Prior
-from cotune.tuning.trace import MOST_BLOCKS, Trace
+from cotune.tuning.search import SharedMemory
 from tests.tuning.toy import OFFERED, Model, Student, spec
 
 SAFE, COARSE = Setting(8.0, 4), Setting(1.0, 4)

@@ -5,12 +5,12 @@ from cotune.core.configuration import Setting
 from cotune.core.jobs import LinkSpec, RungCost
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.tuning.arrays import Grid
-from cotune.tuning.board import Board, Seat
-from cotune.tuning.forecast import LinkForecast
-from cotune.tuning.granting import priorities
+from cotune.tuning.learning.timing import Timing
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.queueing import Demand, implied_capacity, solve
-from cotune.tuning.timing import Timing
+from cotune.tuning.planning.board import Board, Seat
+from cotune.tuning.planning.forecast import LinkForecast
+from cotune.tuning.planning.granting import priorities
+from cotune.tuning.planning.queueing import Demand, implied_capacity, solve
 from tests.tuning.toy import spec
 
 

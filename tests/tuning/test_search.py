@@ -13,7 +13,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import Measurement, Signals
-from cotune.tuning.damping import MoveBudget
+from cotune.tuning.planning.damping import MoveBudget
 from cotune.tuning.policies import make_policy
 from tests.tuning.toy import FLEET, Bench, Model, play, settings_of, spec
 

@@ -17,7 +17,7 @@ from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.recording import Run
 from cotune.lab.scenario.recording_csv import write_recording
 from cotune.lab.simulator.simulation import simulate
-from cotune.tuning.knowledge import Knowledge
+from cotune.tuning.learning.knowledge import Knowledge
 from cotune.tuning.levers import Levers
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import JobView

@@ -4,30 +4,38 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from msgspec import Struct
 
 from cotune.core.configuration import Reason, Setting
 from cotune.core.harm import is_mild
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
-from cotune.tuning.assessing import assess
-from cotune.tuning.belief import LEAST_GAIN, Belief
-from cotune.tuning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, round_times
-from cotune.tuning.checks import due_check
-from cotune.tuning.granting import Granter
 from cotune.tuning.grants import spine_pods
-from cotune.tuning.knowledge import Knowledge, SharedMemory, decode, encode
+from cotune.tuning.learning.belief import LEAST_GAIN, Belief
+from cotune.tuning.learning.family import Heritage
+from cotune.tuning.learning.knowledge import Knowledge, decode, encode
+from cotune.tuning.learning.timing import is_free
 from cotune.tuning.levers import Levers
-from cotune.tuning.network import Network, Traffic
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.planner import Move, Planner
+from cotune.tuning.planning.assessing import assess
+from cotune.tuning.planning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, round_times
+from cotune.tuning.planning.checks import due_check
+from cotune.tuning.planning.forecast import LinkMemory
+from cotune.tuning.planning.granting import Granter
+from cotune.tuning.planning.network import Network, Traffic
+from cotune.tuning.planning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
-from cotune.tuning.timing import is_free
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
 # On a crowded link, a crossing this long is taken to hold a job up, before its steps are timed.
 _LONG_CROSSING_S = 0.02
+
+
+class SharedMemory(Struct, array_like=True):
+    families: dict[str, Heritage]
+    links: dict[int, LinkMemory]
 
 
 class SearchPolicy:

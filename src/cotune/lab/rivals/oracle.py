@@ -10,7 +10,7 @@ from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec
 from cotune.lab.rivals.future import Future
 from cotune.tuning.arrays import Reals
-from cotune.tuning.belief import REUNION, Belief
+from cotune.tuning.learning.belief import REUNION, Belief
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.search import SearchPolicy

@@ -7,9 +7,9 @@ import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import ACCUMULATION, Mask, Reals
-from cotune.tuning.belief import LEAST_GAIN
-from cotune.tuning.board import RULED_OUT, Board
-from cotune.tuning.damping import MoveBudget
+from cotune.tuning.learning.belief import LEAST_GAIN
+from cotune.tuning.planning.board import RULED_OUT, Board
+from cotune.tuning.planning.damping import MoveBudget
 
 # Bounds the time of a pass. The next pass goes on where this one stopped.
 _MOST_ROUNDS = 10

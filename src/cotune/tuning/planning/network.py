@@ -8,8 +8,8 @@ import numpy as np
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.tuning.arrays import Reals
-from cotune.tuning.forecast import LinkForecast, LinkMemory
-from cotune.tuning.queueing import implied_capacity
+from cotune.tuning.planning.forecast import LinkForecast, LinkMemory
+from cotune.tuning.planning.queueing import implied_capacity
 
 # Senders get a share of what a monitor shows to be free. It is learned slowly, within bounds.
 _YIELD_MEMORY_S = 30.0

@@ -11,7 +11,7 @@ import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Reals
-from cotune.tuning.trace import BLOCK_PHASE, Trace
+from cotune.tuning.learning.trace import BLOCK_PHASE, Trace
 
 # A healthy loss keeps at least this share of the slope that it had over this much phase before.
 _HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7

@@ -8,9 +8,9 @@ from msgspec import Struct, field
 from cotune.core.configuration import Setting
 from cotune.core.harm import HARMLESS_BITS
 from cotune.core.measurements import Measurement
-from cotune.tuning.failures import Failure
-from cotune.tuning.timing import Timing
-from cotune.tuning.trace import LARGEST, Mean, Trace
+from cotune.tuning.learning.failures import Failure
+from cotune.tuning.learning.timing import Timing
+from cotune.tuning.learning.trace import LARGEST, Mean, Trace
 
 # A change takes two rounds to land, and shows nothing in fewer than this.
 FEWEST_ROUNDS = 6

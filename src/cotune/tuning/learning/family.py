@@ -8,12 +8,12 @@ from msgspec import Struct
 
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Grid, Reals, knobs
-from cotune.tuning.failures import Failure, suspicion
-from cotune.tuning.fit import Fit
-from cotune.tuning.observations import History
-from cotune.tuning.stalls import lowest_falling
-from cotune.tuning.timing import Timing
-from cotune.tuning.trace import MOST_BLOCKS, Trace
+from cotune.tuning.learning.failures import Failure, suspicion
+from cotune.tuning.learning.fit import Fit
+from cotune.tuning.learning.observations import History
+from cotune.tuning.learning.stalls import lowest_falling
+from cotune.tuning.learning.timing import Timing
+from cotune.tuning.learning.trace import MOST_BLOCKS, Trace
 
 # A fit takes time as the cube of its blocks, so it takes the most telling jobs' and no more.
 MOST_FITTED = 6 * MOST_BLOCKS

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
-from cotune.tuning.belief import Belief
-from cotune.tuning.damping import MoveBudget
 from cotune.tuning.grants import EqualGrants, is_stale
-from cotune.tuning.planner import Planner
+from cotune.tuning.learning.belief import Belief
+from cotune.tuning.planning.damping import MoveBudget
+from cotune.tuning.planning.planner import Planner
 from cotune.tuning.policy import Decision, JobView
 
 # New versions in one pass that change only a grant. The rest wait for the next.

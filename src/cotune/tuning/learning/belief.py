@@ -8,17 +8,17 @@ from cotune.core.configuration import Configuration
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid, Mask, code, knobs
-from cotune.tuning.failures import Failure
-from cotune.tuning.family import Family
-from cotune.tuning.fit import estimate
-from cotune.tuning.hazards import Hazards
-from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory, Observer
-from cotune.tuning.observations import RIPPLE_PHASE
+from cotune.tuning.learning.failures import Failure
+from cotune.tuning.learning.family import Family
+from cotune.tuning.learning.fit import estimate
+from cotune.tuning.learning.hazards import Hazards
+from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory, Observer
+from cotune.tuning.learning.observations import RIPPLE_PHASE
+from cotune.tuning.learning.slowdown import Points
+from cotune.tuning.learning.timing import Timing
+from cotune.tuning.learning.trace import BLOCK_PHASE, PROGRESS_OFFSET, phase_of
+from cotune.tuning.learning.trials import Trials
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.slowdown import Points
-from cotune.tuning.timing import Timing
-from cotune.tuning.trace import BLOCK_PHASE, PROGRESS_OFFSET, phase_of
-from cotune.tuning.trials import Trials
 
 # Each knob that leaves the owner's recipe must save this share of the job's time.
 LEAST_GAIN = 0.015

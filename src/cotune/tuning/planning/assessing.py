@@ -6,9 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from cotune.core.configuration import Reason, Setting
-from cotune.tuning.belief import Belief
-from cotune.tuning.board import RULED_OUT, round_times
-from cotune.tuning.planner import Planner
+from cotune.tuning.learning.belief import Belief
+from cotune.tuning.planning.board import RULED_OUT, round_times
+from cotune.tuning.planning.planner import Planner
 from cotune.tuning.policy import Assessment
 
 

@@ -5,9 +5,9 @@ import math
 import numpy as np
 
 from cotune.tuning.arrays import Indices, Reals
-from cotune.tuning.observations import RIPPLE_PHASE, Observations
-from cotune.tuning.slowdown import FADING, SPREAD, WARM_UP_PHASE
-from cotune.tuning.trace import BLOCK_PHASE, Trace, phase_of
+from cotune.tuning.learning.observations import RIPPLE_PHASE, Observations
+from cotune.tuning.learning.slowdown import FADING, SPREAD, WARM_UP_PHASE
+from cotune.tuning.learning.trace import BLOCK_PHASE, Trace, phase_of
 
 # The slope is constant within a cell of phase.
 CELL = 2 * BLOCK_PHASE

@@ -10,10 +10,10 @@ from cotune.core.configuration import Configuration, Reason, Setting
 from cotune.core.harm import is_mild
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.tuning.arrays import Grid, Reals, knobs
-from cotune.tuning.failures import Failure, FailureKind
-from cotune.tuning.family import Family
-from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory
-from cotune.tuning.stalls import LONGEST_REST, Losses, lowest_falling
+from cotune.tuning.learning.failures import Failure, FailureKind
+from cotune.tuning.learning.family import Family
+from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory
+from cotune.tuning.learning.stalls import LONGEST_REST, Losses, lowest_falling
 
 # A setting this likely to fail is named as a suspect.
 _SUSPECT = 0.8

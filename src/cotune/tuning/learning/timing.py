@@ -18,7 +18,7 @@ from cotune.core.configuration import FULL_BITS, IN_POD_BITS
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Mask, Reals
-from cotune.tuning.trace import Mean
+from cotune.tuning.learning.trace import Mean
 
 _MEMORY_ROUNDS = 8
 # A job trains as written until the exchange adds this share to its round, and again from half that.

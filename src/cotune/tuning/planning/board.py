@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from cotune.core.configuration import Setting
-from cotune.tuning import queueing
 from cotune.tuning.arrays import Grid, Mask, Reals
-from cotune.tuning.damping import Momentum
+from cotune.tuning.learning.timing import is_free
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.timing import is_free
+from cotune.tuning.planning import queueing
+from cotune.tuning.planning.damping import Momentum
 
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3

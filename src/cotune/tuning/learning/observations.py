@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cotune.tuning.arrays import Reals, code, knobs
-from cotune.tuning.slowdown import WARM_UP_PHASE, Points
-from cotune.tuning.trace import Block, Trace
+from cotune.tuning.learning.slowdown import WARM_UP_PHASE, Points
+from cotune.tuning.learning.trace import Block, Trace
 
 # Progress ripples about its trend over this much phase.
 RIPPLE_PHASE = 0.3

@@ -6,13 +6,13 @@ import math
 import numpy as np
 
 from cotune.tuning.arrays import Reals
-from cotune.tuning.belief import Belief
-from cotune.tuning.board import RULED_OUT
-from cotune.tuning.memory import FEWEST_ROUNDS, Check
+from cotune.tuning.learning.belief import Belief
+from cotune.tuning.learning.memory import FEWEST_ROUNDS, Check
+from cotune.tuning.learning.slowdown import WARM_UP_PHASE
+from cotune.tuning.learning.trace import phase_of
+from cotune.tuning.learning.trials import TRIAL_SHARE
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.slowdown import WARM_UP_PHASE
-from cotune.tuning.trace import phase_of
-from cotune.tuning.trials import TRIAL_SHARE
+from cotune.tuning.planning.board import RULED_OUT
 
 # A family spends this share of its time on checks, and makes one in this much phase.
 _CHECK_SHARE, _CHECK_PHASE = 0.02, 1.5

@@ -14,10 +14,10 @@ import numpy as np
 from scipy.linalg import solve_triangular
 
 from cotune.tuning.arrays import Reals
-from cotune.tuning.curves import CELL, Curves
-from cotune.tuning.observations import History, Observations
-from cotune.tuning.slowdown import BATCHING, Parts, Points, Prior, expected
-from cotune.tuning.trace import PROGRESS_OFFSET
+from cotune.tuning.learning.curves import CELL, Curves
+from cotune.tuning.learning.observations import History, Observations
+from cotune.tuning.learning.slowdown import BATCHING, Parts, Points, Prior, expected
+from cotune.tuning.learning.trace import PROGRESS_OFFSET
 
 # Progress ripples by a share between that of a made-up curve and that of one which says nothing.
 _SMOOTHEST, _ROUGHEST = 0.03, 2.0

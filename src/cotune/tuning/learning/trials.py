@@ -9,8 +9,8 @@ import numpy as np
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.arrays import Grid, Mask
-from cotune.tuning.family import Family
-from cotune.tuning.memory import FEWEST_ROUNDS, JobMemory
+from cotune.tuning.learning.family import Family
+from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory
 from cotune.tuning.policy import LONGEST_TRIAL_S
 
 # A trial adds this share to the job's progress, and lasts at least this long.

@@ -6,12 +6,11 @@ from typing import TypeVar
 import msgspec
 
 from cotune.core.jobs import JobSpec
-from cotune.tuning.belief import Belief
-from cotune.tuning.family import MOST_FITTED, Family, Heritage
-from cotune.tuning.forecast import LinkMemory
-from cotune.tuning.format_1 import upgraded_job, upgraded_shared
+from cotune.tuning.learning.belief import Belief
+from cotune.tuning.learning.family import MOST_FITTED, Family, Heritage
+from cotune.tuning.learning.format_1 import upgraded_job, upgraded_shared
+from cotune.tuning.learning.memory import JobMemory
 from cotune.tuning.levers import Levers
-from cotune.tuning.memory import JobMemory
 
 FORMAT = 2
 # Families are remembered after their last job ends, the most recent first: this many with their
@@ -19,11 +18,6 @@ FORMAT = 2
 _KEPT_WHOLE, _KEPT_FAMILIES = 8, 64
 
 _State = TypeVar("_State")
-
-
-class SharedMemory(msgspec.Struct, array_like=True):
-    families: dict[str, Heritage]
-    links: dict[int, LinkMemory]
 
 
 def encode(state: object) -> bytes:

@@ -1,0 +1,1 @@
+"""What each of a job's settings would cost it, from what it and its family have reported."""
