@@ -27,6 +27,7 @@ def many_chunks_and_gateways(monkeypatch):
     from cotune.codecs.chunks import split
 
     monkeypatch.setattr("cotune.collective.exchange.split", lambda shapes: split(shapes, 1000))
+    monkeypatch.setattr("cotune.collective.exchange.JOINED_VALUES", 2000)
     monkeypatch.setattr(plan, "BYTES_PER_GATEWAY", 50_000)
 
 

@@ -269,7 +269,7 @@ def test_one_rank_stops_all(pair):
 
 
 def test_tensors_are_announced_while_the_last_backward_pass_runs():
-    model = nn.Sequential(nn.Linear(8, 256), nn.Linear(256, 256))
+    model = nn.Sequential(nn.Linear(8, 1024), nn.Linear(1024, 1024))
     gradients = Gradients(model, torch.optim.SGD(model.parameters()))
     heard = []
     with gradients.collected_during_backward():

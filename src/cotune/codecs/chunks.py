@@ -1,6 +1,6 @@
 """Cuts a flat gradient into the chunks that are coded and sent one by one."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from math import ceil, prod
 
 from msgspec import Struct
@@ -8,6 +8,8 @@ from msgspec import Struct
 from cotune.core.gradients import Shapes
 
 TARGET_VALUES = 1 << 18
+# For plain floats, where a smaller chunk costs more in Python than in bytes.
+JOINED_VALUES = 1 << 20
 # Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
 LARGEST_MATRIX_VALUES = 1 << 22
 
@@ -41,6 +43,17 @@ def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ..
     if gathered:
         chunks.append(Chunk(start, stop, tuple(gathered), tensors))
     return tuple(chunks)
+
+
+def joined(chunks: Iterable[Chunk], most_values: int) -> tuple[Chunk, ...]:
+    """Fewer chunks, each made of as many neighbours as fit."""
+    wholes: list[Chunk] = []
+    for chunk in chunks:
+        if wholes and chunk.stop - wholes[-1].start <= most_values:
+            first = wholes.pop()
+            chunk = Chunk(first.start, chunk.stop, first.shapes + chunk.shapes, chunk.tensors)
+        wholes.append(chunk)
+    return tuple(wholes)
 
 
 def _pieces(shape: tuple[int, ...], target_values: int) -> Iterator[tuple[int, ...]]:

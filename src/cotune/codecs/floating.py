@@ -8,6 +8,9 @@ from cotune.codecs.codec import Bytes, Codec, Into, write
 from cotune.codecs.kernels import decode, encode
 from cotune.core.gradients import Floats
 
+# The lowest such rung.
+FLOAT_BITS = 16
+
 
 class Float32(Codec):
     keeps_zeros = True

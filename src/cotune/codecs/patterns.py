@@ -38,9 +38,14 @@ class Pattern:
 
     def next_of(self, values: Floats) -> "Pattern":
         """The pattern of `values`, as the successor of this one."""
-        live = np.packbits(values.reshape(self.shape) != 0, axis=1)
-        rows, columns = live.any(axis=1), np.bitwise_or.reduce(live, axis=0)
-        return self._next(np.packbits(rows), columns, ~live[rows] & columns)
+        (height, width), is_live = self.shape, values != 0
+        # Packing by rows is ten times as slow, and so is asking each whether any is live.
+        live = np.packbits(is_live.reshape(self.shape), axis=1 if width % 8 else None)
+        live, rows = live.reshape(height, -1), np.zeros(height, bool)
+        rows[np.flatnonzero(live.ravel() != 0) // live.shape[1]] = True
+        live = live[rows]
+        columns = np.bitwise_or.reduce(live, axis=0)
+        return self._next(np.packbits(rows), columns, ~live & columns)
 
     def outline(self, before: "Pattern") -> Outline:
         rows, columns = self._live_rows, self._columns
@@ -64,7 +69,26 @@ class Pattern:
     def live_shape(self) -> tuple[int, int]:
         return len(self._live_rows), int(np.bitwise_count(self._columns).sum())
 
-    def positions(self) -> NDArray[np.intp]:
+    def take(self, values: Floats) -> Floats:
+        """The live ones, in order."""
+        return self._in_runs(values).take(self._runs, axis=0).ravel()
+
+    def put(self, live: Floats, out: Floats) -> None:
+        self._in_runs(out)[self._runs] = self._in_runs(live)
+
+    def _in_runs(self, values: Floats) -> Floats:
+        return values.reshape(-1, self._run) if self._run > 1 else values
+
+    @cached_property
+    def _run(self) -> int:
+        """A table's rows are live as wholes, and are moved so."""
+        return self.shape[1] if self.count == len(self._live_rows) * self.shape[1] else 1
+
+    @cached_property
+    def _runs(self) -> NDArray[np.intp]:
+        return self._live_rows if self._run == self.shape[1] else self._positions()
+
+    def _positions(self) -> NDArray[np.intp]:
         """Of the live values, in order."""
         rows, width = self._live_rows, self.shape[1]
         places = np.flatnonzero(self._unpacked(self._live_bits()))

@@ -108,22 +108,26 @@ class Packed(Codec):
 
     def __init__(self, codec: Codec, patterns: Sequence[Pattern]) -> None:
         self._codec, self.size = codec, codec.size
-        positions = [pattern.positions() for pattern in patterns]
-        for each, place in zip(positions[1:], _places(patterns)[1:], strict=True):
-            each += place.start
-        self._positions = np.concatenate(positions) if positions[1:] else positions[0]
+        counts = spans(pattern.count for pattern in patterns)
+        self._tensors = list(zip(patterns, _places(patterns), counts, strict=True))
+        self._count = counts[-1].stop
 
     def encode(self, values: Floats, seed: int) -> Bytes:
-        return self._codec.encode(values.take(self._positions), seed)
+        return self._codec.encode(self._live(values), seed)
 
     def decode(self, payload: Bytes, out: Floats, into: Into) -> None:
         if into is Into.REPLACE:
             out.fill(0)
-            live = np.empty(len(self._positions), np.float32)
+            live = np.empty(self._count, np.float32)
         else:
-            live = out.take(self._positions)
+            live = self._live(out)
         self._codec.decode(payload, live, into)
-        out[self._positions] = live
+        for pattern, place, among_live in self._tensors:
+            pattern.put(live[among_live], out[place])
+
+    def _live(self, values: Floats) -> Floats:
+        taken = [pattern.take(values[place]) for pattern, place, _ in self._tensors]
+        return np.concatenate(taken) if taken[1:] else taken[0]
 
 
 def _places(patterns: Sequence[Pattern]) -> list[slice]:

@@ -1,6 +1,7 @@
 """Takes what a worker's links deliver to the attempt that it belongs to, or to nobody."""
 
 import asyncio
+from collections.abc import Sequence
 
 from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.inbox import Inbox, Ruling
@@ -23,16 +24,19 @@ class Arrivals:
         self._events = events
         self._inbox = Inbox[tuple[int, memoryview]]()
 
-    def expect(self, seat: Seat) -> None:
-        self._seat = seat
-        self._chunks = {duty.number: duty.chunk for duty in seat.duties}
-        values = max((chunk.stop - chunk.start for chunk in self._chunks.values()), default=0)
+    def expect(self, seats: Sequence[Seat]) -> None:
+        """They differ only in how they cut the gradient."""
+        self._seat = seat = seats[0]
+        duties = [duty for each in seats for duty in each.duties]
+        self._numbers = {duty.number for duty in duties}
+        values = max((duty.chunk.stop - duty.chunk.start for duty in duties), default=0)
         # No payload is much larger than its chunk in fp32.
         self._largest_frame = values * seat.buffers.result.itemsize + SPARE_FRAME_BYTES
         self._largest_piece = 2 * seat.plan.gradient_bytes // seat.plan.shards + SPARE_FRAME_BYTES
 
     def begin(self, attempt: TreeAttempt) -> None:
         self.attempt = attempt
+        self._chunks = {duty.number: duty.chunk for duty in attempt.post.seat.duties}
         for stamp, label, (peer, payload) in self._inbox.begin(attempt.stamp):
             self.on_frame(peer, stamp, label, payload)
 
@@ -53,7 +57,8 @@ class Arrivals:
         if ruling is Ruling.DROP:
             return None
         if ruling is Ruling.ACCEPT and label.kind is Kind.RESULT and self.attempt:
-            chunk = self._chunks[label.chunk]
+            if not (chunk := self._chunks.get(label.chunk)):
+                raise BadFrame(f"{label} is not in this round's plan")
             out = self.attempt.result[chunk.start : chunk.stop]
             if self.attempt.is_plain and out.nbytes == size:
                 return out.data.cast("B")
@@ -63,7 +68,7 @@ class Arrivals:
         rank, plan = self._seat.rank, self._seat.plan
         if label.kind.is_streamed:
             return label.origin in plan.pods and label.chunk < plan.shards
-        if label.kind is not Kind.FILLER and label.chunk not in self._chunks:
+        if label.kind is not Kind.FILLER and label.chunk not in self._numbers:
             return False
         if label.kind is Kind.RESULT:
             return label.target < MOST_PAYLOADS

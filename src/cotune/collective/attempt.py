@@ -1,6 +1,7 @@
 """One worker's part in one attempt at a round."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -24,7 +25,7 @@ class TreeAttempt:
     """
 
     def __init__(self, seat: Seat, stamp: Stamp, spine: Spine) -> None:
-        self.stamp, self.post = stamp, Post(seat, stamp, Work(spine.is_exact))
+        self.stamp, self.post = stamp, Post(seat, stamp, Work(spine.is_floating))
         self._seat, self._spine = seat, spine
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
         self.is_plain = spine.is_plain
@@ -127,4 +128,7 @@ def _taken(payloads: list[memoryview]) -> list[memoryview]:
 
 def _finish_and_check(stages: Stages, payloads: Sequence[Payload], out: Floats) -> bool:
     stages.finish(payloads, out)
+    with np.errstate(invalid="ignore", over="ignore"):
+        if math.isfinite(out @ out):  # One pass, which only huge values fail needlessly.
+            return True
     return bool(np.isfinite(out.min()) and np.isfinite(out.max()))

@@ -35,6 +35,11 @@ def use(count: int) -> None:
         ThreadpoolController().select(prefix="libscipy_openblas").limit(limits=1)
 
 
+def are_several() -> bool:
+    """On one core, a second thread gains nothing for the cost of waking it."""
+    return _count > 1
+
+
 def submit(call: Callable[[], Returned], size: int) -> Future[Returned]:
     future: Future[Returned] = Future()
     job = partial(_run, call, future)
@@ -90,6 +95,14 @@ def each(call: Callable[[Item], Returned], items: Iterable[Item]) -> list[Return
 
 def digest(buffers: Iterable[memoryview]) -> int:
     """A 64-bit hash of these bytes."""
+    return digest_batches(in_batches(buffers))
+
+
+def digest_batches(batches: list[list[memoryview]]) -> int:
+    return xxh3_64_intdigest(b"".join(each(_hash, batches)))
+
+
+def in_batches(buffers: Iterable[memoryview]) -> list[list[memoryview]]:
     batches: list[list[memoryview]] = [[]]
     size = 0
     for buffer in buffers:
@@ -99,7 +112,7 @@ def digest(buffers: Iterable[memoryview]) -> int:
                 size = 0
             batches[-1].append(buffer[start : start + _HASHED_AT_ONCE])
             size += len(batches[-1][-1])
-    return xxh3_64_intdigest(b"".join(each(_hash, batches)))
+    return batches
 
 
 def _hash(buffers: list[memoryview]) -> bytes:

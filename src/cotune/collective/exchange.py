@@ -3,7 +3,9 @@
 import sys
 from collections.abc import Mapping
 
-from cotune.codecs.chunks import Chunk, split
+from cotune.codecs.chunks import JOINED_VALUES, Chunk, joined, split
+from cotune.codecs.floating import FLOAT_BITS
+from cotune.collective import cores
 from cotune.collective.arrivals import Arrivals
 from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import assign
@@ -34,7 +36,7 @@ class TreeExchange:
     ) -> None:
         self._ticket, self._rank, self._buffers = ticket, rank, buffers
         self._arrivals = Arrivals(events)
-        self._mesh = Mesh(ticket, rank, host, self._arrivals)
+        self._mesh = Mesh(ticket, rank, host, self._arrivals, cores.are_several())
         self.address = self._mesh.address
         # Set by `join` on gateways; no other worker may send over the spine.
         self.pacer: Pacer | None = None
@@ -49,11 +51,12 @@ class TreeExchange:
         if (share := plan.share(rank)) is not None:
             buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
-        duties = assign(plan, rank, self._chunks())
-        self._seat = Seat(
-            rank, plan, duties, buffers, self._mesh, self.pacer, self._arrivals.memory
-        )
-        self._arrivals.expect(self._seat)
+        chunks, lanes = self._chunks(), max(pod.lanes for pod in plan.pods.values())
+        wholes = joined(chunks, min(JOINED_VALUES, len(buffers.gradient) // lanes))
+        rest = buffers, self._mesh, self.pacer, self._arrivals.memory
+        self._seats = [Seat(rank, plan, assign(plan, rank, it), *rest) for it in (chunks, wholes)]
+        self._seat = self._seats[0]
+        self._arrivals.expect(self._seats)
         pacers = {
             peer: None if plan.pod_of[peer] == plan.pod_of[rank] else self.pacer
             for peer in self._peers(plan)
@@ -90,7 +93,7 @@ class TreeExchange:
     def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> TreeAttempt:
         self.abort()
         if self._spine is None or (bits, plain) != (self._spine.bits, self._plain):
-            self._plain = plain
+            self._plain, self._seat = plain, self._seats[bits >= FLOAT_BITS]
             self._spine = self._spine_at(bits)
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0

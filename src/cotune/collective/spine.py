@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
+from cotune.codecs.floating import FLOAT_BITS
 from cotune.codecs.interface import Coder, Payload
 from cotune.codecs.stages import Stages
 from cotune.collective.core.duties import Duty
@@ -24,7 +25,7 @@ class Spine:
         self.payload_bytes = spine_bytes(seat.buffers.gradient.nbytes, bits, len(plan.pods))
         if len(plan.pod_of) == 1:
             bits = FULL_BITS
-        self.is_exact = bits >= FULL_BITS
+        self.is_exact, self.is_floating = bits >= FULL_BITS, bits >= FLOAT_BITS
         # Inside a pod, partial sums and the result move in fp32.
         self.is_plain = self.is_exact or (plain and len(plan.pods) > 1)
         # How many payloads make a chunk's result.
@@ -52,6 +53,9 @@ class Spine:
         payload = await code(duty.chunk, lambda: stages.across.encode(add_up(), step))
         with post.work.waiting("spine"):
             payloads = await self._swap(post, duty, payload)
+        if self.is_plain and not duty.children:
+            await code(duty.chunk, stages.across.finish, payloads, out)
+            return [out.data]
         if self.is_plain:
             return [await code(duty.chunk, stages.summed, payloads, out, step)]
         return payloads

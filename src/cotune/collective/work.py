@@ -1,8 +1,8 @@
 """Runs one attempt's coding off the sockets' loop, and times what the attempt waits for."""
 
 import asyncio
+import math
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
@@ -21,10 +21,11 @@ _LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
 
 class Work:
     def __init__(self, exact: bool) -> None:
-        self._least_handed_over = _LEAST_ADDED if exact else _LEAST_CODED
+        least_added = _LEAST_ADDED if cores.are_several() else math.inf
+        self._least_handed_over = least_added if exact else _LEAST_CODED
         # A moment counts for the first of these that some chunk is waiting for.
         self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}
-        self._waiting: Counter[Cause] = Counter()
+        self._waiting = dict.fromkeys(self.waited_s, 0)
         self._since = time.perf_counter()
         self._jobs: set[Future[Any]] = set()
 
@@ -56,10 +57,13 @@ class Work:
 
     def stop(self) -> None:
         """Blocks for the calls under way, as the next attempt uses the same coders and memory."""
-        wait([job for job in self._jobs if not job.cancel()])
+        if running := [job for job in self._jobs if not job.cancel()]:
+            wait(running)
         self._jobs.clear()
 
     def _count_time(self) -> None:
         since, self._since = self._since, time.perf_counter()
-        if cause := next((each for each in self.waited_s if self._waiting[each]), None):
-            self.waited_s[cause] += self._since - since
+        for cause in self.waited_s:
+            if self._waiting[cause]:
+                self.waited_s[cause] += self._since - since
+                break

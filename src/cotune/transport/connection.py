@@ -30,7 +30,7 @@ class Connection:
     """Writes what is in `outbox`, and feeds `reader`.
 
     One that crosses the spine has a `pacer`, and is sealed. Inside a pod, records go as they are.
-    `scratch` may be shared by all connections on one loop.
+    `scratch` may be shared by all connections on one loop. `helped` allows a second thread.
     """
 
     def __init__(
@@ -42,7 +42,9 @@ class Connection:
         pacer: Pacer | None,
         on_drained: Callable[[], None],
         on_broken: Callable[[str], None],
+        helped: bool,
     ) -> None:
+        self._helped = helped
         self._loop = asyncio.get_running_loop()
         sock = session.socket
         self._socket, self._outbox, self.reader, self._scratch = sock, outbox, reader, scratch
@@ -120,7 +122,7 @@ class Connection:
             self._fail("the connection held more bytes than the new grant allows")
 
     def _write(self) -> None:
-        if sum(map(len, self._unsent)) < _HANDED_OVER_BYTES:
+        if not self._helped or sum(map(len, self._unsent)) < _HANDED_OVER_BYTES:
             self._wrote(self._send(self._unsent))
             return
         self._watch_for_room(False)

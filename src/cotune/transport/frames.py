@@ -2,6 +2,7 @@
 
 A frame is a header, with stamp, label and checksum, and a payload. It travels as one header record
 and any number of body records, so a message can pass it at any point and an abort can cut it short.
+On a connection that is sealed, the cipher's own tag stands for the payload's checksum.
 """
 
 import struct
@@ -48,9 +49,12 @@ class Frame:
         self._seed = seed
 
     @cached_property
-    def header(self) -> bytes:
+    def _checksum(self) -> int:
+        return xxh3_64_intdigest(self.payload, self._seed)
+
+    def header(self, checked: bool) -> bytes:
         stamp = self.stamp.generation, self.stamp.step, self.stamp.attempt, self.stamp.version
-        checksum = xxh3_64_intdigest(self.payload, self._seed)
+        checksum = self._checksum if checked else 0
         fields = _HEADER.pack(FORMAT, *stamp, *self.label, len(self.payload), checksum)
         return _sealed(Record.HEADER, fields, self._seed)
 
@@ -67,8 +71,8 @@ def _sealed(record: Record, content: bytes, seed: int) -> bytes:
 class Outbox:
     """What waits to be written to one peer. Messages go before frames."""
 
-    def __init__(self, seed: int) -> None:
-        self._seed = seed
+    def __init__(self, seed: int, checked: bool = True) -> None:
+        self._seed, self._checked = seed, checked
         # Small records, which may be cut anywhere as nothing passes them.
         self._urgent = bytearray()
         self._frames: deque[Frame] = deque()
@@ -112,7 +116,7 @@ class Outbox:
     def _take_from_first_frame(self, limit: int, pieces: list[bytes | memoryview]) -> int:
         frame, header = self._frames[0], b""
         if self._offset is None:
-            header, self._offset = frame.header, 0
+            header, self._offset = frame.header(self._checked), 0
         room = max(0, limit - len(header) - _PREFIX.size)
         body = frame.payload[self._offset : self._offset + room]
         pieces += header + _prefix(Record.BODY, len(body)), body
@@ -146,8 +150,8 @@ class _Arriving(NamedTuple):
 class Reader:
     """Parses the stream of one connection, and raises `BadFrame` at the first fault in it."""
 
-    def __init__(self, seed: int, sink: Sink) -> None:
-        self._seed, self._sink = seed, sink
+    def __init__(self, seed: int, sink: Sink, checked: bool = True) -> None:
+        self._seed, self._sink, self._checked = seed, sink, checked
         # The start of a prefix or of a small record.
         self._partial = b""
         # None while a frame is being skipped.
@@ -166,7 +170,7 @@ class Reader:
         if self._frame_left or self._arriving is None:
             return
         (stamp, label, checksum, payload), self._arriving = self._arriving, None
-        if xxh3_64_intdigest(payload, self._seed) != checksum:
+        if self._checked and xxh3_64_intdigest(payload, self._seed) != checksum:
             raise BadFrame(f"the payload of {label} fails its checksum")
         self._sink.on_frame(stamp, label, payload)
 

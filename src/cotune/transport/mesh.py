@@ -52,13 +52,19 @@ class Link:
     """One peer. While there is no connection, frames wait and messages are dropped."""
 
     def __init__(
-        self, peer: int, seed: int, scratch: memoryview, pacer: Pacer | None, events: MeshEvents
+        self,
+        peer: int,
+        seed: int,
+        scratch: memoryview,
+        pacer: Pacer | None,
+        events: MeshEvents,
+        helped: bool,
     ) -> None:
-        self.peer, self.pacer = peer, pacer
+        self.peer, self.pacer, self._helped = peer, pacer, helped
         self.connection: Connection | None = None
         self.down, self.drained = asyncio.Event(), asyncio.Event()
         self._seed, self._scratch, self._events = seed, scratch, events
-        self._outbox = Outbox(seed)
+        self._outbox = Outbox(seed, checked=not pacer)
         self._silent_ticks = 0
         self.drained.set()
         # With these, a link is its reader's `Sink`.
@@ -68,13 +74,20 @@ class Link:
 
     def attach(self, session: Session) -> None:
         self._break(self.connection, "the peer called again")
-        reader = Reader(self._seed, self)
+        reader = Reader(self._seed, self, checked=not self.pacer)
 
         def on_broken(why: str) -> None:
             self._break(connection, why)
 
         self.connection = connection = Connection(
-            session, self._outbox, reader, self._scratch, self.pacer, self.drained.set, on_broken
+            session,
+            self._outbox,
+            reader,
+            self._scratch,
+            self.pacer,
+            self.drained.set,
+            on_broken,
+            self._helped,
         )
         self._silent_ticks = 0
         self.down.clear()
@@ -122,7 +135,7 @@ class Link:
         if connection is None or connection is not self.connection:
             return
         connection.close(discard=True)
-        self.connection, self._outbox = None, Outbox(self._seed)
+        self.connection, self._outbox = None, Outbox(self._seed, checked=not self.pacer)
         self.down.set()
         self.drained.set()
         self._events.on_break(self.peer, why)
@@ -131,8 +144,10 @@ class Link:
 class Mesh:
     """Listens from the start. After `join` it calls the peers of lower rank; the others call it."""
 
-    def __init__(self, ticket: Ticket, rank: int, host: str, events: MeshEvents) -> None:
-        self._ticket, self._rank, self._events = ticket, rank, events
+    def __init__(
+        self, ticket: Ticket, rank: int, host: str, events: MeshEvents, helped: bool = False
+    ) -> None:
+        self._ticket, self._rank, self._events, self._helped = ticket, rank, events, helped
         # Ties every checksum to the job.
         self.seed = xxh32_intdigest(ticket.job.encode())
         self.links: dict[int, Link] = {}
@@ -155,7 +170,9 @@ class Mesh:
         scratch = np.empty(_SCRATCH_BYTES, np.uint8).data
         self._callers = {}
         for peer, pacer in pacers.items():
-            link = self.links[peer] = Link(peer, self.seed, scratch, pacer, self._events)
+            link = self.links[peer] = Link(
+                peer, self.seed, scratch, pacer, self._events, self._helped
+            )
             caller, callee = max(peer, self._rank), min(peer, self._rank)
             identity = f"generation {generation}, rank {caller} to {callee}"
             if peer == caller:

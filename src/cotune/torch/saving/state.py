@@ -10,10 +10,9 @@ import msgspec
 from torch import Tensor
 from xxhash import xxh3_64_intdigest
 
-from cotune.collective import cores
 from cotune.core.errors import InputError
-from cotune.torch.contents import raw
 from cotune.torch.saving import snapshots
+from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.recipe import Recipe
 from cotune.worker.trainer import ANY_STEP
 
@@ -90,7 +89,7 @@ class TrainingState:
         self.progress = Progress()
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
-        self._parts, self._extra, self._weights, self._rank = parts, extra, weights, rank
+        self._parts, self._extra, self._weights, self._rank = parts, extra, Hashed(weights), rank
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
@@ -165,7 +164,7 @@ class TrainingState:
         return tree.get("stream")
 
     def digest(self) -> int:
-        return cores.digest(map(raw, self._weights))
+        return self._weights.digest()
 
     def _tree(self) -> dict[str, Any]:
         parts = {name: part.state_dict() for name, part in {**self._parts, **self._extra}.items()}

@@ -11,15 +11,12 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from cotune.codecs.chunks import split
+from cotune.codecs.chunks import JOINED_VALUES, joined, split
 from cotune.collective import cores
 from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
-
-# A gradient this large is taken at once, while the cache still holds it.
-_LARGE_VALUES = 1 << 15
 
 
 class Gradients:
@@ -54,12 +51,11 @@ class Gradients:
 
     @contextmanager
     def collected_during_backward(self) -> Iterator[None]:
-        """Small tensors are taken in runs, so that most hooks run no Python."""
-        ends = {chunk.tensors - 1 for chunk in split(self.shapes)}
+        """They are taken a chunk at a time, so that most hooks run no Python."""
+        ends = {chunk.tensors - 1 for chunk in joined(split(self.shapes), JOINED_VALUES)}
         with ExitStack() as hooks:
             for index, parameter in enumerate(self.parameters):
-                ends_run = index in ends or parameter.numel() >= _LARGE_VALUES
-                hook = self._on_gradient if ends_run else partial(list.append, self._waiting)
+                hook = self._on_gradient if index in ends else partial(list.append, self._waiting)
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             yield
 
