@@ -22,7 +22,7 @@ from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
 from cotune.torch.data.generators import Generators, States, mix, parts_of
 from cotune.torch.data.loading import Loading, Processes
-from cotune.torch.data.order import Draws, Order
+from cotune.torch.data.order import SAMPLED_INDICES, Draws, Order
 from cotune.torch.data.sameness import digest_dataset
 
 Batch = TypeVar("Batch")
@@ -258,7 +258,7 @@ class Batches(Generic[Batch]):
             if self._dealt:  # What set_epoch has seeded stays so.
                 unseeded = {name for name in before if opening[name] == before[name]}
                 opening |= {n: state for n, state in self._next_opening.items() if n in unseeded}
-            self._draws = Draws(opening)
+            self._draws = Draws(opening, sampled=SAMPLED_INDICES)
         assert self._draws
         if self._dealt:
             self._draws.private = set(before)

@@ -14,6 +14,7 @@ T = TypeVar("T")
 
 # Each adds 3 kB to a rank's own part of a checkpoint, which must fit in one message.
 MOST_JUMPS = 128
+SAMPLED_INDICES = 64
 _END = object()
 
 
@@ -29,6 +30,8 @@ class Draws(msgspec.Struct):
     reads: int = 0
     # Of what those reads gave. None if a replay will not read in the same way.
     digest: int | None = 0
+    # It covers only so many of a batch's indices, evenly spread. Up to 0.2.0 it covered all.
+    sampled: int = 0
 
     @property
     def is_lazy(self) -> bool:
@@ -115,6 +118,8 @@ class Order(Iterator[Any]):
     def _note(self, item: object) -> None:
         draws = self._draws
         self._reads += 1
+        if type(item) is list and draws.sampled and self._checked > 1:
+            item = [len(item), *item[:: 1 + len(item) // draws.sampled]]
         if item is not None:
             self._digest = mix(self._digest, digest(item))
         if self._reads > draws.reads:
