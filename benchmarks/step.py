@@ -79,6 +79,7 @@ def start_rank(options, rank, contender, seed, port, folder):
         "COTUNE_PORT": port + 1,
         "COTUNE_POD": rank * options.pods // workers,
         "COTUNE_TICKET": folder / f"{port}.json",
+        "COTUNE_DISABLE": int(name == "ddp"),
         "COTUNE_HISTORY": folder / f"{port}-{rank}",
     } | ({"PYTHONPATH": source} if source else {})
     task = {"contender": name, "seed": seed, "far_hosts": far_hosts(options)}

@@ -4,17 +4,17 @@ from math import prod
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cotune.codecs.chunks import LARGEST_MATRIX_VALUES, split
+from cotune.codecs.chunks import LARGEST_MATRIX_VALUES, MOST_FLOATS, split, split_evenly
 
 sides = st.sampled_from([0, 1, 3, 64, 700, 5000])
 tensors = st.lists(sides, max_size=2).map(tuple) | st.sampled_from([(64, 32, 3, 3), (2, 9_000_000)])
 
 
 @settings(derandomize=True, max_examples=100, deadline=None)
-@given(st.lists(tensors, max_size=10).map(tuple))
-def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes):
+@given(st.lists(tensors, max_size=10).map(tuple), st.sampled_from([0, 1, 3, 16]))
+def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes, lanes):
     ends, position = [0, *accumulate(map(prod, shapes))], 0
-    for chunk in split(shapes):
+    for chunk in split_evenly(shapes, lanes) if lanes else split(shapes):
         assert chunk.start == position < chunk.stop
         assert (
             chunk.stop - chunk.start == sum(map(prod, chunk.shapes)) < 1.1 * LARGEST_MATRIX_VALUES
@@ -22,6 +22,12 @@ def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes):
         assert ends[chunk.tensors - 1] < chunk.stop <= ends[chunk.tensors]
         position = chunk.stop
     assert position == ends[-1]
+
+
+def test_plain_floats_are_cut_so_that_every_lane_sums_as_much():
+    chunks = split_evenly(((30_000, 700), (700,), (64, 700)), lanes=12)
+    sizes = [chunk.stop - chunk.start for chunk in chunks]
+    assert len(chunks) == 24 and max(sizes) - min(sizes) <= 2 * 700 and max(sizes) < MOST_FLOATS
 
 
 def test_matrices_stay_whole_and_small_vectors_ride_along():

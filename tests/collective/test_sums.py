@@ -3,6 +3,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from cotune.codecs.chunks import MOST_FLOATS
 from cotune.collective.core import plan
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind
@@ -27,7 +28,7 @@ def many_chunks_and_gateways(monkeypatch):
     from cotune.codecs.chunks import split
 
     monkeypatch.setattr("cotune.collective.exchange.split", lambda shapes: split(shapes, 1000))
-    monkeypatch.setattr("cotune.collective.exchange.JOINED_VALUES", 2000)
+    monkeypatch.setattr("cotune.collective.exchange.MOST_FLOATS", 1000)
     monkeypatch.setattr(plan, "BYTES_PER_GATEWAY", 50_000)
 
 
@@ -81,7 +82,7 @@ def test_payloads_of_any_size_keep_zeros_and_replicas_alike(pod_of):
 def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
     async def run():
         async with crew([0, 0, 1, 1], SHAPES) as members:
-            first, exact = slice(300 * 40), members.plain_sum()
+            first, exact = slice(275 * 40), members.plain_sum()  # Its last rows share a chunk.
             late = members[2].gradient[-1]
             members[2].gradient[-1] = np.nan
             attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
@@ -142,6 +143,8 @@ def pod_bytes(monkeypatch):
 def test_a_rung_and_untouched_rows_save_bytes_inside_a_pod(
     monkeypatch, pod_of, bits, touched, saving
 ):
+    monkeypatch.setattr("cotune.collective.exchange.MOST_FLOATS", MOST_FLOATS)
+
     async def run():
         async with crew(pod_of, ((1000, 256),)) as members:
             for rank, member in enumerate(members):

@@ -1,6 +1,6 @@
 """Cuts a flat gradient into the chunks that are coded and sent one by one."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from math import ceil, prod
 
 from msgspec import Struct
@@ -8,8 +8,8 @@ from msgspec import Struct
 from cotune.core.gradients import Shapes
 
 TARGET_VALUES = 1 << 18
-# For plain floats, where a smaller chunk costs more in Python than in bytes.
-JOINED_VALUES = 1 << 20
+# Plain floats may be cut anywhere. A smaller chunk of them costs more in Python than in bytes.
+MOST_FLOATS = 1 << 20
 # Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
 LARGEST_MATRIX_VALUES = 1 << 22
 
@@ -45,15 +45,25 @@ def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ..
     return tuple(chunks)
 
 
-def joined(chunks: Iterable[Chunk], most_values: int) -> tuple[Chunk, ...]:
-    """Fewer chunks, each made of as many neighbours as fit."""
-    wholes: list[Chunk] = []
-    for chunk in chunks:
-        if wholes and chunk.stop - wholes[-1].start <= most_values:
-            first = wholes.pop()
-            chunk = Chunk(first.start, chunk.stop, first.shapes + chunk.shapes, chunk.tensors)
-        wholes.append(chunk)
-    return tuple(wholes)
+def split_evenly(shapes: Shapes, lanes: int = 1, most: int = MOST_FLOATS) -> tuple[Chunk, ...]:
+    """For plain floats: as many chunks for each lane, all equal to within a row."""
+    total = sum(map(prod, shapes))
+    count = min(lanes * ceil(total / lanes / most), ceil(32 * total / most))
+    chunks: list[Chunk] = []
+    start = stop = 0
+    gathered: list[tuple[int, ...]] = []
+    for index, shape in enumerate(shapes):
+        for rows, *columns in _pieces(shape, most):
+            row = prod(columns)
+            while rows:
+                end = total * (len(chunks) + 1) // count
+                taken = min(rows, max(1, ceil((end - stop) / row)))
+                gathered.append((taken, *columns))
+                rows, stop = rows - taken, stop + taken * row
+                if stop >= end:
+                    chunks.append(Chunk(start, stop, tuple(gathered), index + 1))
+                    start, gathered = stop, []
+    return tuple(chunks)
 
 
 def _pieces(shape: tuple[int, ...], target_values: int) -> Iterator[tuple[int, ...]]:

@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Mapping
 
-from cotune.codecs.chunks import JOINED_VALUES, Chunk, joined, split
+from cotune.codecs.chunks import MOST_FLOATS, Chunk, split, split_evenly
 from cotune.codecs.floating import FLOAT_BITS
 from cotune.collective import cores
 from cotune.collective.arrivals import Arrivals
@@ -51,10 +51,9 @@ class TreeExchange:
         if (share := plan.share(rank)) is not None:
             buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
-        chunks, lanes = self._chunks(), max(pod.lanes for pod in plan.pods.values())
-        wholes = joined(chunks, min(JOINED_VALUES, len(buffers.gradient) // lanes))
+        cuts = self._chunks(), self._float_chunks(min(pod.lanes for pod in plan.pods.values()))
         rest = buffers, self._mesh, self.pacer, self._arrivals.memory
-        self._seats = [Seat(rank, plan, assign(plan, rank, it), *rest) for it in (chunks, wholes)]
+        self._seats = [Seat(rank, plan, assign(plan, rank, it), *rest) for it in cuts]
         self._seat = self._seats[0]
         self._arrivals.expect(self._seats)
         pacers = {
@@ -129,6 +128,9 @@ class TreeExchange:
 
     def _chunks(self) -> tuple[Chunk, ...]:
         return split(self._buffers.shapes)
+
+    def _float_chunks(self, lanes: int) -> tuple[Chunk, ...]:
+        return split_evenly(self._buffers.shapes, lanes, MOST_FLOATS)
 
     def _peers(self, plan: Plan) -> set[int]:
         return plan.peers(self._rank)

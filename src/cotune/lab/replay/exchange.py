@@ -70,6 +70,9 @@ class StandInExchange(TreeExchange):
         size = len(self._buffers.gradient)
         return (Chunk(0, size, ((size,),), len(self._buffers.shapes)),)
 
+    def _float_chunks(self, lanes: int) -> tuple[Chunk, ...]:
+        return self._chunks()
+
     def _peers(self, plan: Plan) -> set[int]:
         """Only those that votes and streamed pieces pass between."""
         rank, routes = self._rank, list(product(plan.pods, range(plan.shards)))

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from cotune.codecs.chunks import JOINED_VALUES, joined, split
+from cotune.codecs.chunks import split_evenly
 from cotune.collective import cores
 from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
@@ -52,7 +52,7 @@ class Gradients:
     @contextmanager
     def collected_during_backward(self) -> Iterator[None]:
         """They are taken a chunk at a time, so that most hooks run no Python."""
-        ends = {chunk.tensors - 1 for chunk in joined(split(self.shapes), JOINED_VALUES)}
+        ends = {chunk.tensors - 1 for chunk in split_evenly(self.shapes)}
         with ExitStack() as hooks:
             for index, parameter in enumerate(self.parameters):
                 hook = self._on_gradient if index in ends else partial(list.append, self._waiting)
