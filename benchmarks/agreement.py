@@ -96,7 +96,7 @@ def alone(model: str, workers: int, barrier: Barrier) -> tuple[Shapes, list[tupl
 def twin(job: ModelJob, scenario: Scenario, history: Sequence[Event]) -> ReplayJob:
     steps = [step.measurement for step in Timeline.of(history).jobs[job.name].steps]
     shapes, compute_s, backward_s, jitter = unconnected(job.model, job.workers)
-    size, updates = 4 * sum(map(prod, shapes)), sum(step.setting.local_steps for step in steps)
+    size, updates = 4 * sum(map(prod, shapes)), len(steps)
     run = Run.of(steps[-1].setting, [Row(1, job.target_loss + 1), Row(updates, job.target_loss)])
     return ReplayJob(
         **{key: getattr(job, key) for key in ScenarioJob.__struct_fields__},

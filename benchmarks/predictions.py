@@ -111,7 +111,7 @@ async def pin_when_due(cluster, batches, place, run):
             continue  # The job has yet to start.
         if told.job.totals.batches >= batches:
             setting = (predicted := chosen(told, place)).setting
-            await jobs.pin(cluster, JOB, setting.bits, setting.accumulation, setting.local_steps)
+            await jobs.pin(cluster, JOB, setting.bits, setting.accumulation, setting.landing or 1)
             return told.job.rounds, predicted
     run.result()
     raise no_harm.RunFailed("the job ended before it was due to be explained")

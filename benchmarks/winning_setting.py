@@ -13,6 +13,7 @@ import typer
 from matplotlib.figure import Figure
 from suite import CORPUS
 
+from cotune.history.report.knobs import KNOBS
 from cotune.history.results.timeline import Timeline
 from cotune.lab.scenario.generator import indexed, write_toml
 from cotune.lab.scenario.loading import load
@@ -45,15 +46,15 @@ def plot(path, folder):
     top.fill_between(seconds, 100 * np.take(LOADS, seconds // LOAD_S), step="post", color="0.7")
     top.set(ylabel="other tenants, %", ylim=(0, 100), xlim=(0, seconds[-1]))
     top.set_title("The settings of 40 like jobs under joint; darker is more jobs", loc="left")
-    for axes, knob in zip(panels, ("bits", "accumulation", "local_steps"), strict=True):
+    for axes, knob in zip(panels, KNOBS, strict=True):
         used = set()
         for job in jobs:
-            values = [getattr(step.measurement.setting, knob) for step in job.steps]
+            values = [getattr(step.measurement.setting, knob.field) for step in job.steps]
             ends = [step.at for step in job.steps]
             axes.plot(ends, values, drawstyle="steps-pre", color="C0", alpha=0.09, linewidth=3)
             used |= set(values)
-        axes.set(ylabel=knob.replace("_", " "), yscale="log")
-        axes.set_yticks(sorted(used), [f"{value:g}" for value in sorted(used)])
+        axes.set(ylabel=knob.label, yscale="linear" if knob.names else "log")
+        axes.set_yticks(sorted(used), [knob.text(value) for value in sorted(used)])
         axes.minorticks_off()
     panels[-1].set_xlabel("seconds")
     figure.savefig(path, dpi=110)

@@ -244,6 +244,7 @@ async def test_every_metric_that_an_alert_reads_is_served():
     served |= {family.name for family in NodeMetrics(cluster=None).collect()}
     assert set(re.findall(r"\b(?:cotune|process)_\w+", rules)) <= served
     assert r'cotune_job_bits{name="odd \"name\"\\"} 32.0' in text
+    assert r'cotune_job_streaming{name="odd \"name\"\\"} 0.0' in text
 
 
 async def has_current(rig):

@@ -200,18 +200,19 @@ def test_a_history_with_parts_missing_opens_and_says_so(report, keeps, said):
     assert {job.name for job in content.jobs} == {"a", MARKUP} and content.totals.compute_s > 0
 
 
-def test_every_job_keeps_some_decisions_and_local_steps_are_shown(report, monkeypatch):
+def test_every_job_keeps_some_decisions_and_streaming_is_shown(report, monkeypatch):
     monkeypatch.setattr(pages, "MAX_DECISIONS", 20)
     content = content_of(read_history(report.parent))
     first = content.decisions[0]
-    local = replace(first.configuration, job="late", setting=Setting(8, 1, 77))
-    decisions = [first, *[first._replace(configuration=local)] * 100]
-    steps = [step._replace(setting=local.setting) for step in content.jobs[0].steps]
+    streamed = replace(first.configuration, job="late", setting=Setting(0.77, 1, landing="split"))
+    decisions = [first, *[first._replace(configuration=streamed)] * 100]
+    steps = [step._replace(setting=streamed.setting) for step in content.jobs[0].steps]
     jobs = [replace(content.jobs[0], steps=steps)]
     page = Page(render(replace(content, decisions=decisions, jobs=jobs, totals=None)))
     rows = [each["data-job"] for tag, each in page.elements if tag == "tr" and "data-job" in each]
     assert rows == [first.configuration.job, *["late"] * 10]
-    assert page.texts.count("77") == 1 and page.texts.count(str(local.setting)) == 10
+    assert page.texts.count("0.77") == page.texts.count("split") == 1
+    assert page.texts.count(str(streamed.setting)) == 10
 
 
 @needs_browser

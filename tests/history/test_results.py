@@ -23,9 +23,9 @@ class History:
             self.events += [ev.JobSubmitted(0, job, 9, (0, 1)), ev.TargetReached(END, job, 1)]
             self.change(0, job)
 
-    def change(self, at, job, bits=4, accumulation=4, ceiling=CAPACITY, priority=1):
+    def change(self, at, job, bits=4, accumulation=4, ceiling=CAPACITY, priority=1, landing=""):
         number = self.versions[job] = self.versions[job] + 1
-        setting, grant = Setting(bits, accumulation), Grant(ceiling, 1, priority)
+        setting, grant = Setting(bits, accumulation, landing=landing), Grant(ceiling, 1, priority)
         configuration = Configuration(job, 1, number, number, setting, grant, Reason("", ""))
         kind = "generation" if number == 1 else "change"
         self.events.append(ev.EntrySaved(at, Entry(number, kind, configuration)))
@@ -106,6 +106,13 @@ def test_reversals_are_changes_of_direction_in_one_knob():
     history = History(["a"])
     for at, (bits, accumulation) in enumerate([(2, 4), (1, 8), (2, 8), (4, 16), (4, 8)], 1):
         history.change(at, "a", bits, accumulation)
+    assert history.results().herding.reversals_per_job_minute == 2 / (END / 60)
+
+
+def test_going_in_and_out_of_streaming_is_a_reversal_even_at_the_same_bits():
+    history = History(["a"])
+    for at, landing in enumerate(["split", "late", "", "split"], 1):
+        history.change(at, "a", landing=landing)
     assert history.results().herding.reversals_per_job_minute == 2 / (END / 60)
 
 

@@ -3,7 +3,10 @@
 import math
 import os
 import sys
+from collections.abc import Sequence
+from enum import StrEnum
 from importlib.util import find_spec
+from itertools import product
 from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING, Annotated
@@ -12,7 +15,7 @@ import typer
 from msgspec.structs import asdict
 
 from cotune.cli.output import JsonFlag, console, print_json, progress_console
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import CotuneError, InputError
 
 if TYPE_CHECKING:
@@ -23,6 +26,10 @@ app = typer.Typer()
 ACCUMULATIONS = (1, 2, 4, 8, 16)
 
 
+class LandingOption(StrEnum):
+    ON_TIME, SPLIT, LATE = LANDINGS
+
+
 @app.command()
 def record(
     workload: Annotated[
@@ -30,14 +37,18 @@ def record(
     ],
     out: Annotated[Path, typer.Option(help="The CSV file to write.")],
     bits: Annotated[
-        list[float] | None, typer.Option(help="A rung to record; repeat it. Default: all.")
+        list[float] | None, typer.Option(help="Repeat it. Default: all that a job offers.")
     ] = None,
     accumulation: Annotated[
         list[int] | None, typer.Option(min=1, help="Repeat it. Default: 1, 2, 4, 8 and 16.")
     ] = None,
+    landing: Annotated[
+        list[LandingOption] | None,
+        typer.Option(help="Also record streaming at these bits, landing so; repeat it."),
+    ] = None,
     local_steps: Annotated[
         list[int] | None,
-        typer.Option(min=2, help="Also record so many, at the least accumulation; repeat it."),
+        typer.Option(min=2, help="Also stream the bits over so many steps, late; repeat it."),
     ] = None,
     max_batches: Annotated[
         int, typer.Option(min=1, help="End a run that has not reached its target by then.")
@@ -57,13 +68,13 @@ def record(
     # As with `python -m`, the user's module may lie in the current folder.
     sys.path.append(os.getcwd())
     target = catalogue.find(workload).target_loss
-    settings = _grid(bits, accumulation, local_steps)
+    settings = _grid(bits or [], accumulation or ACCUMULATIONS, landing or (), local_steps or ())
     runs = _runs_so_far(out, resume)
     missing = [setting for setting in settings if setting not in runs]
     noises = []
     for trace in recorder.record(workload, missing, seed, max_batches, processes):
         run = runs[trace.setting] = trace.run()
-        noises += [trace.loss_noise()] if trace.setting.local_steps == 1 else []
+        noises.append(trace.loss_noise())
         _save(out, runs)
         steps = _steps_to(target, run)
         progress_console.print(f"{run.setting}: {f'{steps} steps' if steps else 'target missed'}")
@@ -78,18 +89,30 @@ def record(
 
 
 def _grid(
-    bits: list[float] | None, accumulations: list[int] | None, local_steps: list[int] | None
+    bits: Sequence[float],
+    accumulations: Sequence[int],
+    landings: Sequence[LandingOption],
+    local_steps: Sequence[int],
 ) -> list[Setting]:
     from cotune.codecs.ladder import RUNGS
+    from cotune.torch.limits import STREAMED_BITS
 
-    if unknown := set(bits or ()) - set(RUNGS):
-        rungs = ", ".join(f"{rung:g}" for rung in RUNGS)
-        raise InputError(f"--bits {min(unknown):g} is not a rung; the rungs are {rungs}")
+    for each in bits:
+        if landings and not 0 < each <= FULL_BITS:
+            raise InputError(f"--bits must be above 0 and at most 32, not {each:g}")
+        if not landings and each not in RUNGS:
+            rungs = ", ".join(f"{rung:g}" for rung in RUNGS)
+            raise InputError(f"--bits {each:g} is not a rung, so needs --landing; they are {rungs}")
+    summed = [rung for rung in RUNGS if rung in bits or not bits]
+    ways = [each for each in LANDINGS if each in landings]
+    knobs: list[tuple[float, int, int | Landing]] = [
+        *product(summed, accumulations, [1]),
+        *product(bits or STREAMED_BITS, accumulations, ways),
+        *product(summed, [min(accumulations)], local_steps),
+    ]
     # The longest runs go first, so that the processes end together.
-    grid = {Setting(b, a) for b in bits or RUNGS for a in accumulations or ACCUMULATIONS}
-    least = min(each.accumulation for each in grid)
-    grid |= {Setting(b, least, count) for b in bits or RUNGS for count in local_steps or ()}
-    return sorted(grid, key=lambda setting: (-setting.accumulation, setting.bits))
+    grid = {Setting.of(*each) for each in knobs}
+    return sorted(grid, key=lambda setting: (-setting.accumulation, setting))
 
 
 def _runs_so_far(out: Path, resume: bool) -> "dict[Setting, Run]":

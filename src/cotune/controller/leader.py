@@ -252,7 +252,7 @@ class Leader:
             step=configuration.effective_step,
             bits=configuration.setting.bits,
             accumulation=configuration.setting.accumulation,
-            local_steps=configuration.setting.local_steps,
+            landing=configuration.setting.landing,
             ceiling=configuration.grant.ceiling,
             reason=configuration.reason.code,
             why=configuration.reason.text,

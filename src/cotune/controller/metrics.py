@@ -25,9 +25,12 @@ _JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "checkpoint_step": ("Newest acknowledged step", lambda job: max(job.checkpoints, default=0)),
 }
 _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] = {
-    "bits": ("Precision in force", lambda current: current.setting.bits),
+    "bits": ("Bits a value in each step", lambda current: current.setting.step_bits),
     "accumulation": ("Micro-batches a step", lambda current: current.setting.accumulation),
-    "local_steps": ("Updates a round", lambda current: current.setting.local_steps),
+    "streaming": (
+        "0: off; 1: on time; 2: split; 3: late",
+        lambda current: current.setting.lateness,
+    ),
     "ceiling_bytes_per_second": ("Grant in force", lambda current: current.grant.ceiling),
     "version": ("Version in force", lambda current: current.version),
 }

@@ -210,6 +210,7 @@ class Account(Struct, omit_defaults=True):
             self.stay = (step.setting, self.race.least_tuned)
         self._add_parts(step, seconds)
         sent = sum([transfer.sent_bytes for transfer in step.transfers])
+        # In a history of 0.2.0, a round may have made several updates.
         updates = step.setting.local_steps if step.updates is None else step.updates
         batches = step.setting.accumulation * updates
         totals.sent_bytes += sent

@@ -57,6 +57,11 @@ class Setting(
     def step_bits(self) -> float:
         return self.bits / self.local_steps
 
+    @property
+    def lateness(self) -> int:
+        """0 for one model, and from 1 in the order of `LANDINGS`."""
+        return 1 + LANDINGS.index(self.landing or "late") if self.streams else 0
+
     def parts(self, bits: float | None = None) -> tuple[float, float]:
         """Of the bits that a streaming pod sends after a step, those on time and those late."""
         bits = self.step_bits if bits is None else bits

@@ -64,10 +64,18 @@ def test_a_users_own_model_gives_a_recording_that_can_be_replayed(record, tmp_pa
     assert runs[Setting(32, 1)].noise_scales[-1] == pytest.approx(2, rel=0.5)
 
 
-def test_local_steps_are_recorded_and_a_decay_is_replaced_by_its_mean_rate(record, tmp_path):
-    result = record("own_model:DECAYING --out r.csv --bits 8 --accumulation 2 --local-steps 4")
-    together, apart = read_recording(tmp_path / "r.csv").runs
-    assert apart.setting == Setting(8, 2, 4) and apart.lowest_loss < 0.1
+def test_streamed_runs_are_recorded_too_and_local_steps_name_late_ones(record, tmp_path):
+    options = "--bits 8 --bits 3 --accumulation 1 --landing split --local-steps 2"
+    result = record(f"own_model:SHIFT --out r.csv {options}")
+    streamed = [Setting(bits, 1, landing="split") for bits in (3, 8)]
+    wanted = {Setting(8, 1), *streamed, Setting(4, 1, landing="late")}
+    assert set(read_recording(tmp_path / "r.csv").by_setting) == wanted
+    assert all(run["steps"] for run in result["runs"])
+
+
+def test_a_decay_is_replaced_by_its_mean_rate(record, tmp_path):
+    result = record("own_model:DECAYING --out r.csv --bits 8 --accumulation 2")
+    (together,) = read_recording(tmp_path / "r.csv").runs
     assert together.steps[-1] > 20 and 0 < result["loss_noise"] < 0.1
     assert together.learning_rates[1:] == pytest.approx([0.5] * (len(together.steps) - 1))
 
@@ -88,7 +96,12 @@ def test_a_recording_is_added_to_but_never_overwritten(record, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("arguments", "cause"), [("--out r.csv --bits 3", "not a rung"), ("--out no/r.csv", "folder")]
+    ("arguments", "cause"),
+    [
+        ("--out r.csv --bits 3", "not a rung"),
+        ("--out no/r.csv", "folder"),
+        ("--out r.csv --bits 0 --landing late", "above 0"),
+    ],
 )
 def test_bad_options_are_refused_before_any_training(record, arguments, cause):
     with pytest.raises(InputError, match=cause):

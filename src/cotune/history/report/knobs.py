@@ -1,9 +1,9 @@
-"""How the report draws a setting: a band for each of its fields. `str(setting)` is its text."""
+"""How the report draws a setting: a band for each of its knobs. `str(setting)` is its text."""
 
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import LANDINGS, Setting
 
 
 class Knob(NamedTuple):
@@ -14,12 +14,17 @@ class Knob(NamedTuple):
     darker_is_lower: bool = False
     # It gets no band while no job has another value.
     unused: float | None = None
+    # By value, where that is a place in a list.
+    names: tuple[str, ...] = ()
+
+    def text(self, value: float) -> str:
+        return self.names[int(value)] if self.names else f"{value:g}"
 
 
 KNOBS = (
-    Knob("bits", "bits", (175, 275), darker_is_lower=True),
+    Knob("step_bits", "bits", (175, 275), darker_is_lower=True),
     Knob("accumulation", "accumulation", (100, 30)),
-    Knob("local_steps", "local steps", (350, 310), unused=1),
+    Knob("lateness", "streaming", (350, 310), unused=0, names=("off", *LANDINGS)),
 )
 
 

@@ -38,8 +38,9 @@ class Herding(Struct, frozen=True):
 class Move(NamedTuple):
     at: float
     job: str
-    knob: Literal["precision", "accumulation", "local steps", "rate", "priority"]
-    # Whether the job will send more for it: more bits, less accumulation or a higher grant.
+    knob: Literal["precision", "accumulation", "landing", "rate", "priority"]
+    # Whether the job will send more for it: more bits, less accumulation or a higher grant. An
+    # earlier landing counts too, as more of its bytes are then urgent.
     heavier: bool
 
 
@@ -61,12 +62,12 @@ def herding(run: Timeline) -> Herding:
 
 def _moves(job: JobTimeline) -> Iterator[Move]:
     for (_, old), (at, new) in pairwise(job.versions):
-        if new.setting.bits != old.setting.bits:
-            yield Move(at, job.name, "precision", new.setting.bits > old.setting.bits)
+        if (bits := new.setting.step_bits) != old.setting.step_bits:
+            yield Move(at, job.name, "precision", bits > old.setting.step_bits)
         if (accumulation := new.setting.accumulation) != old.setting.accumulation:
             yield Move(at, job.name, "accumulation", accumulation < old.setting.accumulation)
-        if (local_steps := new.setting.local_steps) != old.setting.local_steps:
-            yield Move(at, job.name, "local steps", local_steps < old.setting.local_steps)
+        if (lateness := new.setting.lateness) != old.setting.lateness:
+            yield Move(at, job.name, "landing", lateness < old.setting.lateness)
         if new.grant.ceiling != old.grant.ceiling:
             yield Move(at, job.name, "rate", new.grant.ceiling > old.grant.ceiling)
         if new.grant.priority != old.grant.priority:
