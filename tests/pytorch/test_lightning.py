@@ -77,10 +77,11 @@ class Notes(Logger):
 
     def __init__(self):
         super().__init__()
-        self.rows = []
+        self.rows, self.of_job = [], []
 
     def log_metrics(self, metrics, step):
-        self.rows.append({**metrics, "step": step})
+        is_jobs = all(name.startswith("cotune/") for name in metrics)
+        (self.of_job if metrics and is_jobs else self.rows).append({**metrics, "step": step})
 
     def log_hyperparams(self, params):
         pass
@@ -103,6 +104,7 @@ def fit(output, case="steps", stock=False, after_batch=int, cotune=None, resume=
         "heard": listener.heard,
         "rate": trainer.optimizers[0].param_groups[0]["lr"],
         "logs": trainer.logger.rows,
+        "metrics": trainer.logger.of_job,
         "place": (trainer.global_step, trainer.current_epoch),
         "saved": sorted(int(path.stem[5:].partition("-")[0]) for path in output.glob("*.ckpt")),
         "outcome": getattr(trainer, "job", None) and trainer.job.outcome,
@@ -163,6 +165,9 @@ def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
         assert np.abs(ours["weights"] - weights(classifier())).max() > 10 * tolerance
         assert (ours["outcome"], ours["heard"]) == ("finished", stock["heard"])
         assert ours["logs"] == [pytest.approx(log, rel=10 * tolerance) for log in stock["logs"]]
+    metrics, last = ranks[0][case]["metrics"], ranks[0][case]["place"][0]
+    assert [each["step"] for each in metrics] == list(range(4, last, 5))
+    assert all(each["cotune/bits"] == 32 and "cotune/waiting_s" in each for each in metrics)
     assert ranks[0][case]["saved"] == ranks[0][f"stock {case}"]["saved"] != []
     assert (ranks[0][case]["weights"] == ranks[1][case]["weights"]).all()
 

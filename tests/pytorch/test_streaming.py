@@ -121,6 +121,17 @@ def target(rank, folder):
     return classify(model, torch.optim.AdamW(model.parameters(), 0.01), (2, 1, 4), target_loss=0.5)
 
 
+def dashboard(rank, folder):
+    job, model = line(numbers(200), epochs=1)
+    rows = {}
+    writer = SimpleNamespace(
+        add_scalar=lambda name, value, step: rows.update({(step, name): value})
+    )
+    seen = notes(job, model, lambda result: result.step % 10 or job.to_tensorboard(writer))
+    seen.rows = rows
+    return seen
+
+
 def batch_norm(rank, folder):
     model = nn.Sequential(classifier(), nn.BatchNorm1d(3))
     return classify(model, torch.optim.AdamW(model.parameters(), 0.01), max_steps=12)
@@ -163,7 +174,7 @@ def resuming(rank, folder):
 CASES = {each.__name__: each for each in (epochs, mean_of_gradients, schedule, uneven_streams)}
 CASES |= {"one stops": stopped_by(4), "all stop": stopped_by(*range(WORKERS)), "target": target}
 CASES |= {"exporting": exporting, "resuming": resuming, "one ends": ended_by_one}
-CASES |= {each.__name__: each for each in (batch_norm, clamping, masters)}
+CASES |= {each.__name__: each for each in (batch_norm, clamping, masters, dashboard)}
 
 
 def run_all(ports, folder):
@@ -246,6 +257,19 @@ def test_a_job_ends_at_its_target_and_reports_each_step(runs, folder):
     assert [each.signals.loss for each in steps] == [r.loss for r in runs["target"][0].results]
     assert {each.setting for each in steps} == {Setting(0.5, 1, landing="late")}
     assert [bool(transfer.sent_bytes) for transfer in steps[5].transfers] == [True] * 3
+
+
+def test_a_dashboard_gets_the_setting_from_any_rank_and_the_bytes_from_the_lead(runs, folder):
+    lead, other = (each.rows for each in runs["dashboard"][:2])
+    knobs = {"cotune/bits": 8, "cotune/accumulation": 1, "cotune/streaming": 1}
+    assert other == {(step, name): knobs[name] for step in (10, 20) for name in knobs}
+    assert other.items() < lead.items()
+    history = read_history(folder / "dashboard")
+    steps = [event.measurement for event in history if isinstance(event, StepMeasured)]
+    sent = [sum(transfer.sent_bytes for transfer in step.transfers) for step in steps]
+    # The lead may measure a step just after its script has gone on.
+    assert lead[10, "cotune/sent_bytes"] in (sum(sent[:9]) / 9, sum(sent[:10]) / 10)
+    assert lead[20, "cotune/spine_s"] <= lead[20, "cotune/waiting_s"] < lead[20, "cotune/step_s"]
 
 
 def test_an_export_holds_the_model_that_the_script_saw(runs, folder):

@@ -14,6 +14,7 @@ import safetensors.torch
 import torch
 import transformers
 from torch.nn.functional import cross_entropy
+from transformers.integrations import TensorBoardCallback
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers import Seq2SeqTrainer, Trainer
@@ -106,6 +107,21 @@ class Listener(transformers.TrainerCallback):
         self.after_step(state.global_step)
 
 
+class Board(TensorBoardCallback):
+    """Stands in for the writer too."""
+
+    def __init__(self):
+        self.tb_writer, self.scalars = self, {}
+
+    def add_scalar(self, name, value, step):
+        self.scalars.setdefault(name, {})[step] = value
+
+    def on_train_begin(self, *_, **__):
+        pass
+
+    on_train_end = flush = on_train_begin
+
+
 def build(output, case="tokens", stock=False, after_step=int, cotune=None, **arguments):
     masked, subclass = arguments.pop("masked", ()), arguments.pop("subclass", None)
     stream, loss = arguments.pop("stream", Stream), arguments.pop("loss", None)
@@ -131,6 +147,7 @@ def build(output, case="tokens", stock=False, after_step=int, cotune=None, **arg
 
 def train(output, *case, resume=None, **options):
     trainer, heard = build(output, *case, **options)
+    trainer.add_callback(board := Board())
     trainer.train(resume)
     kept = "step", "epoch", "loss", "eval_loss", "learning_rate", "grad_norm"
     logs = [{k: v for k, v in log.items() if k in kept} for log in trainer.state.log_history]
@@ -138,6 +155,7 @@ def train(output, *case, resume=None, **options):
         "weights": weights(trainer.model),
         "heard": heard,
         "logs": logs,
+        "board": board.scalars,
         "tokens": trainer.state.num_input_tokens_seen,
         "saved": sorted(int(path.name.partition("-")[2]) for path in output.glob("checkpoint-*")),
         "outcome": getattr(trainer, "job", None) and trainer.job.outcome,
@@ -256,6 +274,9 @@ def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):
         assert (ours["outcome"], ours["heard"]) == ("finished", stock["heard"])
         logs = [pytest.approx(log, rel=10 * tolerance, nan_ok=True) for log in stock["logs"]]
         assert ours["logs"] == logs
+    board = ranks[0][case]["board"]
+    assert board["train/cotune/bits"] == dict.fromkeys(board["train/loss"], 32)
+    assert board["train/cotune/waiting_s"]
     assert ranks[0][case]["saved"] == ranks[0][f"stock {case}"]["saved"] != []
     assert (ranks[0][case]["weights"] == ranks[1][case]["weights"]).all()
 

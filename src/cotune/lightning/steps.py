@@ -82,9 +82,17 @@ class StepLoop(_TrainingEpochLoop):
                     )
             if self._result.outcome == "aborted":
                 return None
+            self._log_job()
             self._validate_if_due(fetcher)
         self._batches_that_stepped = job.progress.own_steps
         return self._result
+
+    def _log_job(self) -> None:
+        """Straight to the loggers, so that no hook or progress bar sees other metrics."""
+        trainer = self.trainer
+        if trainer.is_global_zero and (due := _due(self._passed, trainer.log_every_n_steps)):
+            for logger in trainer.loggers:
+                logger.log_metrics(self._job.metrics(), step=due - 1)
 
     def batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""

@@ -16,6 +16,7 @@ from cotune.core.measurements import Signals
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
 from cotune.torch.data.sameness import SAY_IF_SHARDED
+from cotune.torch.gauges import Gauges
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
 from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.update.gradients import Gradients
@@ -73,6 +74,7 @@ class Learner(Generic[Batch]):
     _step_is_open: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     meter: SlowdownMeter = field(init=False)
+    gauges: Gauges = field(default_factory=Gauges)
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches

@@ -31,6 +31,7 @@ from cotune.torch.data.generators import Generator
 from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
+from cotune.torch.gauges import ScalarWriter
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
@@ -257,6 +258,15 @@ class Stepper(Generic[Batch]):
         self._learner.stop_requested = True
         self._learner.claims_target |= reached_target
 
+    def metrics(self) -> dict[str, float]:
+        """The last step's setting; and on the lead, bytes and times since the last call."""
+        return self._learner.gauges.read()
+
+    def to_tensorboard(self, writer: ScalarWriter) -> None:
+        """Write `metrics` at the present count of the script's own steps."""
+        for name, value in self.metrics().items():
+            writer.add_scalar(name, value, self.progress.own_steps)
+
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
         self._learner.state.export(Path(folder))
@@ -275,6 +285,7 @@ class Stepper(Generic[Batch]):
 
     def _on_commit(self, result: StepResult) -> None:
         learner = self._learner
+        learner.gauges.setting = result.setting
         if result.applied and learner.leads and learner.goal.reached_target(self.progress):
             self._note_target_reached()
 

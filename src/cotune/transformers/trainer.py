@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import transformers
+from transformers.integrations import INTEGRATION_TO_CALLBACK
 from transformers.trainer import DEFAULT_CALLBACKS
 
 from cotune.core.environment import ticket_ignored, ticket_path
@@ -16,6 +17,7 @@ from cotune.torch.hosts import (
     is_asked_for,
     refuse,
     require_same_workers,
+    swapped,
 )
 from cotune.transformers.loop import Loop
 
@@ -51,6 +53,15 @@ class Trainer(transformers.Trainer):
         super().__init__(*args, **kwargs)
         self._job_options = DEFAULTS | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)
+
+    def log(self, logs: dict[str, float], *args: Any, **kwargs: Any) -> None:
+        """Only the library's loggers hear the job's metrics, so other hooks see what they would."""
+        super().log(logs, *args, **kwargs)
+        if self._loop and "loss" in logs:
+            handler, kinds = self.callback_handler, tuple(INTEGRATION_TO_CALLBACK.values())
+            loggers = [each for each in handler.callbacks if isinstance(each, kinds)]
+            with swapped(handler, callbacks=loggers):
+                handler.on_log(self.args, self.state, self.control, self._loop.job.metrics())
 
     def _inner_training_loop(self, batch_size: int | None = None, **kwargs: Any) -> Any:
         self.job, self._ignore_keys = None, kwargs.get("ignore_keys_for_eval")

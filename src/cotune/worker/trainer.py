@@ -9,7 +9,7 @@ from cotune.codecs.streaming import Piece
 from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration
 from cotune.core.gradients import Floats
-from cotune.core.measurements import Signals, Transfer
+from cotune.core.measurements import Measurement, Signals, Transfer
 
 # In place of the step of a bundle that holds a keepsake.
 ANY_STEP = -1
@@ -177,6 +177,12 @@ class Streams(Protocol):
 
     async def pod_digest(self) -> int:
         """Of the weights in a `snapshot`."""
+
+
+@runtime_checkable
+class ShowsSteps(Protocol):
+    def measured(self, step: Measurement) -> None:
+        """Only the lead's trainer hears this, once it has applied the step."""
 
 
 @runtime_checkable

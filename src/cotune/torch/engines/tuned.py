@@ -82,7 +82,7 @@ class _Trainer:
         self._learner = learner
         self.shapes = learner.gradients.shapes
         self.gradient, self.result = learner.gradients.local, learner.gradients.summed
-        self.streamed = Streamed(learner, pod)
+        self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self._own_step = 0
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1

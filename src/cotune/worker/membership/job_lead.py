@@ -43,7 +43,7 @@ from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.vacancy import knock, landmarks
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Applied, HasOwnPart
+from cotune.worker.trainer import Applied, HasOwnPart, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
@@ -214,6 +214,8 @@ class JobLead:
         parts = parts_of(self._vote, len(self._crew), step_s, update_s)
         measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied.signals)
         self._recorder.measured(measurement)
+        if isinstance(self._trainer, ShowsSteps):
+            self._trainer.measured(measurement)
         self._pod_choice.observe(setting, parts)
         self._perform(self._lead.committed(self._clock(), measurement))
         self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.accumulation / 10)
