@@ -1,16 +1,19 @@
-"""The cost model beside the real exchange, at every rung, with a process for each worker.
+"""The cost model beside the real exchange, at every rung and streaming, with a process a worker.
 
     python benchmarks/costs.py --json
     python benchmarks/costs.py --probe --workers 2
 
 Small probes measure the hardware first, and the model is given nothing else. `worst_ratio` is the
-largest of real over modelled and modelled over real. The defaults need 20 GB of memory.
+largest of real over modelled and modelled over real. A streamed step is timed from its
+update until it has landed; its sum inside a pod is a rung's, with `--pods 1`. The defaults need
+20 GB of memory.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -26,14 +29,20 @@ from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import RUNGS
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.codecs.streaming import Piece, Stream
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.memory import Scratch
-from cotune.core.configuration import Grant, Stamp
+from cotune.core.configuration import LANDINGS, Grant, Setting, Stamp
+from cotune.core.labels import Kind
 from cotune.core.tickets import Ticket
-from cotune.lab.costs import StandIn, Way, best_way, cost_in
+from cotune.lab.costs import StandIn, Way, best_way, cost_in, stream_cost
 from cotune.lab.hardware import transformer
+from cotune.worker.core.crossing import Parcel
+from cotune.worker.parcels import Parcels
 
+# With any, a late piece is aimed, which is the most work.
+NOISE_SHARE = 0.5
 FORK = multiprocessing.get_context("fork")
 
 
@@ -85,32 +94,95 @@ class Worker(Quiet):
             model_s = cost_in(way, stand_in, sizes).least_s
             row = {"bits": bits, "plain": way.plain, "real_s": real_s, "model_s": model_s}
             rows.append(row | {"real_over_model": real_s / model_s})
-        rows.sort(key=lambda row: (-row["bits"], row["real_over_model"]))
+        for bits in [] if options.probe else [*options.streamed] * trial.turns:
+            parts = Setting(bits, 1, landing=options.landing).parts()
+            real_s = await self.time_streaming(*parts)
+            probed += await self.probe(1)
+            cost = stream_cost(StandIn(self.gradient.nbytes, typical(probed[-3:])), *parts, sizes)
+            model_s = cost.coding_s + cost.least_s + cost.landing_s
+            row = {"bits": bits, "streams": True, "real_s": real_s, "model_s": model_s}
+            rows.append(row | {"real_over_model": real_s / model_s})
+        rows.sort(key=lambda row: ("streams" in row, -row["bits"], row["real_over_model"]))
         return typical(probed), rows[trial.turns // 2 :: trial.turns]
 
-    async def time_rounds(self, way):
-        trial, seconds = self.trial, []
-        ticket = Ticket(job="job", key=b"benchmark")
+    def on_parcel(self, stamp, label, payload):
+        self.parcels.add(Parcel(stamp, label, payload))
+
+    def on_link(self, peer):
+        self.parcels.relink(peer)
+
+    @contextlib.asynccontextmanager
+    async def joined(self):
+        """All must end with the same `result`."""
+        trial, ticket = self.trial, Ticket(job="job", key=b"benchmark")
+        self.plan = Plan(trial.pod_of, self.gradient.nbytes)
         exchange = TreeExchange(ticket, self.rank, "127.0.0.1", self, self)
+        self.parcels = Parcels(exchange, self.plan, self.rank, 1)
         trial.addresses[self.rank] = exchange.address
         await self.meet()
-        exchange.join(1, Plan(trial.pod_of, self.gradient.nbytes), dict(trial.addresses))
+        exchange.join(1, self.plan, dict(trial.addresses))
         exchange.obey(Grant(inf, 0))
-        # A rung with feedback makes one of its two buffers in each of its first rounds.
-        warm_ups = 1 + (way.bits <= MOST_BITS_WITH_FEEDBACK)
-        for step in range(1, 1 + warm_ups + trial.rounds):
-            began = await self.meet()
-            attempt = exchange.begin(Stamp(1, step, 0, 1), *way)
-            attempt.ready(len(self.shapes))
-            await attempt.finished()
-            seconds.append(await self.meet() - began)
-            exchange.commit()
+        yield exchange
         trial.digests[self.rank] = xxh3_64_intdigest(self.result)
         await self.meet()
         exchange.close()
         if len(set(trial.digests)) > 1:
             raise RuntimeError("the workers' results differ")
+
+    async def time_rounds(self, way):
+        # A rung with feedback makes one of its two buffers in each of its first rounds.
+        warm_ups, seconds = 1 + (way.bits <= MOST_BITS_WITH_FEEDBACK), []
+        async with self.joined() as exchange:
+            for step in range(1, 1 + warm_ups + self.trial.rounds):
+                began = await self.meet()
+                attempt = exchange.begin(Stamp(1, step, 0, 1), *way)
+                attempt.ready(len(self.shapes))
+                await attempt.finished()
+                seconds.append(await self.meet() - began)
+                exchange.commit()
         return median(seconds[warm_ups:])
+
+    async def time_streaming(self, *bits):
+        """`result` is the agreed weights. Late pieces arrive between steps, as beside compute."""
+        own, seconds, late = np.zeros_like(self.result), [], []
+        self.result[:] = 0
+        stream = Stream([own], [self.result], self.trial.pod_of[self.rank])
+        async with self.joined():
+            # The first step has no late pieces to land.
+            for step in range(1, 2 + self.trial.rounds):
+                own -= self.gradient
+                stamp, began = Stamp(1, step, 0, 1), await self.meet()
+                await self.streamed_step(stream, own, stamp, bits, late)
+                seconds.append(await self.meet() - began)
+                late = await self.pieces(stamp, Kind.LATE, self.plan.pods if bits[1] else ())
+                self.parcels.move_to(step + 1)
+        return median(seconds[1:])
+
+    async def streamed_step(self, stream, own, stamp, bits, late):
+        plan, number = self.plan, self.trial.pod_of[self.rank]
+        pod, shares = plan.pods[number], dict.fromkeys(plan.pods, 1 / len(plan.pods))
+        shards = [shard for shard in range(plan.shards) if pod.owner(shard) == self.rank]
+
+        def code(shard):
+            return stream.code(shard, self.gradient, *bits, stamp.step, NOISE_SHARE)
+
+        def land(due, leaving):
+            stream.land(due, leaving, shares, cores.each)
+            for weights in (self.result, own)[: len(pod.ranks)]:
+                cores.digest([weights.view(np.uint8).data])
+
+        coded = itertools.chain(*await asyncio.to_thread(cores.each, code, shards))
+        kinds = {False: Kind.ON_TIME, True: Kind.LATE}
+        self.parcels.post(stamp, [(kinds[it.late], it.shard, it.payload) for it in coded])
+        due = late + await self.pieces(stamp, Kind.ON_TIME, plan.pods)
+        leaving = await self.pieces(stamp, Kind.LATE, [number] if bits[1] else ())
+        await asyncio.to_thread(land, due, leaving)
+
+    async def pieces(self, stamp, kind, pods):
+        parcels = await self.parcels.gather(stamp, kind, pods)
+        return [
+            Piece(it.label.origin, it.label.chunk, kind is Kind.LATE, it.payload) for it in parcels
+        ]
 
 
 class Trial:
@@ -156,7 +228,9 @@ def main():
     add("--workers", type=int, default=4, help="an even number")
     add("--pods", type=int, default=2)
     add("--megabytes", type=float, nargs="+", default=[40, 250, 1500])
-    add("--bits", type=float, nargs="+", default=RUNGS)
+    add("--bits", type=float, nargs="*", default=RUNGS)
+    add("--streamed", type=float, nargs="*", default=[2, 1, 0.35, 0.0625], help="bits")
+    add("--landing", choices=LANDINGS, default="split")
     add("--way", choices=["coded", "plain"], help="by default, as a job would choose")
     add("--probe", action="store_true", help="only print a scenario's [hardware] table")
     add("--json", action="store_true")

@@ -126,7 +126,7 @@ def test_a_replay_reports_its_coding_and_only_the_crossing_that_outlasts_it(pod_
 
 def test_the_benchmark_runs_on_the_real_exchange():
     script = Path(__file__).parents[2] / "benchmarks" / "costs.py"
-    options = "--workers", "2", "--megabytes", "1", "--bits", "0.25", "--json"
+    options = "--workers", "2", "--megabytes", "1", "--bits", "0.25", "--streamed", "0.5", "--json"
     printed = subprocess.run([sys.executable, script, *options], capture_output=True, check=True)
     result = json.loads(printed.stdout)
-    assert 1 <= result["worst_ratio"] < math.inf and len(result["rows"]) == 1
+    assert 1 <= result["worst_ratio"] < math.inf and len(result["rows"]) == 2
