@@ -99,6 +99,8 @@ def hooked(model, hook, group=None, **options):
 
     Buckets are laid out on those, which spares PowerSGD two gradients in fp32.
     """
+    for scalar in (weight for weight in model.parameters() if not weight.ndim):
+        scalar.data = scalar.data.view(1)  # PowerSGD's hook fails on one.
     called = DistributedDataParallel(
         model,
         process_group=group,
