@@ -14,8 +14,10 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from enum import StrEnum
 from pathlib import Path
 from statistics import fmean, geometric_mean, median
+from unittest import mock
 
 import numpy as np
 import typer
@@ -31,25 +33,43 @@ SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
 app = typer.Typer(help=__doc__)
 
 
+class Way(StrEnum):
+    TUNED = "tuned"
+    SUMMED = "summed"
+    STREAMING = "streaming"
+
+
 @app.command(hidden=True)
-def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, tuned: int) -> None:
+def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, way: Way, idle: int) -> None:
+    """The model gets `idle` million more parameters, which cost little but their bytes."""
     rank = int(os.environ["RANK"])
     os.environ["COTUNE_POD"] = str(2 * rank // WORKERS)
     (folder / f"{rank}.pid").write_text(str(os.getpid()))
+    import torch
+
     from cotune.lab.workloads.catalogue import find
     from cotune.lab.workloads.script import Script
 
     options = {"accumulation": accumulation, "max_accumulation": accumulation, "min_bits": 4}
-    if not tuned:
+    if way is Way.STREAMING:
+        options = {"accumulation": accumulation, "pin": (0.5, accumulation, "split")}
+    elif way is Way.SUMMED:
         # With one setting alone, as if pinned, the batch could not shrink.
         options |= {
             "min_bits": 16 if accumulation == 1 and slow_rank != NOBODY else 32,
             "max_local_steps": 1,
         }
-    script = Script(find(WORKLOAD), seed, **options)
+    workload = find(WORKLOAD)
+    model = workload.seeded_model(seed)
+    if idle:
+        model.idle = torch.nn.ParameterList(torch.randn(1000, 1000) for _ in range(idle))
+    with mock.patch.object(type(workload), "seeded_model", lambda *_: model):
+        script = Script(workload, seed, **options)
 
     for step in script.job.steps():
         began, before = time.perf_counter(), script.job.progress.samples
+        if idle:
+            sum(each.square().mean() for each in model.idle).backward()
         script.feed(step)
         if rank == slow_rank:
             time.sleep(time.perf_counter() - began)
@@ -64,13 +84,14 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, tuned: in
 class Launch:
     """Under torchrun, or under a launcher that restarts single ranks."""
 
-    def __init__(self, folder: Path, torchrun: bool, seed: int, options: tuple[int, ...]) -> None:
+    def __init__(self, folder: Path, torchrun: bool, seed: int, options: tuple) -> None:
         self.folder, self._torchrun = folder, torchrun
         folder.mkdir()
         cotune(folder.parent, "ticket", folder.name, "--out", folder / "ticket")
         self._command = [__file__, "worker", "--", folder, seed, *options]
         self._environment = os.environ | {"OMP_NUM_THREADS": "1"}
         self._environment |= {"COTUNE_TICKET": str(folder / "ticket")}
+        self._environment |= {"COTUNE_STASH": str(folder / "stash")}
         self._environment |= {"COTUNE_HISTORY": str(folder / "history")}
         self.processes: list[subprocess.Popen[bytes]] = []
         for rank in range(1 if torchrun else WORKERS):
@@ -130,13 +151,18 @@ def cotune(folder: Path, *arguments: object) -> None:
 
 @contextlib.contextmanager
 def training(
-    torchrun: bool, seed: int, accumulation: int = 1, slow: int = NOBODY, tuned: bool = True
+    torchrun: bool,
+    seed: int,
+    accumulation: int = 1,
+    slow: int = NOBODY,
+    way: Way = Way.TUNED,
+    idle: int = 0,
 ) -> Iterator[Launch]:
     with tempfile.TemporaryDirectory() as name:
         cotune(Path(name), "up", "--detach")
         try:
             launch = Launch(
-                Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow, int(tuned))
+                Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow, way, idle)
             )
             with contextlib.closing(launch):
                 launch.next_step(time.time())
@@ -160,11 +186,11 @@ def costs(events: list) -> dict[str, object]:
 
 
 @app.command()
-def faults(torchrun: bool = False, rounds: int = 4, seed: int = 1) -> None:
+def faults(torchrun: bool = False, way: Way = Way.TUNED, rounds: int = 4, seed: int = 1) -> None:
     """One fault after another, on each rank in turn: from each to the end of the next step."""
     numbers = [signal.SIGKILL, signal.SIGTERM, *[signal.SIGSTOP] * (not torchrun)]
     seconds: dict[str, list[float]] = {number.name: [] for number in numbers}
-    with training(torchrun, seed) as launch:
+    with training(torchrun, seed, way=way) as launch:
         for turn in range(rounds):
             for number in numbers:
                 time.sleep(1 + random.random())
@@ -186,11 +212,23 @@ def faults(torchrun: bool = False, rounds: int = 4, seed: int = 1) -> None:
 
 
 @app.command()
+def rejoin(millions: int = 100, way: Way = Way.STREAMING, rounds: int = 3, seed: int = 1) -> None:
+    """How long the others stand still while a replacement takes the state of a large model."""
+    with training(False, seed, way=way, idle=millions) as launch:
+        for _ in range(rounds):
+            launch.next_step(since := launch.hit(WORKERS - 1, signal.SIGKILL))
+            launch.start(WORKERS - 1)
+            launch.next_step(since, whole=True)
+        step_s = median(event.measurement.step_s for event in launch.steps())
+        print(json.dumps({"step_s": round(step_s, 2)} | costs(launch.events())))
+
+
+@app.command()
 def minutely(
     torchrun: bool = False,
     minutes: int = 3,
     back_after: int = 30,
-    tuned: bool = True,
+    way: Way = Way.TUNED,
     seed: int = 1,
 ) -> None:
     """Time to the loss that a calm run has after so many minutes, with a kill in every minute."""
@@ -202,12 +240,12 @@ def minutely(
         times = np.array([event.at - steps[0].at for event in steps[window - 1 :]])
         return times, np.convolve(losses, np.ones(window) / window, "valid")
 
-    with training(torchrun, seed, tuned=tuned) as launch:
+    with training(torchrun, seed, way=way) as launch:
         time.sleep(minutes * MINUTE_S)
         times, losses = curve(launch)
     target = losses.min()
     calm_s, draw = times[losses.argmin()], random.Random(seed)
-    with training(torchrun, seed, tuned=tuned) as launch:
+    with training(torchrun, seed, way=way) as launch:
         began, rank, back_at = time.time(), 0, 0
         for second in range(1, 2 * minutes * MINUTE_S):
             time.sleep(max(began + second - time.time(), 0))
@@ -231,7 +269,7 @@ def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
     Each is also given over the sum of the workers' own, which count their micro-batches alone.
     """
     for slow in (NOBODY, WORKERS - 1):
-        with training(False, seed, accumulation, slow, tuned=False) as launch:
+        with training(False, seed, accumulation, slow, Way.SUMMED) as launch:
             time.sleep(12 + seconds)
             logs = [np.loadtxt(launch.folder / f"{rank}.samples") for rank in range(WORKERS)]
         own = sum(np.divide(*log[log[:, 2] > 0][1:, 2:].sum(axis=0)) for log in logs)
