@@ -10,9 +10,11 @@ from typing import Any, Protocol
 
 from cotune.core.tickets import Address
 from cotune.transport import ChannelClosed
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S
 from rigs.explorer.loop import CURRENT, Process, VirtualLoop
 
 CONTROLLER, STORE = "controller", "store"
+SPARE_PORTS_APART = 1000
 Blocks = Callable[[Hashable, Hashable], bool]
 
 
@@ -87,17 +89,28 @@ class Network:
 
     async def connect(self, address: Address, identity: str, key: bytes, dscp: int = 0) -> Channel:
         await asyncio.sleep(self.delay())
-        caller, server = CURRENT.get(), self._servers.get(address)
-        if server is None or server.closed or not server.process.running:
+        caller = CURRENT.get()
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            while self._is_silent(caller, address):
+                await asyncio.sleep(0.25)
+        server = self._servers.get(address)
+        if server is None or server.closed or not server.process.alive:
             raise ConnectionRefusedError
-        nodes = caller.node, server.process.node
-        if not (self.is_open(*nodes) and self.is_open(*reversed(nodes))):
-            raise TimeoutError
         ours, theirs = Channel(self, caller), Channel(self, server.process)
         ours.other, theirs.other = theirs, ours
         self.connections.append(ours)
         server.process.after(0, server.accept, theirs)
         return ours
+
+    def _is_silent(self, caller: Process, address: Address) -> bool:
+        """A machine that is cut off refuses nothing, on any port."""
+        server = self._servers.get(address)
+        first = self._servers.get(Address(address.host, address.port % SPARE_PORTS_APART))
+        if not (host := server or first):
+            return False
+        nodes = caller.node, host.process.node
+        is_paused = server and server.process.alive and not server.process.running
+        return bool(is_paused) or not (self.is_open(*nodes) and self.is_open(*reversed(nodes)))
 
 
 class Server:

@@ -21,7 +21,7 @@ from rigs.explorer.cluster import Cluster, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.model import StreamingModel
-from rigs.explorer.network import Network
+from rigs.explorer.network import SPARE_PORTS_APART, Network
 from rigs.toy import JOB, toy_spec
 
 E = TypeVar("E")
@@ -54,6 +54,7 @@ class Worker:
             workers=len(world.pods),
             pod=world.pods[rank],
             lead=Address("lead", 1 + launch),
+            spare_ports=tuple(1 + launch + n * SPARE_PORTS_APART for n in range(1, 8)),
             host="worker",
             history=Path("in memory"),
             checkpoint_every=world.checkpoint_every,

@@ -23,6 +23,8 @@ from cotune.worker.placement import Placement
 
 # A program that is not cotune may never answer, nor may a lost machine.
 _PROBE_S = 1.0
+# Rank 0 is nearly always on its first port, and the others may be other jobs'.
+_HEAD_START_S = 0.2
 
 _decode = msgspec.msgpack.Decoder(Hello | Whereabouts).decode
 
@@ -77,24 +79,35 @@ class Door:
 
     async def _ask(self, rank: int) -> Whereabouts | None:
         doors = [self.known[rank]] if rank else self._placement.lead_addresses
-        # A whole job that is starting may keep rank 0 busy, and has nobody else to turn to.
-        patience = _PROBE_S if self.known else HANDSHAKE_TIMEOUT_S
-        for door in doors:
-            try:
-                async with asyncio.timeout(patience):
-                    with contextlib.closing(await self.call(door)) as channel:
-                        channel.send(msgspec.msgpack.encode(self._own()))
-                        answer = msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
-            except OSError as error:
-                # A refusal is final only if there is no other place to look.
-                if isinstance(error, Refused) and len(doors) == 1 and not self.known:
-                    raise
-                if door == doors[0] or isinstance(error, Refused):
-                    self.failure = error
-            else:
-                self._note(answer)
-                return replace(answer, door=door)
-        return None
+        asks = [asyncio.create_task(self._ask_at(doors[0], doors))]
+        try:
+            await asyncio.wait(asks, timeout=_HEAD_START_S)
+            if not (asks[0].done() and asks[0].result()):
+                asks += (asyncio.create_task(self._ask_at(door, doors)) for door in doors[1:])
+            for ask in asyncio.as_completed(asks):
+                if answer := await ask:
+                    return answer
+            return None
+        finally:
+            for task in asks:
+                task.cancel()
+
+    async def _ask_at(self, door: Address, doors: Sequence[Address]) -> Whereabouts | None:
+        try:
+            # A whole job that is starting may keep rank 0 busy, and has nobody else to turn to.
+            async with asyncio.timeout(_PROBE_S if self.known else HANDSHAKE_TIMEOUT_S):
+                with contextlib.closing(await self.call(door)) as channel:
+                    channel.send(msgspec.msgpack.encode(self._own()))
+                    answer = msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
+        except OSError as error:
+            # A refusal is final only if there is no other place to look.
+            if isinstance(error, Refused) and len(doors) == 1 and not self.known:
+                raise
+            if door == doors[0] or isinstance(error, Refused):
+                self.failure = error
+            return None
+        self._note(answer)
+        return replace(answer, door=door)
 
     def _note(self, other: Whereabouts) -> None:
         if other.lead and other.lead[0] and other.lead[1] != self.address:
