@@ -14,10 +14,10 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 from enum import StrEnum
 from pathlib import Path
 from statistics import fmean, geometric_mean, median
-from unittest import mock
 
 import numpy as np
 import typer
@@ -59,17 +59,22 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, way: Way,
             "min_bits": 16 if accumulation == 1 and slow_rank != NOBODY else 32,
             "max_local_steps": 1,
         }
-    workload = find(WORKLOAD)
-    model = workload.seeded_model(seed)
-    if idle:
+
+    plain = find(WORKLOAD)
+
+    def padded() -> torch.nn.Module:
+        model = plain.model()
         model.idle = torch.nn.ParameterList(torch.randn(1000, 1000) for _ in range(idle))
-    with mock.patch.object(type(workload), "seeded_model", lambda *_: model):
-        script = Script(workload, seed, **options)
+        return model
+
+    def loss(model: torch.nn.Module, batch: object) -> tuple:
+        total, count = plain.loss(model, batch)
+        return total + sum(each.square().mean() for each in model.idle), count
+
+    script = Script(replace(plain, model=padded, loss=loss), seed, **options)
 
     for step in script.job.steps():
         began, before = time.perf_counter(), script.job.progress.samples
-        if idle:
-            sum(each.square().mean() for each in model.idle).backward()
         script.feed(step)
         if rank == slow_rank:
             time.sleep(time.perf_counter() - began)

@@ -22,15 +22,19 @@ from cotune.worker.core import handover
 from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
+from cotune.worker.core.pulse import Naps
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Committed, TreeMessage
 from cotune.worker.core.round_roster import Roster
+from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.parcels import Parcels
 from cotune.worker.rounds import Rounds
-from cotune.worker.saving import shards
+from cotune.worker.saving import landing, shards
+from cotune.worker.saving.stash import Stash
 from cotune.worker.streaming import Streaming
+from cotune.worker.trainer import Arrivals
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.model import StreamingModel
 
@@ -311,7 +315,62 @@ def lead_never_gives_way() -> Build:
     return mock.patch.object(JobLead, "is_ending", True)
 
 
+def never_stashed() -> Build:
+    return mock.patch.object(Departure, "_unsaved", None)
+
+
+def stash_not_offered() -> Build:
+    return mock.patch.object(Stash, "load", mock.AsyncMock())
+
+
+def stashes_of_pods_mixed() -> Build:
+    """Every machine counts as holding the best stash, whichever pod's it has."""
+    holders = handover.Inventory.holders
+
+    def lax(inventory: handover.Inventory, *args: Any) -> list[set[int]]:
+        everyone = {rank for rank, its in inventory._answers.items() if its.stashed}
+        return [ranks | everyone for ranks in holders(inventory, *args)]
+
+    return mock.patch.object(handover.Inventory, "holders", lax)
+
+
+def gives_way_unsaved() -> Build:
+    return mock.patch.object(Job, "trains_on", lambda job, now: False)
+
+
+def naps_unnoticed() -> Build:
+    return mock.patch.object(Naps, "count", lambda naps, now: 0)
+
+
+def saved_steps_orphan_later_ones() -> Build:
+    descends = origins.descends
+
+    def strict(held: Any, checkpoint: Manifest | None) -> bool:
+        return descends(held, checkpoint and replace(checkpoint, since=0))
+
+    return mock.patch.object(origins, "descends", strict)
+
+
+def quorum_waived_at_once() -> Build:
+    return mock.patch("cotune.worker.core.round_roster.MINORITY_WAITS_S", 0)
+
+
+def never_held_back() -> Build:
+    return mock.patch.object(Rounds, "hold_back", lambda rounds, is_so: None)
+
+
+def landed_in_part() -> Build:
+    """Those that catch up get only the pieces that were on time."""
+    pack = landing.pack
+
+    def partly(arrivals: Arrivals) -> bytes:
+        return pack(replace(arrivals, due=[piece for piece in arrivals.due if not piece.late]))
+
+    return mock.patch.object(landing, "pack", partly)
+
+
 # Each build, the kind of breach that must be reported for it, and the faults that bring it out.
+# Those that random schedules seldom catch have a story of their own in the tests.
 BUILDS = [
     (mixed_rounds, "one-version", ("fail_over",)),
     (old_frames_merged, "one-version", ("reset",)),
@@ -341,4 +400,9 @@ BUILDS = [
     (undo_ignored, "undo", ("fail_over",)),
     (copied_in_a_trial, "undo", ("fail_over",)),
     (lead_never_gives_way, "liveness", ("kill",)),
+    (never_stashed, "lost work", ("pre_empt_with_no_store",)),
+    (stash_not_offered, "lost work", ("pre_empt_with_no_store",)),
+    (stashes_of_pods_mixed, "liveness", ("pre_empt_with_no_store",)),
+    (naps_unnoticed, "stale step", ("pause",)),
+    (landed_in_part, "result", ("isolate",)),
 ]

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from pathlib import Path
 from random import Random
 
 import msgspec
@@ -24,8 +25,9 @@ from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
-from cotune.worker.core.round_messages import Source
+from cotune.worker.core.round_messages import Source, Stashed
 from cotune.worker.saving import relay
+from cotune.worker.saving.stash import Label
 from rigs.explorer.loop import CURRENT, Process
 from rigs.explorer.network import CONTROLLER, STORE, Network
 from rigs.toy import State
@@ -48,9 +50,7 @@ class Restless(FixedPolicy):
     def start(
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
-        view = jobs.get(job)
-        in_trial = view is not None and view.current.risky
-        if cause in ("diverged", "undone") or (cause == "pre-empted" and in_trial):
+        if cause in ("diverged", "undone"):
             self.went_back()
         return self._choose(job, risky=False)
 
@@ -83,6 +83,7 @@ class Cluster:
         self.stored: dict[str, bytes] = {}
         # Generations that began from an earlier state on purpose.
         self.went_back: set[int] = set()
+        self.from_stashes: set[Position] = set()
         self.entries: list[Entry] = []
         self.objects: dict[str, tuple[Position, bytes]] = {}
         self.uploaded: set[Position] = set()
@@ -150,6 +151,8 @@ class Replica:
         self._perform(self.controller.tick(self._now()))
 
     def hear(self, job: str, report: Report) -> None:
+        if report.request and report.request.stashed:
+            self._cluster.from_stashes.add(report.request.stashed)
         self._perform(self.controller.report(self._now(), job, report))
 
     def _commit(self, transaction: Transaction) -> None:
@@ -294,6 +297,28 @@ class Store:
         await asyncio.sleep(10 * network.delay())
         while not network.is_open(CURRENT.get().node, STORE):
             await asyncio.sleep(0.5)
+
+
+class Folder:
+    """`disks` outlive the processes."""
+
+    def __init__(self, network: Network, disks: dict[Path, dict[Label, bytes]], path: Path) -> None:
+        self._delay, self._files = network.delay, disks.setdefault(path.parent, {})
+
+    async def labels(self) -> list[Label]:
+        return list(self._files)
+
+    async def read(self, label: Label) -> bytes:
+        return self._files[label]
+
+    async def write(self, label: Label, make: Callable[[], Awaitable[bytes | None]]) -> None:
+        if label not in self._files and (shard := await make()):
+            await asyncio.sleep(self._delay())
+            self._files[label] = shard
+
+    async def remove(self, is_outdated: Callable[[Stashed], bool]) -> None:
+        for label in [label for label in self._files if is_outdated(label.state)]:
+            del self._files[label]
 
 
 class Relay(relay.Relay):

@@ -20,6 +20,7 @@ class Process:
         self.loop, self.node = loop, node
         self.alive = True
         self.parked: list[Handle] | None = None
+        self.paused_at = self.woke_at = -1.0
         # Called at its death: the kernel's closing of its sockets.
         self.on_death: list[Callable[[], None]] = []
         self.context = contextvars.Context()
@@ -34,9 +35,11 @@ class Process:
 
     def pause(self) -> None:
         if self.parked is None:
-            self.parked = []
+            self.parked, self.paused_at = [], self.loop.time()
 
     def resume(self) -> None:
+        if self.parked is not None:
+            self.woke_at = self.loop.time()
         parked, self.parked = self.parked or [], None
         for handle in parked:
             self.loop.schedule(self.loop.time(), handle)

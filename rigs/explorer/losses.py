@@ -1,13 +1,34 @@
 """Judges what lost workers and pre-emptions cost a job: time, and no committed step."""
 
 from itertools import pairwise
+from math import inf
 
-from cotune.history.events import Regrouped, StepMeasured
+from cotune.history.events import GenerationEntered, Regrouped, RoundApplied, StepMeasured
 from rigs.explorer.world import World
 
 
 def judge_losses(world: World) -> list[str]:
-    return [*_steps_done_again(world), *_two_sides(world), *_unsaved(world), *_undos(world)]
+    judges = _steps_done_again, _two_sides, _stale_steps, _unsaved, _evictions, _undos
+    return [breach for judge in judges for breach in judge(world)]
+
+
+def late_landings(world: World) -> list[RoundApplied]:
+    begun = {each.generation: each.at for each in world.of(Regrouped)}
+    streamed = (each for each in world.of(RoundApplied) if each.setting.streams)
+    return [each for each in streamed if each.at > begun.get(each.stamp.generation + 1, inf)]
+
+
+def _stale_steps(world: World) -> list[str]:
+    """A worker that wakes applies no step that its own launch has given up meanwhile."""
+    entered = [] if world.launch else world.of(GenerationEntered)
+    return [
+        f"stale step: rank {worker.rank} woke and applied step {step}"
+        for worker in world.workers
+        for woke_at, (generation, step) in worker.model.on_waking.items()
+        if any(
+            e.at < woke_at and e.generation > generation and e.after_step < step for e in entered
+        )
+    ]
 
 
 def _steps_done_again(world: World) -> list[str]:
@@ -47,11 +68,26 @@ def _two_sides(world: World) -> list[str]:
 
 
 def _unsaved(world: World) -> list[str]:
-    """`unsaved` has the steps that workers held beyond the checkpoint when they were let go."""
+    """`unsaved` has the step that a worker was let go with, beyond checkpoint and stash."""
     return [
         f"lost work: rank {worker.rank} was let go with step {worker.unsaved} not saved"
         for worker in world.workers
         if worker.unsaved
+    ]
+
+
+def _evictions(world: World) -> list[str]:
+    """A launch that nothing else troubles saves its last step before it gives way."""
+    entries = world.cluster.entries
+    saved = max(
+        (e.checkpoint.step for e in entries if e.checkpoint and e.checkpoint.generation == 1),
+        default=0,
+    )
+    undone = any(entry.configuration.undoes for entry in entries)
+    is_calm = world.launch == 1 and world.faults == {"relaunch"} and not undone
+    steps = (it.model.applied[1] for it in world.workers if it.error and it.model.applied)
+    return [
+        f"lost work: step {n} was left to a second launch" for n in steps if is_calm and n > saved
     ]
 
 

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
+from cotune.worker.core.pulse import Naps
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+from rigs.explorer.loop import CURRENT
 from rigs.toy import Toy
 
 if TYPE_CHECKING:
@@ -31,6 +33,14 @@ class Model(Toy):
         self.moves: list[tuple[Position, Position]] = []
         # For each version that was to undo a trial, the trial's step that it found still there.
         self.trials_kept: list[tuple[int, int]] = []
+        # The first step that it applied after each long pause, and when it had woken.
+        self.on_waking: dict[float, Position] = {}
+        self._began = 0.0
+
+    def note_applying(self) -> None:
+        process = CURRENT.get()
+        if process.paused_at >= self._began and process.woke_at - process.paused_at > Naps.LONG_S:
+            self.on_waking[process.woke_at] = self.configuration.generation, self.state.step + 1
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -41,7 +51,7 @@ class Model(Toy):
             self.applied = generation, step - 1
         if configuration.undoes and self.state.tried and not configuration.risky:
             self.trials_kept.append((configuration.version, self.state.tried))
-        began = clock()
+        began = self._began = clock()
         contribution = await super().accumulate(step, configuration, ready)
         return replace(contribution, compute_s=clock() - began)
 
@@ -53,6 +63,7 @@ class Model(Toy):
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
     async def apply(self, commit: Commit) -> Applied:
+        self.note_applying()
         await asyncio.sleep(self._world.network.delay())
         self.applied = self.configuration.generation, self.state.step + 1
         return await super().apply(commit)
@@ -82,7 +93,9 @@ class StreamingModel(Model):
         self._flying = ""
         # The steps for which its pod's optimizer stepped twice.
         self.twice: list[int] = []
-        self._updated_for = 0
+        self._updated_for, self._may_land = 0, False
+        # Why it took another pod's whole state, though it held one that the job went on from.
+        self.taken_whole: list[str] = []
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())
@@ -96,11 +109,15 @@ class StreamingModel(Model):
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
             state.own = _mixed(await self.pod_digest(), state.moments)
         state.updated, state.pod, self._updated_for = True, sending.pod, self._step
+        self._may_land = True
         pieces = self._pieces(sending, False, self._name)
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         return Contribution(commit.tally, True, 0.0), pieces
 
     async def land(self, arrivals: Arrivals) -> Applied:
+        self.note_applying()
+        if not self._may_land:
+            self.wrong.append(self._step)
         await asyncio.sleep(self._world.network.delay())
         state, crew = self.state, self.shift.crew
         if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
@@ -136,12 +153,15 @@ class StreamingModel(Model):
         return bytes([shard]) + msgspec.msgpack.encode(own)
 
     async def resume(self) -> int:
-        self._flying = ""
+        self._flying, self._may_land = "", False
         return await super().resume()
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
-        digest = await super().restore(fetch, shards)
-        self._flying, self._updated_for = "", 0
+        before, digest = self.state, await super().restore(fetch, shards)
+        self._flying, self._updated_for, self._may_land = "", 0, False
+        if self.state.own is not None and before.own is not None and self.state.pod != before.pod:
+            behind = self.state.step - before.step
+            self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")
         if self.state.pod != self._world.pods[self.rank]:
             self.state.own, self.state.updated = None, False
         return digest

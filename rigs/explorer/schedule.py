@@ -11,7 +11,7 @@ from cotune.core.errors import CotuneError
 from cotune.history.check import check
 from cotune.history.events import Regrouped, RoundAborted, RoundApplied, StepMeasured
 from cotune.worker.core.lead import HEALTHY_STEPS
-from rigs.explorer.losses import judge_losses
+from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.network import CONTROLLER, STORE, Blocks
 from rigs.explorer.world import Worker, World
 
@@ -29,6 +29,7 @@ class Faults:
 
     def fire(self, name: str) -> None:
         self.fired[name] += 1
+        self._world.faults.add(name)
         getattr(self, name)()
 
     def _a_while(self) -> float:
@@ -58,6 +59,13 @@ class Faults:
     def kill_under_torchrun(self) -> None:
         self._world.kill(self._a_rank(), 3)
         self._world.at(0.1, self.pre_empt_all)
+
+    def pre_empt_with_no_store(self) -> None:
+        """Or with no leader, for longer than the grace."""
+        node = self._random.choice([STORE, CONTROLLER])
+        self._world.network.cut(blocks := lambda *ends: node in ends)
+        self._world.at(30, self._world.network.heal, blocks)
+        self.pre_empt_all()
 
     def slow_down(self) -> None:
         self._world.slowness[self._a_rank()] = self._random.choice([1, 4, 8])
@@ -115,7 +123,6 @@ class Faults:
         self._set(self._world.cluster, "loss", 0.3)
 
     def full_store(self) -> None:
-        self._world.store_was_full = True
         self._set(self._world.cluster, "store_is_full", True)
 
     def _set(self, owner: object, name: str, value: object) -> None:
@@ -205,7 +212,14 @@ def _saved_bad_weights_on_the_way_out(world: World) -> bool:
     checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
     hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
     position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
-    return position in world.cluster.doomed and position[0] in hurried
+    is_hurried = position[0] in hurried or _was_handed_over(world, position)
+    return position in world.cluster.doomed and is_hurried
+
+
+def _was_handed_over(world: World, position: tuple[int, int]) -> bool:
+    """It is the last step of a launch that gave way to another, and was saved as for a signal."""
+    evicted = (each for each in world.workers if "takes its place" in str(each.error))
+    return any(each.model.applied == position for each in evicted)
 
 
 def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
@@ -237,7 +251,7 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
         if len(world.cluster.moments[position]) > 1:
             breaches.append(f"checkpoints: {position} has shards of different pods' optimizers")
-        if position in world.cluster.doomed:
+        if position in world.cluster.doomed and not _was_handed_over(world, position):
             breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     # A job that could not save is recorded as failed, unless it was started again and ended well.
@@ -261,5 +275,14 @@ def _seen(world: World) -> Counter[str]:
     )
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
+    seen.update(
+        f"took another pod's state: {why} behind"
+        for it in world.workers
+        for why in it.model.taken_whole
+    )
+    seen["landed after their generation"] = len(late_landings(world))
+    seen["generations: from a stash"] = sum(
+        e.carried in world.cluster.from_stashes for e in world.cluster.entries
+    )
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
     return seen + world.cluster.seen

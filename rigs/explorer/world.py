@@ -16,8 +16,9 @@ from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, StepMeasured
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
-from cotune.worker.placement import Placement
-from rigs.explorer.cluster import Cluster, Relay, Store, Uplink
+from cotune.worker.placement import GRACE_S, Placement
+from cotune.worker.saving.stash import Label
+from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.model import StreamingModel
@@ -27,7 +28,6 @@ from rigs.toy import JOB, toy_spec
 E = TypeVar("E")
 INTERVAL_S = 0.5
 PATIENCE_S = 60.0
-GRACE_S = 25.0
 CAPACITY = 1e8
 STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
 TICKET = Ticket(
@@ -46,6 +46,9 @@ class Worker:
         self._world, self._notice = world, Notice(self._on_released)
         self._stays = False
         self.unsaved = 0
+        self._disk = world.disks.setdefault(Path(str(rank)), {})
+        if (before := world.ranks.get(rank)) and before.has_stashed:
+            self.model.applied = before.model.applied
         self.returned = False
         self.error: Exception | None = None
         placement = Placement(
@@ -60,6 +63,7 @@ class Worker:
             checkpoint_every=world.checkpoint_every,
             patience=PATIENCE_S,
             quorum=world.quorum,
+            stash=Path(str(rank)),
         )
         world.loop.create_task(self._run(world, placement), context=self.process.context)
 
@@ -68,15 +72,32 @@ class Worker:
         self._stays = stays
         self.process.after(0, self._notice.give)
         if not stays:
-            self._world.at(GRACE_S, self._exit)
+            self._world.at(GRACE_S, self._run_out_of_grace, self._world.loop.time())
+
+    @property
+    def has_stashed(self) -> bool:
+        applied = self.model.applied
+        return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
+
+    def _run_out_of_grace(self, since: float) -> None:
+        if self.process.running and self.process.woke_at < since and self._notice.waits:
+            self._note_unsaved()
+        self._exit()
 
     def _on_released(self) -> None:
+        self._note_unsaved()
+        self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
+
+    def _note_unsaved(self) -> None:
         cluster, applied = self._world.cluster, self.model.applied
         checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
         is_calm = applied and not self._world.may_not_save(applied[0])
         if applied and is_calm and applied[1] > (checkpoint.step if checkpoint else 0):
-            self.unsaved = applied[1]
-        self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
+            self.unsaved = 0 if self._has_on_disk(applied[1]) else applied[1]
+
+    def _has_on_disk(self, step: int) -> bool:
+        held = {label.index for label in self._disk if label.state.position[1] >= step}
+        return len(held) == self.model.shards
 
     def _exit(self) -> None:
         if self.process.alive:
@@ -121,11 +142,14 @@ class World:
         ]
         self.cluster = Cluster(self.network, fleet, self.events.append)
         self.exchanges: dict[Address, Exchange] = {}
+        # Each rank has a machine to itself.
+        self.disks: dict[Path, dict[Label, bytes]] = {}
         # Every process there has been; and by rank, those that the launcher knows of.
         self.workers: list[Worker] = []
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
-        self.restarts_failed = self.store_was_full = self.streams = False
+        self.faults: set[str] = set()
+        self.restarts_failed = self.streams = False
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8
         self.quorum, self.elastic = 0.5, True
@@ -164,7 +188,7 @@ class World:
         """Whether a step of that generation may have been given up for a reason."""
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
-        return bool(stepped or went_back or self.store_was_full or self.poison or self.bad_batches)
+        return bool(stepped or went_back or self.poison or self.bad_batches)
 
     def exited(self, worker: Worker) -> None:
         if worker.error and self.restarts_failed:
@@ -210,13 +234,14 @@ class World:
         for name, stand_in in {
             "membership.meeting.connect": self.network.connect,
             "saving.opening.Relay": partial(Relay, self.network, []),
+            "saving.stash.Folder": partial(Folder, self.network, self.disks),
             "membership.meeting.serve": self.network.serve,
             "membership.job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "saving.shards.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.
-            "membership.job_lead.landmarks": lambda *_: (),
+            "membership.vacancy._numeric": lambda host, _: host,
             "run.random": SimpleNamespace(SystemRandom=generator),
         }.items():
             stack.enter_context(mock.patch(f"cotune.worker.{name}", stand_in))

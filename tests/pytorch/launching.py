@@ -49,6 +49,7 @@ class Launcher:
             "COTUNE_PORT": free_port(),
             "COTUNE_TICKET": path,
             "COTUNE_HISTORY": folder / "history",
+            "COTUNE_STASH": folder / "stash",
             "COTUNE_DISABLE": int(engine == "ddp"),
         }
 

@@ -1,5 +1,6 @@
 """Real training through lost workers and pre-emptions: no step again, and each sample once."""
 
+import asyncio
 import json
 import math
 import os
@@ -16,12 +17,15 @@ from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from cotune.history.check import check
-from cotune.history.events import CheckpointAcknowledged, GenerationEntered
+from cotune.history.events import CheckpointAcknowledged, GenerationEntered, Regrouped, RoundApplied
 from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
+from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.engines.tuned import Tuned, _Call
+from cotune.torch.methods.streamed import Streamed
 from cotune.worker.core import lead
+from cotune.worker.parcels import Parcels
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_on_cluster import await_steps, launcher
 from tests.pytorch.toys import Line, classifier, points, weights
@@ -318,4 +322,70 @@ def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, t
     entered = [event for event in history if isinstance(event, GenerationEntered)]
     assert back.causes == ("diverged",) and 0 < back.steps_done_again < 40
     assert [event.carried_from for event in entered] == [0, 0, 1, 1]
+    assert check(history).violations == []
+
+
+def hang_up_with_the_store_away(folder, job, model, step):
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    if step == 7:
+        Store.put = never
+        signal.raise_signal(signal.SIGHUP if job.rank else signal.SIGQUIT)
+
+
+@pytest.mark.parametrize("pin", [(32, 1), (0.5, 1, "split")])
+def test_a_save_that_misses_its_grace_waits_on_the_machines_disk(cotune, tmp_path, pin):
+    launch = launcher(cotune, tmp_path, f"stashed-{len(pin)}")
+    launch.environment["COTUNE_GRACE"] = 5
+    arguments = tmp_path, "strided", {"pin": pin}
+    workers = [
+        launch.start(rank, script, *arguments, hang_up_with_the_store_away) for rank in (0, 1)
+    ]
+    for worker in workers:
+        worker.process.join(60)
+    for worker in workers:
+        worker.kill()
+    assert [worker.process.exitcode for worker in workers] == [-signal.SIGQUIT, -signal.SIGHUP]
+    assert not any(
+        isinstance(e, CheckpointAcknowledged) for e in read_history(tmp_path / "history")
+    )
+
+    launch.run(script, *arguments)
+    history = read_history(tmp_path / "history")
+    assert [each.steps_done_again for each in regroups(history)] == [0]
+    assert_each_sample_once(tmp_path)
+    assert check(history).violations == []
+    assert not any((tmp_path / "stash").iterdir())
+
+
+def die_in_mid_crossing(folder, job, model, step):
+    """Rank 1, a gateway, sends its pod's pieces of step 6, and hands on none of the other's."""
+    if job.rank == 1 and step == 5 and once(folder, "died"):
+        send = Parcels._send
+        Parcels._send = lambda self, post: send(
+            self, [it for it in post if it[1].label.origin == 1]
+        )
+        Streamed.land = lambda *_: (time.sleep(0.5), os.kill(os.getpid(), signal.SIGKILL))
+    if job.rank == 3:
+        Streamed.load = None
+
+
+def test_a_pod_that_is_one_landing_behind_takes_only_its_pieces(tmp_path):
+    launch, options = Launcher(tmp_path, "cotune", 4), {"pin": (0.5, 1, "split")}
+    launch._pods, arguments = 2, (tmp_path, "dealt", options, die_in_mid_crossing)
+    workers = [launch.start(rank, script, *arguments) for rank in range(4)]
+    try:
+        ends = [workers[rank].result()[0] for rank in (0, 2, 3)]
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert all((each == ends[0]).all() for each in ends)
+    history = read_history(tmp_path / "history")
+    (regrouped,) = (event for event in history if isinstance(event, Regrouped))
+    applied = (event for event in history if isinstance(event, RoundApplied))
+    late = [
+        (e.rank, e.stamp.step) for e in applied if e.stamp.generation == 1 and e.at > regrouped.at
+    ]
+    assert late == [(3, 6)]
     assert check(history).violations == []

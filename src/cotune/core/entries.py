@@ -21,6 +21,8 @@ class Manifest(Struct, frozen=True):
     generation: int
     step: int
     shards: tuple[Shard, ...]
+    # If its generation only saved it: the one that took that step, and may have taken the next.
+    since: int = 0
 
     @property
     def position(self) -> Position:
@@ -63,5 +65,5 @@ class Entry(Struct, frozen=True):
     checkpoint: Manifest | None = None
     # None also in a `finish` that was written before outcomes were kept.
     ending: Ending | None = None
-    # A state in the workers' memory. It is never behind `checkpoint`.
+    # A state in the workers' memory, or on their disks. It is never behind `checkpoint`.
     carried: Position | None = None

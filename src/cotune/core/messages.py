@@ -49,6 +49,8 @@ class GenerationRequest(Struct, frozen=True):
     copy: Position | None = None
     # Where a few of them listen.
     doors: tuple[Address, ...] = ()
+    # What an earlier launch left on their disks.
+    stashed: Position | None = None
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

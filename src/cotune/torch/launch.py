@@ -1,5 +1,6 @@
 """Where this process stands in its job, from the variables that torchrun or Slurm set."""
 
+import os
 import re
 import socket
 from collections.abc import Mapping
@@ -13,14 +14,12 @@ from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards
-from cotune.worker.placement import QUORUM, Placement
+from cotune.worker.placement import GRACE_S, QUORUM, Placement
 
 # Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
 DERIVED_PORTS = (20_000, 28_999)
 LEAD_PORTS = 8
 DEFAULT_MASTER_PORT = 29_500
-# torchrun, Slurm and Kubernetes allow 30 s after SIGTERM, and the script's own handler needs some.
-DEFAULT_GRACE_S = 25.0
 
 
 @dataclass(frozen=True)
@@ -67,7 +66,7 @@ class Launch:
     @property
     def grace_s(self) -> float:
         given = "COTUNE_GRACE" in self.environment
-        return _number(self.environment, "COTUNE_GRACE") if given else DEFAULT_GRACE_S
+        return _number(self.environment, "COTUNE_GRACE") if given else GRACE_S
 
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
@@ -98,7 +97,13 @@ class Launch:
             history=self.path("COTUNE_HISTORY"),
             checkpoint_every=checkpoint_every,
             quorum=quorum,
+            grace=self.grace_s,
+            stash=self.path("COTUNE_STASH") or self._state_home / "cotune",
         )
+
+    @property
+    def _state_home(self) -> Path:
+        return self.path("XDG_STATE_HOME") or Path(os.path.expanduser("~/.local/state"))
 
     def _pod(self, ticket: Ticket) -> int:
         if "COTUNE_POD" in self.environment:

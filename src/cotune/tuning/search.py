@@ -83,7 +83,7 @@ class SearchPolicy:
             self._restarted.add(job)
         self._seats[job].outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view)
-        if view and cause in ("lost-worker", "rejoined") and not view.current.risky:
+        if view and cause in ("lost-worker", "rejoined", "pre-empted") and not view.current.risky:
             held = view.current.setting  # It goes on from where it was.
             setting = setting or (held if held in belief.grid.index else None)
         setting = setting or self._opening(now, belief)

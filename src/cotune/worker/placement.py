@@ -8,6 +8,8 @@ from cotune.core.tickets import Address, Ticket
 
 # The share of its workers with which a job goes on while the others are lost.
 QUORUM = 0.5
+# torchrun, Slurm and Kubernetes allow 30 s after SIGTERM, and the script's own handler needs some.
+GRACE_S = 25.0
 
 
 class Placement(Struct, frozen=True, kw_only=True):
@@ -27,6 +29,9 @@ class Placement(Struct, frozen=True, kw_only=True):
     # How long to wait for a worker or a store that does not answer, before the job fails.
     patience: float = 1800.0
     quorum: float = QUORUM
+    # How long a signal waits for a save, and where this machine keeps one that comes too late.
+    grace: float = GRACE_S
+    stash: Path | None = None
 
     @property
     def lead_addresses(self) -> list[Address]:

@@ -10,7 +10,7 @@ import numpy as np
 
 from cotune.collective import Report
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import Configuration, Stamp
+from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.worker.context import Context
@@ -29,6 +29,9 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
+
+# Bytes a second; enough for heartbeats.
+_TRICKLE = 4000.0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(TreeMessage).decode
@@ -89,7 +92,7 @@ class Rounds:
         )
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
-        self._closed = False
+        self._closed = self._holds_back = False
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
         self._bits: float | None = None
         self._final_tensors = 0
@@ -234,8 +237,18 @@ class Rounds:
         for peer in peers:
             self.exchange.send(peer, data)
 
+    def hold_back(self, is_so: bool) -> None:
+        """The round cannot end, and a new generation may be using the grant."""
+        if is_so != self._holds_back:
+            self._holds_back = is_so
+            self._pace(self._round.obeyed.grant)
+
+    def _pace(self, grant: Grant) -> None:
+        trickle = min(grant.ceiling, _TRICKLE)
+        self.exchange.obey(Grant(trickle, trickle) if self._holds_back else grant)
+
     def _obey(self, obey: Obey) -> None:
-        self.exchange.obey(obey.grant)
+        self._pace(obey.grant)
         if self._share is not None:
             place, generation = self._placement, self.stamp.generation
             self._recorder.record(

@@ -16,6 +16,7 @@ from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.saving.holdings import Holdings
+from cotune.worker.saving.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Trainer
 
@@ -38,9 +39,8 @@ async def run_worker(
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     with contextlib.closing(Recorder(placement)) as recorder:
-        context = Context(
-            placement, trainer, recorder, tasks, randomness, exchange, spec, Holdings()
-        )
+        holdings = Holdings(Stash(placement))
+        context = Context(placement, trainer, recorder, tasks, randomness, exchange, spec, holdings)
         member = Member(context, hello, notice or Notice())
         async with member.serving():
             failure = None

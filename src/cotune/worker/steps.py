@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import math
+from collections.abc import Awaitable, Callable
 
 import numpy as np
 from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import FULL_BITS, Position
+from cotune.core.configuration import FULL_BITS, Configuration, Position, Stamp
 from cotune.core.errors import CotuneError
 from cotune.core.labels import Kind
 from cotune.core.tickets import Address
@@ -27,21 +28,35 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.rounds import Rounds
+from cotune.worker.saving.landing import land
 from cotune.worker.saving.opening import Opening
 from cotune.worker.saving.shards import Shards
 from cotune.worker.streaming import Streaming
 from cotune.worker.summing import hand_up_keepsake, summed_step
-from cotune.worker.trainer import Contribution, HasOwnPart, SharesWeights, Shift, Streams
+from cotune.worker.trainer import (
+    Applied,
+    Arrivals,
+    Contribution,
+    HasOwnPart,
+    SharesWeights,
+    Shift,
+    Streams,
+)
 
 # A roll call may overtake the last commit. Waiting for that is cheaper than fetching the state.
 _LAST_COMMIT_S = 1.0
 
 
 class Generation:
-    """Call `listen`, then `start`, and at last `wind_down` and `close`."""
+    """Call `listen`, then `start`, and at last `wind_down` and `close`.
 
-    def __init__(self, context: Context, on_doubt: Callable[[], None]) -> None:
-        self._context, self._on_doubt = context, on_doubt
+    `stands` returns once there is no reason to think that the others have gone on without it.
+    """
+
+    def __init__(
+        self, context: Context, on_doubt: Callable[[], None], stands: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._context, self._on_doubt, self._stands = context, on_doubt, stands
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings = context.holdings
         self._rounds, self._opening = Rounds(context, on_doubt, self._on_part), Opening(context)
@@ -49,7 +64,7 @@ class Generation:
         self._lead: JobLead | None = None
         self._clock = asyncio.get_running_loop().time
         self._digest = self._pod_digest = 0
-        self._stepping = self._apart = False
+        self._stepping = self._apart = self._holds_state = False
         self._applying, self._applied = asyncio.Lock(), asyncio.Event()
         self._streaming: Streaming | None = None
         if isinstance(self._trainer, Streams):
@@ -63,6 +78,16 @@ class Generation:
         if self._rounds.troubled or (self._streaming and self._streaming.in_pod.troubled):
             return Doubt.TROUBLE
         return Doubt.NONE if self._stepping else Doubt.IDLE
+
+    @property
+    def steady(self) -> Held | None:
+        """What the trainer holds, unless that is being changed."""
+        is_changing = self._applying.locked() or (self.training and not self._holds_state)
+        return None if is_changing else self._holdings.live
+
+    def hold_back(self, is_so: bool) -> None:
+        if self.training:
+            self._rounds.hold_back(is_so)
 
     def listen(self, door: Address) -> Ports:
         in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
@@ -153,33 +178,57 @@ class Generation:
         else:
             assert not self._apart, "pods with different optimizers cannot sum their gradients"
             step = await summed_step(self._context, rounds, self._plan, shift, orders, self._digest)
+        await self._stands()
         async with self._applying:
             applied = await step.apply()
         verdict = step.verdict
-        position = configuration.generation, verdict.stamp.step
-        self._holdings.live = Held(position, streams, None, applied.finished, applied.reached)
+        skipped = bool(verdict.non_finite_ranks or not verdict.result_finite)
+        self._note(applied, verdict.stamp, configuration, skipped, step.foreign_stamps)
         self._holdings.forget_keepsakes(before=configuration.generation)
-        self._applied.set()
         rounds.exchange.scale_residuals(applied.residual_share)
-        self._digest, self._pod_digest = applied.digest, applied.pod_digest
-        self.finished, self._apart = applied.finished, streams
-        self._context.recorder.record(
-            RoundApplied,
-            self._placement.rank,
-            verdict.stamp,
-            configuration.setting,
-            applied.digest,
-            step.foreign_stamps,
-            skipped=bool(verdict.non_finite_ranks or not verdict.result_finite),
-            warrant=configuration.warrant,
-            local=InPod(self._placement.pod, 1, applied.pod_digest) if streams else None,
-        )
         if self._lead:
             step_s = self._clock() - began
             self._lead.applied(
                 configuration.setting, step_s, step_s - step.busy_s, applied, step.vote
             )
         return verdict
+
+    def _note(
+        self,
+        applied: Applied,
+        stamp: Stamp,
+        configuration: Configuration,
+        skipped: bool,
+        foreign_stamps: tuple[Stamp, ...] = (),
+    ) -> None:
+        position, streams = (stamp.generation, stamp.step), configuration.setting.streams
+        self._holdings.live = Held(position, streams, None, applied.finished, applied.reached)
+        self._applied.set()
+        self._digest, self._pod_digest = applied.digest, applied.pod_digest
+        self.finished, self._apart = applied.finished, streams
+        self._context.recorder.record(
+            RoundApplied,
+            self._placement.rank,
+            stamp,
+            configuration.setting,
+            applied.digest,
+            foreign_stamps,
+            skipped=skipped,
+            warrant=configuration.warrant,
+            local=InPod(self._placement.pod, 1, applied.pod_digest) if streams else None,
+        )
+
+    async def _catch_up(self, arrivals: Arrivals | None) -> None:
+        """Lands the step that the last generation ended in, or else gives it up."""
+        if arrivals:
+            assert self._holdings.unlanded and isinstance(self._trainer, Streams)
+            stamp, configuration, shift = self._holdings.unlanded
+            self._trainer.assign(shift)
+            async with self._applying:
+                applied = await land(self._trainer, self._holdings, arrivals)
+            self._note(applied, stamp, configuration, bool(arrivals.non_finite_ranks))
+        self._holdings.unlanded, self._pod_digest = None, 0
+        self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Shift:
         self._shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of)
@@ -194,8 +243,9 @@ class Generation:
 
     async def _open(self, start: Start, shards: Shards) -> Committed:
         stamp, carried = self._rounds.stamp, start.carried
-        self._assign(Orders())
-        self._digest = await self._opening.take_up(start, shards, self._rounds.exchange.pacer)
+        pacer = self._rounds.exchange.pacer
+        self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
+        self._holds_state = True
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
         offer = await sharing.offer_start() if sharing else None
         verdict = await self._rounds.compare(self._digest, offer)
@@ -208,9 +258,12 @@ class Generation:
         if not goes_on:
             self._holdings.forget_keepsakes(before=stamp.generation)
         position = stamp.generation, stamp.step
+        since = carried.made_in if carried else 0
         live = self._holdings.live = replace(
-            goes_on or Held(position), position=position, revised=0
+            goes_on or Held(position), position=position, revised=0, since=since
         )
+        saved_step = start.checkpoint.step if start.checkpoint else 0
+        self._context.tasks.start(self._holdings.stash.drop(saved_step if since else math.inf))
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (verdict.orders.last or self.finished):
             self._assign(verdict.orders)

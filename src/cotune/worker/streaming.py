@@ -7,6 +7,7 @@ pieces then reach every worker as parcels, and each derives the job's commit fro
 import asyncio
 import struct
 from collections.abc import Iterable
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -26,6 +27,8 @@ from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel, combine, commit
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Start
 from cotune.worker.recorder import Recorder
 from cotune.worker.rounds import Rounds, as_commit, vote_of
+from cotune.worker.saving.holdings import Unlanded
+from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift, Streams
 
@@ -79,6 +82,7 @@ class Streaming:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
         holdings.live = replace(holdings.live, apart=True, updated=True)
+        holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):
             parts.insert(0, (Kind.BALLOT, 0, _encode(ballot)))
@@ -99,9 +103,8 @@ class Streaming:
             verdict.non_finite_ranks,
             verdict.offer,
         )
-        return Decided(
-            verdict, foreign_stamps, lambda: self._trainer.land(arrivals), busy_s + waited_s, vote
-        )
+        landing = partial(land, self._trainer, holdings, arrivals)
+        return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
     async def settle(self, shift: Shift) -> int:
         """Gives all pods the mean of their weights, and returns its digest."""

@@ -3,14 +3,25 @@
 import pytest
 from msgspec.structs import replace
 
+from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.errors import CotuneError
-from cotune.history.events import CheckpointAcknowledged, Regrouped, StepMeasured
+from cotune.history.events import (
+    CheckpointAcknowledged,
+    GenerationEntered,
+    Regrouped,
+    RoundApplied,
+    StepMeasured,
+)
 from cotune.history.results.regroups import regroups
+from cotune.tuning.policy import Decision
 from cotune.worker.core import lead
+from rigs.explorer import broken
 from rigs.explorer.cluster import Restless
-from rigs.explorer.losses import judge_losses
-from rigs.explorer.network import CONTROLLER
-from rigs.explorer.schedule import judge
+from rigs.explorer.losses import judge_losses, late_landings
+from rigs.explorer.network import CONTROLLER, STORE
+from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.world import World
+from rigs.toy import JOB
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 
 
@@ -167,3 +178,200 @@ def test_a_slow_worker_is_given_less():
     assert world.run() and judge(world) == []
     assert world.ranks[2].model.shift.quotas[2] == 0
     assert world.loop.time() < 100 * world.step_s * 8 / 2
+
+
+def streaming(monkeypatch, values=8, **options):
+    setting = Setting(0.5, 1, landing="split")
+    choice = Decision(JOB, setting, Grant(1e7, 1e7), Reason("fixed", ""), warrant="rival")
+    monkeypatch.setattr(Restless, "_choose", lambda *_, **__: choice)
+    world = calm(**options)
+    world.streams, world.values = True, values
+    return world
+
+
+def pre_empt_all(world, at):
+    world.at(at, lambda: [worker.pre_empt() for worker in world.ranks.values()])
+
+
+def assert_no_step_again(world):
+    finish(world)
+    assert (found := regroups(world.events)) and not any(it.steps_done_again for it in found)
+
+
+@pytest.mark.parametrize("trouble", ["full", STORE, CONTROLLER, 0])
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_save_that_cannot_be_made_in_time_loses_no_step(monkeypatch, caplog, trouble, streams):
+    options = {"steps": 100, "checkpoint_every": 600}
+    world = streaming(monkeypatch, **options) if streams else calm(**options)
+    world.quorum = 1
+    if trouble == "full":
+        world.cluster.store_is_full = True
+        world.at(10, setattr, world.cluster, "store_is_full", False)
+    else:
+        cut_off(world, trouble, 3, 28)
+    pre_empt_all(world, 3.1)
+    assert_no_step_again(world)
+    assert "a launch that finds" in caplog.text
+    assert not any(world.disks.values())
+
+
+def test_one_machine_is_enough_to_resume_from_a_stash():
+    world = calm(steps=100, checkpoint_every=600)
+    cut_off(world, STORE, 3, 28)
+    pre_empt_all(world, 3.1)
+    world.at(20, lambda: [disk.clear() for disk in list(world.disks.values())[:3]])
+    world.at(20, lambda: [setattr(it.model, "applied", None) for it in world.workers])
+    assert_no_step_again(world)
+
+
+def test_a_signal_in_a_trial_saves_the_last_step(monkeypatch):
+    monkeypatch.setattr(Restless, "risk", 1)
+    monkeypatch.setattr(Restless, "regret", 0)
+    world = calm(steps=60, checkpoint_every=600)
+    pre_empt_all(world, 8)
+    assert_no_step_again(world)
+    assert any(state.tried for worker in world.workers for state in worker.model.restored)
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("ceiling", [1e7, 1e8])
+def test_a_second_launch_goes_on_from_the_last_step_of_the_first(monkeypatch, streams, ceiling):
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(ceiling, 1e5))
+    options = {"steps": 60, "checkpoint_every": 600}
+    world = streaming(monkeypatch, **options) if streams else calm(**options)
+    world.at(5, Faults(world).relaunch)
+    assert_no_step_again(world)
+    assert regroups(world.events)[0].held_up_s < 1
+
+
+@pytest.mark.parametrize(("values", "settles"), [(8, True), (500_000_000, False)])
+def test_pods_settle_for_a_signal_only_if_the_link_has_time(monkeypatch, values, settles):
+    world = streaming(monkeypatch, values, steps=60, checkpoint_every=600)
+    pre_empt_all(world, 3)
+    assert_no_step_again(world)
+    states = [worker.model.state for worker in world.workers[:4]]
+    assert [(it.own == it.weights, it.updated) for it in states] == [(settles, False)] * 4
+
+
+@pytest.mark.parametrize("signalled", [False, True])
+def test_a_pod_whose_gateway_died_in_mid_crossing_takes_no_whole_state(monkeypatch, signalled):
+    caught_up = 0
+    for moment in range(12):
+        world = streaming(monkeypatch, steps=30, checkpoint_every=600)
+        world.slowness[0] = 4
+        world.at(3 + moment / 20, world.kill, 2, 5)
+        if signalled:
+            pre_empt_all(world, 3.7)
+        finish(world)
+        assert not any(worker.model.taken_whole for worker in world.workers)
+        caught_up += bool(late_landings(world))
+    assert caught_up
+
+
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_lead_that_wakes_applies_no_step_that_was_done_without_it(monkeypatch, streams):
+    for moment in range(20):
+        world = streaming(monkeypatch, steps=100) if streams else calm(steps=100)
+        world.pods, world.network.latency = [0, 1, 1], 0.05
+        world.at(3 + moment / 50, lambda world=world: world.ranks[0].process.pause())
+        world.at(15, lambda world=world: world.ranks[0].process.resume())
+        finish(world)
+        woken = [e for e in world.of(RoundApplied) if e.stamp.generation == 1 and e.at > 15]
+        assert not woken or not world.workers[0].model.on_waking
+
+
+@pytest.mark.parametrize("quorum", [0.01, 1])
+def test_a_signal_on_one_side_of_a_partition_costs_the_other_no_step(quorum):
+    def blocks(*ends):
+        return {*ends} == {0, 1}
+
+    def cut_at_a_commit():
+        if not any(event.stamp.step == 10 for event in world.of(RoundApplied)):
+            return world.at(0.001, cut_at_a_commit)
+        world.network.cut(blocks)
+        world.at(20, world.network.heal, blocks)
+        world.ranks[0].process.pause()
+        world.at(15, world.ranks[0].process.resume)
+        world.ranks[1].pre_empt()
+
+    behind = 0
+    for seed in range(10):
+        world = calm(steps=60, checkpoint_every=600, seed=seed)
+        world.pods, world.quorum, world.network.latency = [0, 1], quorum, 0.05
+        world.at(0, cut_at_a_commit)
+        finish(world)
+        resumed = min(e.after_step for e in world.of(GenerationEntered) if e.at > 16)
+        (_, held), _ = world.workers[0].model.moves[0]
+        if (world.of(CheckpointAcknowledged)[0].step, held) == (9, 10):
+            behind += 1
+            assert resumed == 10
+    assert behind
+
+
+def test_too_few_to_train_do_not_take_the_job_from_the_rest_for_a_signal():
+    def blocks(*ends):
+        return {*ends} in ({0, 1}, {1, 2}, {1, 3})
+
+    world = calm(steps=200, checkpoint_every=600)
+    world.at(3, world.network.cut, blocks)
+    world.at(3, lambda: world.ranks[1].pre_empt())
+    world.at(3, world.network.cut, slow := lambda *ends: {*ends} == {0, CONTROLLER})
+    world.at(11, world.network.heal, slow)
+    world.at(30, world.network.heal, blocks)
+    assert_no_step_again(world)
+    assert [(it.cause, it.absent) for it in world.of(Regrouped) if it.at < 25] == [
+        ("lost-worker", (1,))
+    ]
+
+
+@pytest.mark.parametrize("lead_is_cut_off", [False, True])
+def test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(monkeypatch, lead_is_cut_off):
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e6, 1e5))
+    world = World(0, [0, 1, 2, 0, 0, 1, 2], 150)
+    world.network.latency, world.network.straggle = 0.002, 0
+    behind = {0, 1} if lead_is_cut_off else {1, 2}
+
+    def blocks(*ends):
+        return all(isinstance(end, int) for end in ends) and len(behind & {*ends}) == 1
+
+    world.at(3, world.network.cut, blocks)
+    world.at(20, world.network.heal, blocks)
+    assert_no_step_again(world)
+
+
+@pytest.mark.parametrize(
+    ("build", "story"),
+    [
+        (
+            broken.never_held_back,
+            lambda patch: test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(
+                patch, True
+            ),
+        ),
+        (
+            broken.gives_way_unsaved,
+            lambda patch: test_a_second_launch_goes_on_from_the_last_step_of_the_first(
+                patch, False, 1e8
+            ),
+        ),
+        (
+            broken.saved_steps_orphan_later_ones,
+            lambda _: test_a_signal_on_one_side_of_a_partition_costs_the_other_no_step(0.01),
+        ),
+        (
+            broken.quorum_waived_at_once,
+            lambda _: test_too_few_to_train_do_not_take_the_job_from_the_rest_for_a_signal(),
+        ),
+    ],
+)
+def test_a_story_catches_a_broken_build(monkeypatch, build, story):
+    with build(), pytest.raises(AssertionError):
+        story(monkeypatch)
+
+
+def test_a_launch_that_starts_while_the_last_is_still_stashing_finds_its_step():
+    world = calm(steps=100, checkpoint_every=600)
+    cut_off(world, CONTROLLER, 3, 30)
+    pre_empt_all(world, 3.1)
+    world.at(4, Faults(world).relaunch)
+    assert_no_step_again(world)

@@ -211,14 +211,14 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
 ):
     # Under a lower ceiling than the link's capacity, the second copy would wait for the first.
     monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e8, 1e5))
-    world = calm(steps=60, checkpoint_every=0.5)
+    world = calm(steps=100, checkpoint_every=0.5)
 
     def relaunch():
         def blocks(*ends):
             return set(ends) == {0, CONTROLLER}
 
         world.network.cut(blocks)
-        world.at(4, world.network.heal, blocks)
+        world.at(10, world.network.heal, blocks)  # Once it is no longer waited for.
         world.launch += 1
         for rank in range(4):
             world.at(2, world.start, rank)

@@ -69,7 +69,7 @@ def report_fault(job: str, report: Report) -> str | None:
         held = [position for position in (request.live, request.copy) if position]
         if any(generation > request.after for generation, _ in held):
             return "its workers hold a state of a generation that none was in"
-        counts += (count for position in held for count in position)
+        counts += (count for position in (*held, request.stashed or ()) for count in position)
         is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in request.doors)
         if len(request.doors) > MAX_DOORS or not all(is_sound):
             return "its workers' addresses are out of range"

@@ -82,7 +82,7 @@ class Author:
         origin = origin_of(job, request)
         goes_on = origin.carried and origin.carried == request.live
         is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
-        if (is_unsure and not goes_on) or self._links.may_be_using_grant(job):
+        if (is_unsure and not goes_on) or job.trains_on(now) or self._links.may_be_using_grant(job):
             return None
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1

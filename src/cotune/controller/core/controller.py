@@ -123,7 +123,7 @@ class Controller:
             return [Send(name, job.update(refusal=refusal))]
         work: list[Work] = []
         saved = job.saved
-        evicted = bool(job.request) and self.links.may_be_using_grant(job)
+        evicted = bool(job.request) and (job.trains_on(now) or self.links.may_be_using_grant(job))
         job.waits_for_copy(evicted)
         if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
             work.append(Send(name, job.update()))

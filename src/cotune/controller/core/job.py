@@ -84,7 +84,7 @@ class Job:
         # Owed to the ledger. `opening` is the policy's answer to `request`, and goes with it.
         self.request: GenerationRequest | None = None
         self.opening: Decision | None = None
-        # The request waits for another copy of the job to stop sending.
+        # The request waits for another copy of the job to save, or to stop sending.
         self.evicting = False
         self.decision: Decision | None = None
         # Of the newest generation, and later than every kept checkpoint.
@@ -200,6 +200,13 @@ class Job:
         steps = self.step - self.confirmed.effective_step
         return max(now - self._trial_began_at, steps * self.progress.step_s)
 
+    def trains_on(self, now: float) -> bool:
+        """Another launch asks to start, and the one before it still reports, so it can save."""
+        is_fresh = self.request and not self.request.live
+        may_run = self.holds_share and self.ended_generation < self.generation
+        is_heard = self.lease.silence(now) < self.lease.silent_after_s / 2
+        return bool(is_fresh and may_run and is_heard and self.latest.doors)
+
     def view(self, frozen: bool) -> JobView:
         spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
         assert spec and newest
@@ -278,6 +285,14 @@ class Job:
             self._missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint
         kept_step = kept.step if kept else 0
+        is_undone = report.phase == "running" and newest.undoes == newest.generation
+        if (
+            manifest
+            and is_undone
+            and self.confirmed
+            and manifest.step >= self.confirmed.effective_step
+        ):
+            manifest = None  # It was saved for the next launch, and holds the trial.
         if manifest and manifest.generation == newest.generation and manifest.step > kept_step:
             self.manifest = manifest
         return bool(self.must_save or self.finishing or self._missed_entry or self.manifest)

@@ -18,23 +18,24 @@ class Origin(NamedTuple):
 
 def origin_of(job: Job, request: GenerationRequest) -> Origin:
     cause, checkpoint = _cause(job, request), job.checkpoint
-    live, copy = (
+    stashed, saved_step = request.stashed, checkpoint.step if checkpoint else 0
+    if stashed and not (stashed[0] <= job.generation and stashed[1] > saved_step):
+        stashed = None
+    stashed, live, copy = (
         held if held and descends(held, checkpoint) else None
-        for held in (request.live, request.copy)
+        for held in (stashed, request.live, request.copy)
     )
-    if cause in ("diverged", "undone"):
-        carried = copy
-    elif cause == "pre-empted" and job.confirmed and job.confirmed.risky:
-        carried = copy or live  # A saved trial could never be undone.
-    else:
-        carried = live or copy
-    return Origin(cause, carried, carried[1] if carried else checkpoint.step if checkpoint else 0)
+    # A stash is offered only if it is ahead of `live`.
+    carried = copy if cause in ("diverged", "undone") else stashed or live or copy
+    return Origin(cause, carried, carried[1] if carried else saved_step)
 
 
 def descends(held: Position, checkpoint: Manifest | None) -> bool:
     """A state of an earlier generation may have a later step, on a path that the job has left."""
     generation, step = held
-    return checkpoint is None or (generation >= checkpoint.generation and step >= checkpoint.step)
+    if checkpoint is None or (generation == checkpoint.since and step > checkpoint.step):
+        return True
+    return generation >= checkpoint.generation and step >= checkpoint.step
 
 
 def _cause(job: Job, request: GenerationRequest) -> StartCause:
@@ -42,7 +43,8 @@ def _cause(job: Job, request: GenerationRequest) -> StartCause:
     recent, pending = job.trace.last_steps(1), job.pending
     if recent and recent[-1].diverged and recent[-1].generation == job.generation:
         return "diverged"
-    owes_undo = pending and request.live and request.live[0] <= pending.undoes
+    last = request.stashed or request.live
+    owes_undo = pending and last and last[0] <= pending.undoes
     if owes_undo and request.cause != "diverged":
         return "undone"
     return "lost-worker" if request.cause == "first" and job.generation else request.cause

@@ -44,7 +44,8 @@ def _restore_fault(
         (step, generation) for generation, step in acknowledged if generation < entered.generation
     ]
     step, generation = max(earlier, default=(0, 0))
-    if 0 < entered.carried_from < generation:
+    goes_on = entered.after_step > step and entered.carried_from in _origins(job, generation, step)
+    if 0 < entered.carried_from < generation and not goes_on:
         return f"from generation {entered.carried_from}, though a later one saved step {step}"
     if entered.after_step < step:
         return f"after step {entered.after_step}, though step {step} was acknowledged"
@@ -53,6 +54,15 @@ def _restore_fault(
     if then is not None and then.digest != entered.digest and not of_a_pod:
         return f"with other weights than the job had after step {entered.after_step}"
     return None
+
+
+def _origins(job: JobEvidence, generation: int, step: int) -> set[int]:
+    """The generations whose state after `step` was handed on to this one, with no step between."""
+    began = (
+        each for each in job.entered if (each.generation, each.after_step) == (generation, step)
+    )
+    before = {each.carried_from for each in began if 0 < each.carried_from < generation}
+    return before.union(*(_origins(job, each, step) for each in before))
 
 
 def _step(manifest: Manifest | None) -> int:

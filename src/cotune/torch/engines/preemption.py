@@ -1,7 +1,8 @@
-"""Holds SIGTERM and Ctrl-C back until the job is saved, and then lets them take their course."""
+"""Holds back a signal that ends the process until the job is saved, and then lets it do so."""
 
 import contextlib
 import inspect
+import logging
 import operator
 import os
 import signal
@@ -12,13 +13,16 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
-SIGNALS = signal.SIGTERM, signal.SIGINT
+# torchrun passes on all of these.
+SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has not come back to the job by then is interrupted where it is.
 _PATIENCE_S = 3.0
 _REMIND_S = 0.5
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
 _IMPATIENT_S = 1.0
+
+_log = logging.getLogger(__name__)
 
 
 class Preemption:
@@ -132,8 +136,12 @@ class Preemption:
 
     def _remind(self, since: float) -> None:
         time.sleep(min(_PATIENCE_S, self._grace_s))
+        has_said_so = False
         while (number := self.pending) is not None and self._since == since:
             if self.is_too_late:
+                if not has_said_so:
+                    has_said_so = True
+                    _log.error("the job was not saved within COTUNE_GRACE, %g s", self._grace_s)
                 self._on_deadline()
             self._reminded = True
             signal.pthread_kill(threading.main_thread().ident or 0, number)

@@ -8,7 +8,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.tickets import Address
 from cotune.worker.core.own_parts import newest_by_rank
-from cotune.worker.core.round_messages import Held, OwnPart, Present
+from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
 _FIRST_HEIRS, _MOST_HEIRS = 4, 16
@@ -33,11 +33,30 @@ class Inventory:
         offered = (part for answer in answers.values() for part in answer.keepsakes)
         self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
         self._live = _newest({rank: answer.live for rank, answer in answers.items()})
+        # The ranks that can hand on the pieces of the last step, and those that lack only these.
+        last = next(iter(self._live.values()), None)
+        self.landed = {r for r, its in self._live.items() if answers[r].landed == its.position}
+        self.landing: set[int] = set()
+        if last and self.landed:
+            self.landing = {r for r, its in answers.items() if its.unlanded == last.position}
+            self._live |= dict.fromkeys(self.landing, replace(last, updated=False))
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
             self._live = {}
         if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):
             self._copy = {}
+        self.stashed = self._best_stash(everyone if personal else set())
+
+    def _best_stash(self, needed: set[int]) -> Stashed | None:
+        stashes = {rank: its.stashed for rank, its in self._answers.items() if its.stashed}
+        best = max(stashes.values(), key=lambda each: each.merit, default=None)
+        if not best or (self.live and self.live.progress >= best.progress):
+            return None
+        level = (rank for rank, its in stashes.items() if its.progress == best.progress)
+        return best if needed <= {r for r in level if self._answers[r].has_own_part} else None
+
+    def _is_stashed(self, position: Position) -> bool:
+        return self.stashed is not None and self.stashed.position == position
 
     @property
     def live(self) -> Held | None:
@@ -57,6 +76,11 @@ class Inventory:
 
     def holders(self, position: Position, stay_apart: bool) -> list[set[int]]:
         """By shard. Unless streaming pods `stay_apart`, all is taken from one of them."""
+        if (best := self.stashed) and self._is_stashed(position):
+            stashes = {rank: its.stashed for rank, its in self._answers.items() if its.stashed}
+            same = {rank for rank, its in stashes.items() if its == best}
+            level = {rank for rank, its in stashes.items() if its.progress == best.progress}
+            return [same] * (best.shards - self._own_shard) + [level] * self._own_shard
         if not self.is_live(position):
             return self._holders(self._copy)
         donors, own = self._donors(stay_apart), [set(self._live)] * self._own_shard
@@ -65,6 +89,8 @@ class Inventory:
     def carried(self, position: Position, stay_apart: bool, generation: int, pod: int) -> Held:
         """What the workers of a pod hold, once they have taken that state up."""
         live = self.live
+        if self.stashed and self._is_stashed(position):
+            return Held(position, shards=(), since=self.stashed.progress[0], stashed=True)
         if not (live and live.position == position):
             assert self.copy
             return self.copy
@@ -100,7 +126,7 @@ class Inventory:
 
 
 def _newest(held: Mapping[int, Held | None]) -> dict[int, Held]:
-    newest = max((each.position for each in held.values() if each), default=None)
+    _, newest = max(((it.progress, it.position) for it in held.values() if it), default=(0, None))
     return {rank: each for rank, each in held.items() if each and each.position == newest}
 
 

@@ -79,6 +79,10 @@ class Knock(Struct, frozen=True):
     door: Address
 
 
+class Evicted(Struct, frozen=True):
+    """Another launch waits to start. Save the last step if that can be done, and `give_way`."""
+
+
 class Acknowledged(Struct, frozen=True):
     checkpoint: Manifest
 
@@ -96,12 +100,16 @@ class Alarm(Struct, frozen=True):
 
 
 # A `Report` is to be sent to the leading replica, or dropped if there is none.
-Work: TypeAlias = Report | Begin | Regroup | Cut | Knock | Acknowledged | Dismissed | Alarm
+Work: TypeAlias = (
+    Report | Begin | Regroup | Cut | Knock | Evicted | Acknowledged | Dismissed | Alarm
+)
 
 
 class Lead:
-    def __init__(self, control_interval: float) -> None:
-        self._interval = control_interval
+    """Unless it `saves`, it gives way to another launch at once."""
+
+    def __init__(self, control_interval: float, saves: bool = False) -> None:
+        self._interval, self._saves = control_interval, saves
         self._backlog = Backlog()
         self._reported_at = self._kept_alive_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
@@ -178,6 +186,7 @@ class Lead:
         unopposed: bool = True,
         whole: bool = True,
         doors: tuple[Address, ...] = (),
+        stashed: Position | None = None,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -190,7 +199,7 @@ class Lead:
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
-        self._request = GenerationRequest(after, token, spec, cause, *held, doors)
+        self._request = GenerationRequest(after, token, spec, cause, *held, doors, stashed)
         return self._follow_ledger(now) or self._report(now)
 
     def superseded(self, after: int, launch: int) -> Reason | None:
@@ -255,7 +264,7 @@ class Lead:
         return after.setting != self._spec.default and is_due
 
     def hurry(self) -> None:
-        """This generation only saves the state that it began from, so no step can vouch for it."""
+        """No step will follow the snapshot, so none can vouch for it."""
         self._hurried = True
 
     def announce(self, step: int) -> Configuration:
@@ -335,11 +344,11 @@ class Lead:
             return [*self._alarm(Reason(LEDGER_BEHIND, contradiction)), testimony]
         if refusal := update.refusal:
             return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
-        if self._phase == "running" and update.evicted == self._generation:
-            text = "another lead has begun to start this job, and takes its place"
-            return self.end_generation(now) + self._stop(Reason("fenced", text))
+        is_evicted = self._phase == "running" and update.evicted == self._generation
+        if is_evicted and not self._saves:
+            return self.give_way(now)
         self._backlog.forget(update.saved)
-        work: list[Work] = []
+        work: list[Work] = [Evicted()] * is_evicted
         entry, known = update.entry, self._entry
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update.token)
@@ -350,6 +359,10 @@ class Lead:
                 return work + self.vacated(now, update.evicted)
             work += (Knock(update.evicted, door) for door in update.doors)
         return work
+
+    def give_way(self, now: float) -> list[Work]:
+        text = "another lead has begun to start this job, and takes its place"
+        return self.end_generation(now) + self._stop(Reason("fenced", text))
 
     def vacated(self, now: float, generation: int) -> list[Work]:
         """A worker of this generation is gone, so it is over."""
@@ -425,7 +438,9 @@ class Lead:
         configuration = entry.configuration
         # After a divergence, an early snapshot would only lie closer to the next one.
         wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
-        self._lacks_copy = not (self._request and self._request.live == entry.carried is not None)
+        # A copy of the last step would not do for a trial that was under way by then.
+        last = (self._request.live, self._request.stashed) if self._request else ()
+        self._lacks_copy = not (entry.carried and entry.carried in last)
         self._copied_at, self._hurried = now, False
         is_suspect = entry.carried and self._request and self._request.cause == "diverged"
         self._trusted_from = configuration.effective_step + HEALTHY_STEPS if is_suspect else 0
@@ -496,6 +511,7 @@ class SoloLead(Lead):
         unopposed: bool = True,
         whole: bool = True,
         doors: tuple[Address, ...] = (),
+        stashed: Position | None = None,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

@@ -45,6 +45,11 @@ class Muster:
         live, copy = self._inventory.live, self._inventory.copy
         return live.position if live else None, copy.position if copy else None
 
+    @property
+    def stashed(self) -> Position | None:
+        stashed = self._inventory.stashed
+        return stashed.position if stashed and not (self.saving and self.setbacks) else None
+
     def carried(self, begin: Begin, rank: int) -> Held | None:
         if begin.carried is None:
             return None
@@ -66,6 +71,8 @@ class Muster:
         givers = [sources(plan, index, ranks) for index, ranks in enumerate(holders)]
         doors = heirs({rank: answer.ports.door for rank, answer in answers.items()}, self.pods)
         lacking = self._inventory.lacking_own_part(begin.carried)
+        landing = self._inventory.landing if self._inventory.is_live(begin.carried) else set()
+        pieces = sources(plan, 0, self._inventory.landed) if landing else {}
 
         def start(rank: int) -> Start:
             ports = {peer: answers[peer].ports for peer in plan.peers(rank) if peer < rank}
@@ -83,6 +90,9 @@ class Muster:
                 doors,
                 {owner: lacking[owner] for owner in owners if owner in lacking},
                 {peer: its.in_pod for peer, its in ports.items() if its.in_pod},
+                self.saving,
+                rank in landing,
+                self._source(pieces.get(rank), rank),
             )
 
         return {rank: start(rank) for rank in self.crew}

@@ -28,9 +28,29 @@ class Pulse:
     def heard(self) -> None:
         self._quiet = 0
 
+    @property
+    def is_faint(self) -> bool:
+        """It is halfway to being given up."""
+        return self._quiet > Doubt.TROUBLE * UNANSWERED_PINGS // 2
+
     def tick(self, doubt: Doubt) -> Literal["ping", "silent"] | None:
         pings = self._quiet // Doubt.TROUBLE
         self._quiet = self._quiet + doubt if doubt else 0
         if self._quiet // Doubt.TROUBLE <= pings:
             return None
         return "silent" if pings >= UNANSWERED_PINGS else "ping"
+
+
+class Naps:
+    """Counts the times that this process stood still for long enough to be given up."""
+
+    LONG_S = UNANSWERED_PINGS * TICK_S
+
+    def __init__(self, now: float) -> None:
+        self._awake_at, self._count = now, 0
+
+    def count(self, now: float) -> int:
+        """Must be called more often than `LONG_S`."""
+        self._count += now - self._awake_at >= self.LONG_S
+        self._awake_at = now
+        return self._count

@@ -181,6 +181,36 @@ class Held(Struct, frozen=True, array_like=True):
     revised: int = 0
     # Its pod's optimizer has taken the next step already, but that did not commit.
     updated: bool = False
+    # The generation that took its last step, if others have only handed it on since.
+    since: int = 0
+    # It is on a machine's disk.
+    stashed: bool = False
+
+    @property
+    def progress(self) -> Position:
+        """Greater for a state that goes on from this one."""
+        return self.since or self.position[0], self.position[1]
+
+    @property
+    def made_in(self) -> int:
+        """0 for a copy, as a job that takes one up leaves the path that it was on."""
+        return self.progress[0] if self.shards is None or self.stashed else 0
+
+
+class Stashed(Struct, frozen=True, order=True):
+    """A state on one machine's disk. Shards fit together only if these are equal."""
+
+    position: Position
+    progress: Position
+    shards: int
+    # As in `Held`. While pods are apart, which one's it is.
+    revised: int = 0
+    updated: bool = False
+    pod: int | None = None
+
+    @property
+    def merit(self) -> tuple[object, ...]:
+        return self.progress, self.position, self.revised, not self.updated
 
 
 class Present(Message, frozen=True):
@@ -197,6 +227,12 @@ class Present(Message, frozen=True):
     copy: Held | None = None
     # Its own, and those of its neighbours in the vote tree.
     keepsakes: tuple[OwnPart, ...] = ()
+    # What an earlier launch left on its machine, and whether that has this rank's own part.
+    stashed: Stashed | None = None
+    has_own_part: bool = False
+    # The streamed step whose pieces it still holds, and the one that lacks only those here.
+    landed: Position | None = None
+    unlanded: Position | None = None
 
 
 class Leaving(Message, frozen=True):
@@ -226,11 +262,15 @@ class Stop(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Either way: answer if you run."""
+    """Either way: answer if you run. With `nap`: repeat that, if our generation still stands."""
+
+    nap: int = 0
 
 
 class Pong(Message, frozen=True):
-    pass
+    nap: int = 0
+    # From the lead: some of the crew are away, or do not answer.
+    is_short: bool = False
 
 
 ToLead = Present | Leaving | Uploaded | Finished | Stop | Ping | Pong
@@ -282,6 +322,11 @@ class Start(Message, frozen=True):
     keepsakes: dict[int, bytes]
     # As `addresses`, for a streaming pod's own sums.
     in_pod: dict[int, Address]
+    # The generation only saves the state.
+    saving: bool = False
+    # The receiver must first land the last step; and where it gets the pieces, if it is asked.
+    lands: bool = False
+    landing: Source | None = None
 
 
 class Released(Message, frozen=True):

@@ -26,6 +26,8 @@ from cotune.worker.core.round_messages import (
 LOST_AFTER_S = 1.0
 # For workers to find a lead that has only just begun to lead.
 FINDING_S = 3.0
+# Too few to train may still save. But if the others are enough, they get this long to go on.
+MINORITY_WAITS_S = 10.0
 TOO_LATE = Stop("the job has already finished")
 
 # (rank, message). Mail for a rank that is not connected may be dropped: see `Roster.hello`.
@@ -63,8 +65,8 @@ class Roster:
         self._present: dict[int, Present] = {}
         # By rank of the crew, while a generation runs.
         self._starts: Mapping[int, Start] = {}
-        # Ranks that are about to be ended, and wait for the job's state to be saved.
-        self.leaving: set[int] = set()
+        # By rank that is about to be ended, since when it waits for the job's state to be saved.
+        self.leaving: dict[int, float] = {}
         # Training is over and its state is stored, so a lost worker no longer matters.
         self.closed = False
         self.ending: Finished | Stop | None = None
@@ -84,6 +86,10 @@ class Roster:
     @property
     def answers(self) -> Mapping[int, Present]:
         return self._present
+
+    @property
+    def crew(self) -> Collection[int]:
+        return self._starts.keys()
 
     @property
     def connected(self) -> set[int]:
@@ -109,9 +115,12 @@ class Roster:
         if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
         has_run = any(answer.last_generation for answer in self._present.values())
-        if absent and not (has_run and self._suffice(len(self._present))):
+        if absent and not (has_run and self._suffice(now, self._present)):
             return None
         return dict(sorted(self._present.items()))
+
+    def leaving_for(self, now: float) -> float:
+        return now - min(self.leaving.values(), default=now)
 
     def is_unopposed(self, crew: Collection[int]) -> bool:
         """Whether the other ranks are too few to be training by themselves."""
@@ -140,7 +149,7 @@ class Roster:
         stays = self._is_in_crew(hello)
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
-        self.leaving.discard(rank)
+        self.leaving.pop(rank, None)
         before = self._processes.setdefault(rank, hello.process)
         if before != hello.process:
             self._processes[rank] = hello.process
@@ -164,13 +173,13 @@ class Roster:
     def disconnected(self, now: float, rank: int, silent: bool = False) -> None:
         """It may be dead, so it must answer again before a generation starts."""
         self._present.pop(rank, None)
-        self.leaving.discard(rank)
+        self.leaving.pop(rank, None)
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
 
     def review(self, now: float) -> Mail:
         """Ends a generation that has lost a worker, if the others can go on."""
         lost = sorted(self._lost(now) & self._starts.keys())
-        if lost and self.running and not self.closed and self._suffice(len(self.connected)):
+        if lost and self.running and not self.closed and self._suffice(now, self.connected):
             return self.end_generation("lost-worker", f"ranks {lost} were lost")
         return []
 
@@ -188,7 +197,7 @@ class Roster:
 
     def release(self, saved_step: int | None) -> Mail:
         """Nothing more can be done for those that are leaving."""
-        self.leaving = set()
+        self.leaving = {}
         mail = self._to_all(Released(saved_step))
         return mail + self.end_generation("rejoined", "the job was saved for a pre-emption")
 
@@ -209,8 +218,10 @@ class Roster:
     def _lost(self, now: float) -> set[int]:
         return {rank for rank, at in self._lost_at.items() if at <= now}
 
-    def _suffice(self, count: int) -> bool:
-        return count >= self._least or bool(self.leaving)
+    def _suffice(self, now: float, crew: Collection[int]) -> bool:
+        if len(crew) >= self._least or not self.leaving:
+            return len(crew) >= self._least
+        return self.is_unopposed(crew) or self.leaving_for(now) >= MINORITY_WAITS_S
 
     def _to_all(self, message: FromLead) -> Mail:
         return [(rank, message) for rank in self._processes]

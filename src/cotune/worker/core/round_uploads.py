@@ -9,8 +9,8 @@ from cotune.worker.core.round_messages import Uploaded
 class Uploads:
     """Follows one snapshot of one generation at a time. Its reports may come ahead of `expect`."""
 
-    def __init__(self, generation: int, shards: int) -> None:
-        self._generation, self._shards = generation, shards
+    def __init__(self, generation: int, shards: int, since: int = 0) -> None:
+        self._generation, self._shards, self._since = generation, shards, since
         self.awaited: int | None = None
         self._reports: dict[int, dict[int, Uploaded]] = defaultdict(dict)
 
@@ -33,4 +33,4 @@ class Uploads:
         if not refused and len(shards) < self._shards:
             return None
         self.awaited = None
-        return refused or Manifest(self._generation, step, shards)
+        return refused or Manifest(self._generation, step, shards, self._since)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from cotune.transport import Channel, ChannelClosed
-from cotune.worker.core.pulse import Doubt, Pulse
+from cotune.worker.core.pulse import Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     Hello,
@@ -47,17 +47,22 @@ class Gathering:
         # Set when the rank's holder answers a ping, or goes.
         self._pings: dict[int, asyncio.Event] = {}
         self._pulses: dict[int, Pulse] = {}
+        self._naps = Naps(self._clock())
+        # By rank, the last of the lead's naps since which it has answered; and its own, if it asks.
+        self._vouched: dict[int, int] = {}
+        self._asking: dict[int, int] = {}
         self._closed = False
         self._to_see_off: set[int] = set()
         self._ending, self._all_gone = asyncio.Event(), asyncio.Event()
 
     def probe(self, doubt: Doubt) -> None:
-        """Call at each tick of a pulse. Hangs up on ranks that have fallen silent."""
+        """Call at each tick of a pulse. Hangs up on silent ranks, if it could do without them."""
+        self._naps.count(self._clock())
         for rank in self._channels.keys() - {self._own_rank}:
             sign = self._pulses[rank].tick(doubt)
             if sign == "ping":
                 self.post([(rank, Ping())])
-            elif sign == "silent":
+            elif sign == "silent" and self._roster.may_lose_some:
                 self._drop(rank, "it is silent", silent=True).abort()
 
     def close(self) -> None:
@@ -144,17 +149,43 @@ class Gathering:
                 self._roster.answer(rank, message)
                 self._on_change()
             case Leaving(is_so):
-                (self._roster.leaving.add if is_so else self._roster.leaving.discard)(rank)
+                since = self._roster.leaving.pop(rank, self._clock())
+                self._roster.leaving |= {rank: since} if is_so else {}
                 self._on_change()
             case Uploaded():
                 self._on_uploaded(message)
-            case Ping():
-                self.post([(rank, Pong())])
-            case Pong():
+            case Ping(nap):
+                self.post([(rank, Pong(is_short=self._is_short))])
+                if nap:
+                    self._asking[rank] = nap
+                    self._vouch(ask=True)
+            case Pong(nap):
                 self._settle_ping(rank)
+                if nap:
+                    self._vouched[rank] = nap
+                    self._vouch(ask=False)
             case Stop() | Finished():
                 self.post(self._roster.end_job(message))
                 self._leave(rank)
+
+    @property
+    def _is_short(self) -> bool:
+        crew = self._roster.crew
+        return any(rank not in self._channels or self._pulses[rank].is_faint for rank in crew)
+
+    def _vouch(self, ask: bool) -> None:
+        """The generation stands if all its crew have answered since the lead itself last slept."""
+        naps, crew = self._naps.count(self._clock()), self._roster.crew
+        if unheard := [rank for rank in crew if self._vouched.get(rank, 0) < naps]:
+            return self.post([(rank, Ping(naps)) for rank in unheard if ask])
+        self.post(
+            [
+                (rank, Pong(nap, self._is_short))
+                for rank, nap in self._asking.items()
+                if rank in crew
+            ]
+        )
+        self._asking = {}
 
     def _leave(self, rank: int) -> None:
         self._to_see_off.discard(rank)

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Configuration, Grant, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
@@ -42,6 +42,7 @@ from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.vacancy import knock, landmarks
+from cotune.worker.streaming import SETTLING_BITS
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, HasOwnPart, ShowsSteps
 
@@ -49,6 +50,12 @@ from cotune.worker.trainer import Applied, HasOwnPart, ShowsSteps
 REMINDER_S = 30.0
 # How long a job that has failed waits for the ledger to record that.
 LAST_WORD_S = 2.0
+# Before a save, streaming pods get this long to end at a commit, where none has updated twice.
+LAST_STEPS_S = 2.0
+# The share of a signal's grace that settling may be expected to take.
+SETTLING_SHARE = 0.2
+# How long a second launch is kept waiting for this one to save.
+HANDOVER_S = 120.0
 
 _log = logging.getLogger(__name__)
 
@@ -64,7 +71,7 @@ class JobLead:
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
-        self._lead = kind(ticket.control_interval)
+        self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
         self._launch = 1 + self._randomness.getrandbits(30)
@@ -84,6 +91,10 @@ class JobLead:
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
         self._recorded = asyncio.Event()
+        # Of the last step, and the bytes a second at which its slowest gateway's pod sent.
+        self._step_s, self._spine_rate = math.inf, 0.0
+        # When another launch asked to start, and the step that is being saved for it.
+        self._evicted_at, self._handed_over = math.inf, 0
         self._enter(generation=0, restored_step=0, crew=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
         # It outlasts the worker's own tasks, so that the ledger can hear why they stopped.
@@ -93,10 +104,15 @@ class JobLead:
             self._calls.start(self._uplink.run())
 
     def _enter(
-        self, generation: int, restored_step: int, crew: tuple[int, ...], saving: bool = False
+        self,
+        generation: int,
+        restored_step: int,
+        crew: tuple[int, ...],
+        saving: bool = False,
+        since: int = 0,
     ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
-        self._uploads = Uploads(generation, self._trainer.shards)
+        self._uploads = Uploads(generation, self._trainer.shards, since)
         self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch, self._pods)
         self._pod_choice = PodChoice(self._spec, [self._pods[rank] for rank in crew])
         self._vote: Ready | None = None
@@ -162,8 +178,11 @@ class JobLead:
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
-            orders = Orders(last=self._saving, settle=True)
-            sequel = Sequel(self._lead.announce(step + 1), unsaved, orders)
+            following = self._lead.announce(step + 1)
+            orders = Orders(last=self._saving, settle=self._can_settle(following.grant))
+            sequel = Sequel(following, unsaved, orders)
+        elif self._handed_over:
+            return None
         elif self._regroup and self._stopping:  # Every worker has applied the last step.
             self._end_generation(*self._regroup)
             return None
@@ -177,10 +196,31 @@ class JobLead:
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
+            is_undone = self._regroup and self._regroup[0] == "undone"
+            if self._is_evicted and not (opening or is_undone):
+                return self._hand_over(step, sequel.configuration)
             sequel = sequel._replace(orders=self._orders(now, sequel, opening))
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
+
+    @property
+    def _is_evicted(self) -> bool:
+        return self._evicted_at < math.inf
+
+    def _hand_over(self, step: int, following: Configuration) -> Sequel:
+        self._handed_over, self._saving = step, True
+        return Sequel(following, True, Orders(last=True, settle=self._can_settle(following.grant)))
+
+    def _give_way(self) -> None:
+        self._perform(self._lead.give_way(self._clock()))
+
+    def _can_settle(self, grant: Grant) -> bool:
+        """If not, one pod's own weights are saved. Fewer bits would drop more than that does."""
+        others = len({self._pods[rank] for rank in self._crew}) - 1
+        to_send = others * self._spec.gradient_bytes * SETTLING_BITS / FULL_BITS
+        rate = min(grant.ceiling, self._spine_rate or grant.floor)
+        return to_send <= rate * SETTLING_SHARE * self._placement.grace
 
     def _orders(self, now: float, sequel: Sequel, opening: bool) -> Orders:
         setting = sequel.configuration.setting
@@ -216,6 +256,8 @@ class JobLead:
         self._recorder.measured(measurement)
         if isinstance(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
+        rates = (each.sent_bytes / each.busy_s for each in measurement.transfers if each.busy_s)
+        self._step_s, self._spine_rate = step_s, min(rates, default=self._spine_rate)
         self._pod_choice.observe(setting, parts)
         self._perform(self._lead.committed(self._clock(), measurement))
         self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.accumulation / 10)
@@ -225,6 +267,12 @@ class JobLead:
         wait = self._lead.would_repeat_setting and not applied.finished
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
+        elif self._handed_over and self._lead.weights_in_doubt:
+            self._give_way()
+        elif self._handed_over:
+            self._lead.hurry()
+            self._uploads.expect(measurement.step)
+            self._review_uploads()
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
             self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
@@ -258,8 +306,12 @@ class JobLead:
             return self._request_generation()
         if roster.leaving and not (self._saving or roster.closed):
             # After a step without a finite loss, the next few show whether the weights are sound.
-            if not self._lead.weights_in_doubt:
-                why = f"ranks {sorted(roster.leaving)} are being ended"
+            why = f"ranks {sorted(roster.leaving)} are being ended"
+            left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
+            can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
+            if self._streams and can_step and left_s > self._step_s * (2 - self._stopping):
+                self._regroup = self._regroup or ("pre-empted", why)
+            elif not self._lead.weights_in_doubt:
                 self._end_generation("pre-empted", why)
         elif (joiners := sorted(roster.joiners)) and not (self._saving or roster.closed):
             self._regroup = self._regroup or ("rejoined", f"ranks {joiners} have joined")
@@ -278,6 +330,8 @@ class JobLead:
 
     def _request_generation(self) -> None:
         now, place, trainer = self._clock(), self._placement, self._trainer
+        if self._is_evicted:
+            return self._give_way()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
@@ -297,7 +351,14 @@ class JobLead:
         token = muster.launch << ledger_side.TOKEN_BITS
         token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
-        crew = muster.after, muster.held, unopposed, whole, landmarks(place, answers)
+        crew = (
+            muster.after,
+            muster.held,
+            unopposed,
+            whole,
+            landmarks(place, answers),
+            muster.stashed,
+        )
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
     def _begin(self, begin: ledger_side.Begin) -> None:
@@ -309,7 +370,8 @@ class JobLead:
         if muster.saving and step <= self._lead.checkpoint_step:
             return self._release(step)
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
-        self._enter(generation, step, muster.crew, muster.saving)
+        since = carried.made_in if carried and muster.saving else 0
+        self._enter(generation, step, muster.crew, muster.saving, since)
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:
@@ -325,6 +387,8 @@ class JobLead:
         self._gathering.post(roster.start(muster.starts(roster.call, begin)))
 
     def _release(self, saved_step: int | None) -> None:
+        if self._handed_over:
+            return self._give_way()
         self._gathering.post(self._roster.release(saved_step))
         self._perform(self._lead.end_generation(self._clock()))
 
@@ -368,14 +432,16 @@ class JobLead:
         roster = self._roster
         while True:
             await asyncio.sleep(TICK_S)
-            if self.is_ending or not roster.may_lose_some:
+            if self.is_ending:
                 doubt = Doubt.NONE
             elif roster.running:
                 doubt = self._doubt()
             else:
                 has_run = any(newest_of(roster.answers))
                 doubt = Doubt.TROUBLE if roster.leaving else Doubt(Doubt.IDLE * has_run)
-            self._gathering.probe(doubt)
+            self._gathering.probe(
+                doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
+            )
             self._review()
 
     async def _keep_time(self) -> None:
@@ -386,7 +452,13 @@ class JobLead:
             missing = roster.missing(now)
             self._whole_at = self._whole_at if missing else now
             self._perform(self._lead.tick(now, not missing))
-            if now - self._closed_at > patience:
+            if (
+                self._is_evicted
+                and not roster.closed
+                and (missing or now - self._evicted_at > HANDOVER_S)
+            ):
+                self._give_way()
+            elif now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 is_saved = self._lead.checkpoint_step >= self._last_step
                 self.end_job(Finished() if is_saved else Stop(f"its end may not be saved: {why}"))
@@ -415,6 +487,8 @@ class JobLead:
                     self._uplink.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
+                case ledger_side.Regroup() if self._is_evicted:
+                    self._give_way()
                 case ledger_side.Regroup("undone", why):
                     self._regroup = "undone", why
                 case ledger_side.Regroup(cause, why) if self._roster.running:
@@ -426,11 +500,13 @@ class JobLead:
                 case ledger_side.Knock(generation, door):
                     tell = partial(self._on_vacated, generation)
                     self._calls.start(knock(self._placement.ticket, door, tell))
+                case ledger_side.Evicted():
+                    self._evicted_at = min(self._evicted_at, self._clock())
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
-                    if self._saving and self._roster.running:
+                    if self._saving and self._roster.running and manifest.step >= self._handed_over:
                         self._release(manifest.step)
                 case ledger_side.Dismissed(reason):
                     self._recorded.set()

@@ -12,10 +12,11 @@ from cotune.core.errors import CotuneError
 from cotune.core.messages import ORIGIN
 from cotune.transport import Channel, ChannelClosed
 from cotune.worker.context import Context
-from cotune.worker.core.pulse import TICK_S, Doubt, Pulse
+from cotune.worker.core.pulse import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
+    Held,
     Hello,
     Leaving,
     Ping,
@@ -29,10 +30,13 @@ from cotune.worker.core.round_messages import (
     ToLead,
     Uploaded,
 )
+from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.meeting import as_seen_from_here
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
 from cotune.worker.steps import Generation
+
+_LOOK_AGAIN_S = 1.0
 
 _decode = msgspec.msgpack.Decoder(FromLead).decode
 _log = logging.getLogger(__name__)
@@ -56,6 +60,11 @@ class Member:
         self._present: Present | None = None
         self._generation: Generation | None = None
         self._uploaded: dict[int, Uploaded] = {}
+        self._clock = asyncio.get_running_loop().time
+        # Its naps, and how many it had taken when its generation was last known to stand.
+        self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
+        self._is_unsure = self._crew_is_short = False
+        self._departure: Departure | None = None
         notice.on_change = self._on_notice
 
     @contextlib.asynccontextmanager
@@ -63,6 +72,7 @@ class Member:
         async with self._succession.serving():
             self._context.tasks.start(self._answer_calls())
             self._context.tasks.start(self._watch_lead())
+            self._context.tasks.start(self._count_naps())
             self._context.tasks.start(self._run())
             self._on_notice()
             yield
@@ -83,6 +93,8 @@ class Member:
 
     async def _run(self) -> None:
         """Settles the tasks' outcome when the job ends."""
+        await self._holdings.stash.load()
+        self._context.tasks.start(self._look_for_stash())
         ending: Finished | Stop | None = None
         while ending is None:
             self._channel = None
@@ -91,6 +103,7 @@ class Member:
         if isinstance(ending, Stop):
             raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
         self._send(ending)
+        await self._holdings.stash.drop()
         self._context.tasks.settle()
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
@@ -99,7 +112,7 @@ class Member:
         self._send(replace(self._hello, last_generation=self._last_generation, call=call))
         for uploaded in self._uploaded.values():
             self._send(uploaded)
-        if self._notice.waits:
+        if self._notice.waits and not self._is_let_go:
             self._send(Leaving())
         self._doubting.set()
         while True:
@@ -118,9 +131,15 @@ class Member:
                     self._setback = order
                 case Released():
                     self._saved_step = order.saved_step
-                    self._notice.release()
-                case Ping():
-                    self._send(Pong())
+                    if self._departure:
+                        self._departure.release(order.saved_step)
+                case Ping(nap):
+                    self._send(Pong(nap))
+                case Pong(nap, is_short):
+                    self._crew_is_short = is_short
+                    if nap > self._naps_cleared:
+                        self._naps_cleared = nap
+                        self._cleared.set()
                 case Finished() | Stop():
                     return order
 
@@ -137,13 +156,14 @@ class Member:
             if not (call and self._present and self._present.call == call.call):
                 await self._leave_generation(call)
                 self._doubting.set()
-            if call and call is self._call and not self._notice.released:
+            if call and call is self._call and not self._is_let_go:
                 self._present = self._present or self._answer(call)
                 self._send(self._present)
 
     def _answer(self, call: RollCall) -> Present:
-        self._generation = Generation(self._context, self._doubting.set)
+        self._generation = Generation(self._context, self._doubting.set, self._stands)
         holdings, start = self._holdings, self._start
+        unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         near = {self._placement.rank, *holdings.neighbours}
         return Present(
             call.call,
@@ -155,6 +175,10 @@ class Member:
             holdings.live,
             holdings.copy,
             tuple(part for rank, part in holdings.keepsakes.items() if rank in near),
+            holdings.stash.found,
+            holdings.stash.has_own_part,
+            holdings.landed[0] if holdings.landed else None,
+            (unlanded.generation, unlanded.step) if unlanded else None,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -166,6 +190,8 @@ class Member:
 
     def _begin(self, start: Start) -> None:
         generation = self._generation
+        if not self._call:  # It has just walked out.
+            return
         assert generation and self._present and self._present.call == start.call
         if not generation.training:  # It comes again after each reconnection.
             self._start, self._setback = start, Setback(())
@@ -178,6 +204,9 @@ class Member:
         self._called.set()
 
     def _on_notice(self) -> None:
+        if self._departure and not self._notice.given:
+            self._departure.cancel()
+            self._departure = None
         if self._notice.error:
             self._context.tasks.settle(self._notice.error)
         elif self._notice.waits:
@@ -185,7 +214,15 @@ class Member:
             unsaved = live and live.position[1] not in (0, self._saved_step)
             busy = self._generation and self._generation.training
             if self._placement.keeps_checkpoints and self._start and (unsaved or busy):
+                if self._is_let_go:  # Released already, and signalled again.
+                    self._departure = None
                 self._send(Leaving())
+                self._departure = self._departure or Departure(
+                    self._context,
+                    self._steady,
+                    lambda: bool(self._setback.steps),
+                    self._notice.release,
+                )
             else:
                 self._notice.release()
         elif not self._notice.given:
@@ -194,23 +231,82 @@ class Member:
         if self._call and not self._present:
             self._called.set()
 
+    @property
+    def _is_let_go(self) -> bool:
+        return self._notice.released or bool(self._departure and self._departure.is_released)
+
+    async def _look_for_stash(self) -> None:
+        """The process before this one may still be writing it."""
+        stash = self._holdings.stash
+        while not (self._start or stash.found):
+            await asyncio.sleep(_LOOK_AGAIN_S)
+            if not self._start:
+                await stash.load()
+        if self._present and not self._start:
+            self._present = replace(
+                self._present, stashed=stash.found, has_own_part=stash.has_own_part
+            )
+            self._send(self._present)
+
+    def _steady(self) -> Held | None:
+        """First leaves a generation that trains, or one that counts on a landing here."""
+        generation, holdings = self._generation, self._holdings
+        if generation and generation.training:
+            if generation.training.done() or (self._start and self._start.saving):
+                return generation.steady
+            if not self._is_let_go:  # Or else the lead has ended it.
+                self._walk_out()
+            return None
+        if self._present and self._present.unlanded:
+            self._walk_out()
+        return holdings.live
+
+    def _walk_out(self) -> None:
+        if self._call and self._channel:
+            self._channel.abort()
+        self._on_resigned()
+
+    async def _count_naps(self) -> None:
+        while True:
+            await asyncio.sleep(Naps.LONG_S / 2)
+            self._naps.count(self._clock())
+
+    async def _stands(self) -> None:
+        """What reached a worker while it was paused may be of a step that was given up since."""
+        try:
+            while (naps := self._naps.count(self._clock())) > self._naps_cleared:
+                self._is_unsure = True
+                self._doubting.set()
+                self._cleared.clear()
+                self._send(Ping(naps))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._cleared.wait(), TICK_S)
+        finally:
+            self._is_unsure = False
+
     def _doubt(self) -> Doubt:
-        if self._notice.waits and not self._generation:
+        if self._is_unsure or (self._notice.waits and not self._generation):
             return Doubt.TROUBLE
         if self._generation and self._generation.training:
             return self._generation.doubt
         return Doubt.IDLE if self._start else Doubt.NONE
 
     async def _watch_lead(self) -> None:
-        """Hangs up on a silent lead, if the job could go on without it."""
+        """Hangs up on a silent lead if the job could go on without it, and spares the spine."""
         while True:
             could = self._context.least < self._placement.workers or self._notice.waits
-            doubt = self._doubt() if could and not self._succession.lead else Doubt.NONE
+            could = could and not self._succession.lead
+            doubt = self._doubt()
+            doubt = doubt if could or doubt is Doubt.TROUBLE else Doubt.NONE
             sign = self._pulse.tick(doubt)
             if sign == "ping":
                 self._send(Ping())
-            elif sign == "silent" and self._channel:
+            elif sign == "silent" and could and self._channel:
                 self._channel.abort()
+            self._crew_is_short &= doubt is Doubt.TROUBLE
+            if self._generation:
+                is_stuck = self._crew_is_short or self._pulse.is_faint or not self._channel
+                self._generation.hold_back(is_stuck and doubt is Doubt.TROUBLE)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())
 

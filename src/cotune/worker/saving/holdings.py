@@ -4,10 +4,13 @@ import contextlib
 import logging
 from collections.abc import Sequence
 from tempfile import SpooledTemporaryFile
+from typing import NamedTuple
 
-from cotune.core.configuration import Position
+from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Held, OwnPart
+from cotune.worker.saving.stash import Stash
+from cotune.worker.trainer import Arrivals, Shift
 
 # In a pod too small to spread a copy thinly, the rest is left to the kernel's file cache.
 _COPY_IN_MEMORY_BYTES = 32 << 20
@@ -15,8 +18,19 @@ _COPY_IN_MEMORY_BYTES = 32 << 20
 _log = logging.getLogger(__name__)
 
 
+class Unlanded(NamedTuple):
+    """A streamed step for which the trainer has updated, and done nothing since."""
+
+    stamp: Stamp
+    configuration: Configuration
+    shift: Shift
+
+
 class Holdings:
-    def __init__(self) -> None:
+    def __init__(self, stash: Stash) -> None:
+        self.stash = stash
+        self.unlanded: Unlanded | None = None
+        self.landed: tuple[Position, Arrivals] | None = None
         # What the trainer holds. None while it may be loading another state.
         self.live: Held | None = None
         self.copy: Held | None = None

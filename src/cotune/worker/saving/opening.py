@@ -1,15 +1,19 @@
 """Brings one worker to the state that a generation starts from, and serves it to the others."""
 
+import asyncio
+from collections.abc import Awaitable, Callable
+
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.history.events import PodWeightsHeld
 from cotune.storage.checkpoints import Pacer
 from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
-from cotune.worker.core.round_messages import Start
+from cotune.worker.core.round_messages import Held, Start, Stashed
+from cotune.worker.saving import landing
 from cotune.worker.saving.relay import Relay
 from cotune.worker.saving.shards import Shards
-from cotune.worker.trainer import ANY_STEP, HasOwnPart, Streams
+from cotune.worker.trainer import ANY_STEP, Arrivals, HasOwnPart, Streams
 
 
 class Opening:
@@ -20,11 +24,34 @@ class Opening:
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
 
-    async def take_up(self, start: Start, shards: Shards, pacer: Pacer | None) -> int:
-        """Returns the digest."""
-        carried, live, checkpoint = start.carried, self._holdings.live, start.checkpoint
+    async def take_up(
+        self,
+        start: Start,
+        shards: Shards,
+        pacer: Pacer | None,
+        catch_up: Callable[[Arrivals | None], Awaitable[None]],
+    ) -> int:
+        """Returns the digest. `catch_up` is called first, with any landing that is owed."""
+        carried, checkpoint, landed = start.carried, start.checkpoint, self._holdings.landed
         stored = checkpoint.shards if checkpoint and not carried else ()
-        is_live = carried and carried.shards is None
+        resumed, pieces = asyncio.Event(), len(start.sources)
+
+        async def read(index: int) -> bytes:
+            if index == pieces:
+                assert landed
+                return landing.pack(landed[1])
+            await resumed.wait()
+            if carried is None:
+                return await shards.download(stored[index])
+            if carried.stashed:
+                return self._holdings.stash.shards[index if index < pieces - 1 else -1]
+            if holds_it:
+                return await self._make(index, carried.position, stays_apart)
+            return self._holdings.read_copy(index)
+
+        self.relay.start((*start.sources, start.landing), read, stored, pacer)
+        await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
+        live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
         digest = await self._trainer.resume() if holds_it else 0
         # Pods that were apart either each stream on, or all take one pod's own weights.
@@ -32,18 +59,10 @@ class Opening:
         unites = bool(holds_it and live and live.apart and not stays_apart)
         if carried and unites and not any(start.sources):
             await self.record_pod_weights(carried.position)
-
-        async def read(index: int) -> bytes:
-            if carried is None:
-                return await shards.download(stored[index])
-            if holds_it:
-                return await self._make(index, carried.position, stays_apart)
-            return self._holdings.read_copy(index)
-
-        self.relay.start(start.sources, read, stored, pacer)
+        resumed.set()
         if holds_it and not (unites or any(start.sources)):
             return digest
-        self._restoring, self._start = True, start
+        self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + (self._placement.rank in start.keepsakes)
         digest = await self._trainer.restore(self._fetch if count else None, count)
         self._restoring = False
@@ -55,6 +74,7 @@ class Opening:
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
         self.relay.close()
+        self._holdings.stash.unload()
         if not keeps_copy:
             self._holdings.drop_copy()
 
@@ -71,6 +91,24 @@ class Opening:
         for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
             shard = await self._make(index, live.position)
             holdings.add_to_copy(live.position, live.apart, index, shard)
+
+    async def stash(self, steady: Callable[[], Held | None]) -> Held | None:
+        """Returns what it has kept; nothing if the trainer's state is not `steady`."""
+        if not (live := steady()):
+            return None
+
+        async def make(index: int) -> bytes | None:
+            shard = await self._make(index, live.position) if steady() is live else None
+            return shard if steady() is live else None
+
+        self._holdings.unlanded = None
+        await self._trainer.resume()
+        if live.apart:
+            await self.record_pod_weights(live.position)
+        pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
+        variant = live.revised, live.updated, pod if live.apart else None
+        state = Stashed(live.position, live.progress, self._trainer.shards, *variant)
+        return live if await self._holdings.stash.keep(state, own_shard, make) else None
 
     async def record_pod_weights(self, position: Position) -> None:
         """So that `cotune check` knows them again, should a generation start from them."""

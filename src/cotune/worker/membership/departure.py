@@ -1,0 +1,80 @@
+"""Sees that a worker which is about to be ended leaves its last step somewhere."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from cotune.worker.context import Context
+from cotune.worker.core.round_messages import Held
+from cotune.worker.saving.opening import Opening
+
+# The share of a signal's grace after which the state is also written to this machine's disk.
+OVERDUE_SHARE = 0.2
+_POLL_S = 0.1
+
+_log = logging.getLogger(__name__)
+
+
+class Departure:
+    """`steady` gives the trainer's state once nothing is changing it, and sees to that.
+
+    `on_done` is called when the lead has done what it can, and the rest is in the stash.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        steady: Callable[[], Held | None],
+        is_in_doubt: Callable[[], bool],
+        on_done: Callable[[], None],
+    ) -> None:
+        self._context, self._holdings = context, context.holdings
+        self._steady, self._is_in_doubt, self._on_done = steady, is_in_doubt, on_done
+        self._saved_step, self._released = 0, asyncio.Event()
+        # The state that has been stashed, or could not be.
+        self._tried: Held | None = None
+        self._task = context.tasks.start(self._run())
+
+    @property
+    def is_released(self) -> bool:
+        return self._released.is_set()
+
+    def release(self, saved_step: int | None) -> None:
+        self._saved_step = saved_step or 0
+        self._released.set()
+
+    def cancel(self) -> None:
+        self._task.cancel()
+
+    async def _run(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            overdue_s = OVERDUE_SHARE * self._context.placement.grace
+            await asyncio.wait_for(self._released.wait(), overdue_s)
+        while (live := self._unsaved) or not self.is_released:
+            if live:
+                await self._stash(live)
+            await asyncio.sleep(_POLL_S)
+        await self._holdings.stash.drop(self._saved_step)
+        self._on_done()
+
+    @property
+    def _unsaved(self) -> Held | None:
+        live, tried = self._holdings.live, self._tried
+        if not live or (tried and tried.progress == live.progress):
+            return None
+        return live if live.position[1] > self._saved_step else None
+
+    async def _stash(self, live: Held) -> None:
+        step, path = live.position[1], self._holdings.stash.path
+        if self._is_in_doubt():
+            self._tried = live
+            return _log.error("step %d is not saved, as its loss was not finite", step)
+        try:
+            self._tried = await Opening(self._context).stash(self._steady)
+        except OSError as error:
+            self._tried = live
+            return _log.error("step %d is lost, unless the store takes it: %s", step, error)
+        if self._tried:
+            words = "the store does not have step %d yet; a launch that finds %s resumes there"
+            _log.warning(words, step, path)

@@ -1,0 +1,33 @@
+"""A streamed step that only some have landed. The others need its pieces, and no whole state."""
+
+import msgspec
+import numpy as np
+
+from cotune.codecs.streaming import Piece
+from cotune.worker.core.round import TALLY_TYPE
+from cotune.worker.saving.holdings import Holdings
+from cotune.worker.trainer import Applied, Arrivals, Streams
+
+_Packed = tuple[
+    list[tuple[int, int, bool, bytes]], dict[int, float], dict[int, bytes], tuple[int, ...], bytes
+]
+
+
+async def land(trainer: Streams, holdings: Holdings, arrivals: Arrivals) -> Applied:
+    assert holdings.unlanded
+    stamp, applied = holdings.unlanded.stamp, await trainer.land(arrivals)
+    holdings.landed, holdings.unlanded = ((stamp.generation, stamp.step), arrivals), None
+    return applied
+
+
+def pack(arrivals: Arrivals) -> bytes:
+    """Without the late pieces that were leaving, as a new generation recalls those."""
+    tallies = {pod: tally.tobytes() for pod, tally in arrivals.tallies.items()}
+    rest = arrivals.non_finite_ranks, arrivals.offer
+    return msgspec.msgpack.encode((arrivals.due, arrivals.shares, tallies, *rest))
+
+
+def unpack(packed: bytes) -> Arrivals:
+    due, shares, tallies, non_finite_ranks, offer = msgspec.msgpack.decode(packed, type=_Packed)
+    by_pod = {pod: np.frombuffer(tally, TALLY_TYPE) for pod, tally in tallies.items()}
+    return Arrivals([Piece(*each) for each in due], shares, (), by_pod, non_finite_ranks, offer)

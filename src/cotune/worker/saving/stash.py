@@ -1,0 +1,177 @@
+"""A step that the store could not take in time, kept on this machine for the next launch.
+
+Each machine keeps a whole state, so any one will do. Its workers share the writing. The stash is
+never acknowledged, and the ledger decides whether a generation starts from it.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from cotune.worker.core.round_messages import Stashed
+from cotune.worker.placement import Placement
+
+FORMAT = 1
+# In place of the rank whose own part a shard is.
+SHARED = -1
+_POLL_S = 0.1
+
+_log = logging.getLogger(__name__)
+
+
+class Label(Struct, frozen=True, order=True):
+    state: Stashed
+    index: int
+    rank: int = SHARED
+
+
+class _Header(Struct):
+    format: int
+    label: Label
+    digest: int
+
+
+class Folder:
+    """A file has a line of JSON and then a shard. It appears whole, or not at all."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    async def labels(self) -> list[Label]:
+        return await asyncio.to_thread(lambda: [label for label, _ in self._files()])
+
+    async def read(self, label: Label) -> bytes:
+        def read() -> bytes:
+            with self._file(label).open("rb") as file:
+                header, shard = msgspec.json.decode(file.readline(), type=_Header), file.read()
+            if xxhash.xxh3_64_intdigest(shard) != header.digest:
+                raise OSError(f"{file.name} is damaged")
+            return shard
+
+        return await asyncio.to_thread(read)
+
+    async def write(self, label: Label, make: Callable[[], Awaitable[bytes | None]]) -> None:
+        """Does nothing if another process is writing it, or `make` gives nothing."""
+
+        def write(shard: bytes) -> None:
+            header = _Header(FORMAT, label, xxhash.xxh3_64_intdigest(shard))
+            file.truncate(0)
+            file.writelines([msgspec.json.encode(header) + b"\n", shard])
+            file.flush()
+            os.fsync(file.fileno())
+            partial.replace(final)
+
+        final = self._file(label)
+        partial = final.with_suffix(".partial")
+        self._path.mkdir(0o700, parents=True, exist_ok=True)
+        with partial.open("ab") as file:
+            with contextlib.suppress(OSError):  # Not every file system has locks.
+                try:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return
+            try:
+                if not final.exists() and (shard := await make()):
+                    await asyncio.to_thread(write, shard)
+            finally:
+                partial.unlink(missing_ok=True)
+
+    async def remove(self, is_outdated: Callable[[Stashed], bool]) -> None:
+        def remove() -> None:
+            for label, path in self._files():
+                if is_outdated(label.state):
+                    path.unlink(missing_ok=True)
+            if not any(self._files()):
+                for path in self._path.glob("*.partial"):  # Of a writer that was killed.
+                    path.unlink()
+                self._path.rmdir()
+
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(remove)
+
+    def _file(self, label: Label) -> Path:
+        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label))
+        return self._path / f"step-{label.state.position[1]}-{name}.stash"
+
+    def _files(self) -> Iterator[tuple[Label, Path]]:
+        for path in sorted(self._path.glob("*.stash")):
+            with contextlib.suppress(OSError, msgspec.DecodeError), path.open("rb") as file:
+                header = msgspec.json.decode(file.readline(4096), type=_Header)
+                if header.format == FORMAT:
+                    yield header.label, path
+
+
+class Stash:
+    def __init__(self, placement: Placement) -> None:
+        ticket, self._rank = placement.ticket, placement.rank
+        # Another cluster may have a job of this name, but not with this key.
+        name = f"{quote(ticket.job, safe='')[:100]}-{xxhash.xxh3_64_hexdigest(ticket.key)}"
+        self.path = placement.stash / name if placement.stash else None
+        self._folder = Folder(self.path) if self.path and placement.keeps_checkpoints else None
+        # What an earlier launch has left, until a generation has begun.
+        self.found: Stashed | None = None
+        self.has_own_part = False
+        self.shards: list[bytes] = []
+
+    async def load(self) -> None:
+        """Takes the newest state that is whole and sound."""
+        if not (folder := self._folder):
+            return
+        by_state: dict[Stashed, dict[int, Label]] = defaultdict(dict)
+        for label in sorted(await folder.labels(), key=lambda label: label.rank == self._rank):
+            by_state[label.state][label.index] = label
+        for state, labels in sorted(by_state.items(), key=lambda it: it[0].merit, reverse=True):
+            if len(labels) < state.shards:
+                continue
+            try:
+                self.shards = [await folder.read(labels[index]) for index in range(state.shards)]
+            except (OSError, msgspec.DecodeError) as error:
+                _log.warning("step %d on this machine is of no use: %s", state.position[1], error)
+                continue
+            self.found = state
+            self.has_own_part = labels[state.shards - 1].rank == self._rank
+            return
+
+    def unload(self) -> None:
+        self.found, self.shards = None, []
+
+    async def keep(
+        self, state: Stashed, own_shard: bool, make: Callable[[int], Awaitable[bytes | None]]
+    ) -> bool:
+        """False if `make` gave nothing, as the state has changed."""
+        if not (folder := self._folder):
+            raise OSError("it has no folder for that")
+        shared, is_stale = state.shards - own_shard, False
+        turns = ((self._rank + turn) % shared for turn in range(shared))
+        wanted = [Label(state, shared, self._rank)] * own_shard + [Label(state, n) for n in turns]
+
+        async def shard() -> bytes | None:
+            nonlocal is_stale
+            is_stale = (made := await make(label.index)) is None
+            return made
+
+        while True:
+            for label in wanted:
+                await folder.write(label, shard)
+                if is_stale:
+                    return False
+            held = await folder.labels()
+            if not (wanted := [label for label in wanted if label not in held]):
+                break
+            await asyncio.sleep(_POLL_S)
+        await folder.remove(lambda other: other.progress < state.progress)
+        return True
+
+    async def drop(self, up_to_step: float = float("inf")) -> None:
+        if self._folder:
+            await self._folder.remove(lambda state: state.position[1] <= up_to_step)
