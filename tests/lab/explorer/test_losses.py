@@ -332,7 +332,7 @@ def test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(monkeypatch, l
     behind = {0, 1} if lead_is_cut_off else {1, 2}
 
     def blocks(*ends):
-        return all(isinstance(end, int) for end in ends) and len(behind & {*ends}) == 1
+        return len(behind & {*ends}) == 1
 
     world.at(3, world.network.cut, blocks)
     world.at(20, world.network.heal, blocks)

@@ -30,8 +30,8 @@ class Pulse:
 
     @property
     def is_faint(self) -> bool:
-        """It is halfway to being given up."""
-        return self._quiet > Doubt.TROUBLE * UNANSWERED_PINGS // 2
+        """A ping has gone unanswered for a whole tick."""
+        return self._quiet >= 2 * Doubt.TROUBLE
 
     def tick(self, doubt: Doubt) -> Literal["ping", "silent"] | None:
         pings = self._quiet // Doubt.TROUBLE

@@ -265,11 +265,12 @@ class Ping(Message, frozen=True):
     """Either way: answer if you run. With `nap`: repeat that, if our generation still stands."""
 
     nap: int = 0
+    # From the lead: some of the crew are away, or do not answer.
+    is_short: bool = False
 
 
 class Pong(Message, frozen=True):
     nap: int = 0
-    # From the lead: some of the crew are away, or do not answer.
     is_short: bool = False
 
 

@@ -58,10 +58,11 @@ class Gathering:
     def probe(self, doubt: Doubt) -> None:
         """Call at each tick of a pulse. Hangs up on silent ranks, if it could do without them."""
         self._naps.count(self._clock())
+        is_short = bool(doubt) and self._is_short
         for rank in self._channels.keys() - {self._own_rank}:
             sign = self._pulses[rank].tick(doubt)
             if sign == "ping":
-                self.post([(rank, Ping())])
+                self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
             elif sign == "silent" and self._roster.may_lose_some:
                 self._drop(rank, "it is silent", silent=True).abort()
 

@@ -133,7 +133,8 @@ class Member:
                     self._saved_step = order.saved_step
                     if self._departure:
                         self._departure.release(order.saved_step)
-                case Ping(nap):
+                case Ping(nap, is_short):
+                    self._crew_is_short = is_short
                     self._send(Pong(nap))
                 case Pong(nap, is_short):
                     self._crew_is_short = is_short
