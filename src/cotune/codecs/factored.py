@@ -10,13 +10,12 @@ from math import ceil
 from typing import NamedTuple
 
 import numpy as np
-from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes, Codec, Into
 from cotune.codecs.kernels import energies, unpack
 from cotune.codecs.product import exact_product
-from cotune.codecs.reference import SMALLEST_MEAN, STEPS_PER_MEAN
+from cotune.codecs.reference import SMALLEST_MEAN, STEPS_PER_MEAN, bfloat16
 from cotune.codecs.thin import WEIGHT_BYTES, levels
 from cotune.core.gradients import Floats
 
@@ -117,7 +116,7 @@ class Factored(Codec):
         bits = self._layout.factor_bits
         codes = (levels.ravel() + 2 ** (bits - 1)).astype(np.uint8)
         planes = [np.packbits(codes & 1 << bit) for bit in reversed(range(bits))]
-        return np.concatenate([weights.astype(bfloat16).view(np.uint8), *planes])
+        return np.concatenate([weights.astype(bfloat16()).view(np.uint8), *planes])
 
     def _unpack(self, payloads: Sequence[Bytes]) -> Floats:
         """The factors of the payloads' sum, side by side, and then a row of zeros."""

@@ -10,8 +10,7 @@ codes of consecutive rows of one lane, and then the scale in bfloat16.
 """
 
 import numpy as np
-from ml_dtypes import bfloat16
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from cotune.codecs.codec import Bytes
 from cotune.core.gradients import Floats
@@ -25,14 +24,25 @@ STEPS_PER_MEAN = {1: 0.5, 2: 0.8013, 3: 1.3616, 4: 2.3803, 8: 25.905}
 SMALLEST_MEAN = 1e-30
 
 
+def bfloat16() -> DTypeLike:
+    """Importing it adds a second to every start, and the compiled rungs do without it."""
+    import ml_dtypes
+
+    return ml_dtypes.bfloat16
+
+
+def block_bytes(bits: int) -> int:
+    return 4 * bits * LANES + 2
+
+
 def block_layout(bits: int) -> np.dtype[np.void]:
-    return np.dtype([("words", "<u4", (bits, 1, LANES)), ("scale", bfloat16)])
+    return np.dtype([("words", "<u4", (bits, 1, LANES)), ("scale", bfloat16())])
 
 
 @np.errstate(all="ignore")
 def encode(values: Floats, payload: Bytes, bits: int, seed: int, /) -> None:
     if bits == 16:
-        payload.view(bfloat16)[:] = np.where(np.isnan(values), np.nan, values)
+        payload.view(bfloat16())[:] = np.where(np.isnan(values), np.nan, values)
     else:
         _encode_blocks(values, payload, bits, seed)
 
@@ -41,7 +51,7 @@ def encode(values: Floats, payload: Bytes, bits: int, seed: int, /) -> None:
 def decode(payload: Bytes, out: Floats, bits: int, seed: int, sign: int, /) -> None:
     """Replaces `out` if `sign` is 0, and else adds to it or subtracts from it."""
     if bits == 16:
-        values = payload.view(bfloat16).astype(np.float32)
+        values = payload.view(bfloat16()).astype(np.float32)
     else:
         values = _decode_blocks(payload, bits, seed)[: len(out)]
     out[:] = out + sign * values if sign else values

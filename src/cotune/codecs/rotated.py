@@ -23,7 +23,7 @@ class Rotated(Codec):
     def __init__(self, count: int, bits: int) -> None:
         self._bits = bits
         blocks = ceil(count / reference.BLOCK)
-        self.size = SEED_BYTES + blocks * reference.block_layout(bits).itemsize
+        self.size = SEED_BYTES + blocks * reference.block_bytes(bits)
         self.feedback = bits <= MOST_BITS_WITH_FEEDBACK
 
     def encode(self, values: Floats, seed: int) -> Bytes:

@@ -5,10 +5,10 @@ for each of its columns.
 """
 
 import numpy as np
-from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes
+from cotune.codecs.reference import bfloat16
 from cotune.core.gradients import Floats
 
 WEIGHT_BYTES = 2
@@ -29,7 +29,7 @@ def levels(payload: Bytes, rank: int, width: int, bits: int) -> Floats:
 @np.errstate(all="ignore")
 def unpack(payload: Bytes, scales: Floats, out: Floats, bits: int, /) -> None:
     """Each side takes the root of the weight, as `exact_product` wants the two balanced."""
-    roots = np.sqrt(payload[: WEIGHT_BYTES * len(out)].view(bfloat16).astype(np.float32))
+    roots = np.sqrt(payload[: WEIGHT_BYTES * len(out)].view(bfloat16()).astype(np.float32))
     out[:] = levels(payload, len(out), len(scales), bits) * roots[:, None] * scales
 
 
