@@ -264,7 +264,10 @@ def minutely(
         times, losses = curve(launch)
         reached = times[losses <= target]
         ratio = round(reached[0] / calm_s, 3) if reached.size else None
-        print(json.dumps({"calm_s": round(calm_s), "ratio": ratio} | costs(launch.events())))
+        # Unlike the ratio, this does not depend on the machine's load in the other run.
+        held_up = sum(each.held_up_s for each in regroups(launch.events())) / (time.time() - began)
+        figures = {"calm_s": round(calm_s), "ratio": ratio, "share_held_up": round(held_up, 3)}
+        print(json.dumps(figures | costs(launch.events())))
 
 
 @app.command()

@@ -163,6 +163,23 @@ def test_a_spoiled_history_is_caught(promise, words, events):
     assert any(v.promise == promise and words in v.text for v in judge(events).violations)
 
 
+@pytest.mark.parametrize(
+    ("handed_on", "step", "is_sound"), [(1, 5, True), (0, 5, False), (1, 4, False)]
+)
+def test_a_later_step_goes_on_only_from_a_checkpoint_of_the_state_that_it_followed(
+    handed_on, step, is_sound
+):
+    events = [event for event in sound() if event.at < 5.1] + [
+        saved(6, 4, "generation", 2, 2, 5),
+        ev.GenerationEntered(6, "job", 1, 2, 4, 104, carried_from=handed_on),
+        saved(7, 5, "checkpoint", 2, 2, 5, checkpoint=4),
+        ev.CheckpointAcknowledged(7, "job", 2, 4),
+        ev.GenerationEntered(8, "job", 0, 3, step, 100 + step, carried_from=1),
+    ]
+    breaches = [v.text for v in judge(events).violations if "though a later one saved" in v.text]
+    assert bool(breaches) != is_sound
+
+
 def test_a_replaced_gateway_that_wakes_does_not_speak_for_its_successor():
     successor = ev.GrantHeard(6, "job", 0, 0, 2, 1.0, generation=2)
     woken = ev.GrantHeard(6.5, "job", 0, 0, 1, 1.0, generation=1)

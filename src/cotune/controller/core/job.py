@@ -285,7 +285,7 @@ class Job:
             self._missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint
         kept_step = kept.step if kept else 0
-        is_undone = report.phase == "running" and newest.undoes == newest.generation
+        is_undone = report.phase != "finished" and newest.undoes == newest.generation
         if (
             manifest
             and is_undone

@@ -71,7 +71,9 @@ class Departure:
             self._tried = live
             return _log.error("step %d is not saved, as its loss was not finite", step)
         try:
-            self._tried = await Opening(self._context).stash(self._steady)
+            self._tried = await Opening(self._context).stash(
+                lambda: self._unsaved and self._steady()
+            )
         except OSError as error:
             self._tried = live
             return _log.error("step %d is lost, unless the store takes it: %s", step, error)
