@@ -7,6 +7,7 @@ from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample
 from cotune.tuning.policies import make_policy
 from tests.tuning.test_no_harm import CONGESTED_S, GRADIENT_BYTES, IDLE_S, Run, declared
+from tests.tuning.toy import Model, Student
 
 EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
 
@@ -49,3 +50,33 @@ def test_a_streaming_job_does_not_go_back_to_one_model_when_the_link_clears():
     assert run.train(20)[-1] == FEWEST
     run.capacity = GRADIENT_BYTES / IDLE_S
     assert all(each.streams for each in run.train(300)[20:])
+
+
+@pytest.mark.parametrize(
+    ("terms", "fewest_bits"),
+    [
+        ({"tolerance": 0}, 8),
+        ({"tolerance": 0.01}, 0.7),
+        ({"tolerance": 0.06}, 0.125),
+        ({"extra_training": 0.05}, 0.7),
+        ({"extra_training": 0.25}, 0.125),
+    ],
+)
+def test_the_owners_terms_say_how_few_bits_a_scarce_link_may_be_given(terms, fewest_bits):
+    settings = Run(declared(epochs=50, **terms), 100 * CONGESTED_S).train(40)
+    assert min(each.bits for each in settings) == settings[-1].bits == fewest_bits
+
+
+def test_a_wider_tolerance_opens_no_lower_but_lets_more_pods_stream():
+    assert opening(0.9, 5.0, tolerance=0.2) == FEWEST
+    assert opening(0.9, 5.0, pods=8, tolerance=0.05).streams
+
+
+def test_the_time_left_is_to_the_held_out_target_and_not_to_that_training_loss():
+    def progress_left(gap):
+        student = Student(Model(steps=300), noise=0.002)
+        student.held_out_gap = gap
+        student.train(EXACT, until=0.4)
+        return student.belief.outlook().progress_left
+
+    assert progress_left(0.15) > 1.3 * progress_left(None) > 1.3**2 * progress_left(-0.15)

@@ -95,6 +95,8 @@ def spec(name="job", **changes):
 class Student:
     """A job that trains under settings of the test's choosing, watched by the learning code."""
 
+    held_out_gap = None
+
     def __init__(self, model, noise=0.02, knowledge=None, seed=0, **changes):
         self.knowledge = knowledge or Knowledge(Levers())
         self.belief = self.knowledge.admit(spec(**changes), None)
@@ -120,7 +122,9 @@ class Student:
         compute_s = 0.3 * setting.accumulation
         self.step, self.seconds = self.step + 1, self.seconds + compute_s
         loss = self.random.gauss(loss_at(self.progress), self.noise / setting.accumulation**0.5)
-        signals = Signals(loss, self.model.critical * self.model.honesty, (), rate, slowdown)
+        held_out = self.held_out_gap and loss + self.held_out_gap
+        noise_scale = self.model.critical * self.model.honesty
+        signals = Signals(loss, noise_scale, (), rate, slowdown, held_out_loss=held_out)
         name = self.belief.spec.name
         step = Measurement(name, 1, self.step, 1, setting, compute_s, compute_s, 0, (), signals)
         self.belief.observe(step)

@@ -39,6 +39,8 @@ def lines(explanation: Explanation) -> Iterator[str]:
         yield f"It is pinned at {job.pinned}; `cotune unpin` lets the tuner choose."
     elif explanation.frozen and not has_ended:
         yield "Tuning is frozen; `cotune unfreeze` lets the tuner choose."
+    if explanation.terms:
+        yield f"Its owner's terms: {explanation.terms}."
     if explanation.advice:
         yield f"What would help{' next time' * has_ended}, by a rough forecast:"
         yield from map(_advice_line, explanation.advice)

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.harm import HARMLESS_BITS, is_mild
+from cotune.core.harm import HARMLESS_BITS, PROMISED_TOLERANCE, is_mild, make_up
 
 Mode = Literal["observe", "rate-only", "full"]
 
@@ -62,6 +62,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     recipe: str = ""
     weight: float = 1.0
     mode: Mode = "full"
+    # The share by which its final loss may exceed DDP's, and that of extra data to keep it there.
+    tolerance: float = PROMISED_TOLERANCE
+    extra_training: float = 0.0
+    target_is_held_out: bool = False
 
     @property
     def workers(self) -> int:
@@ -84,6 +88,14 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             it for it in self.offered if it.streams and it.accumulation == setting.accumulation
         )
         return min((it.bits for it in alike), default=inf) <= setting.bits <= FULL_BITS
+
+    def is_within_terms(self, setting: Setting) -> bool:
+        return is_mild(setting, len(self.pod_sizes), self.tolerance, self.extra_training)
+
+    def make_up(self, setting: Setting, pods: int | None = None) -> float:
+        """The share of extra data that the job trains on at a setting."""
+        due = make_up(setting, pods or len(self.pod_sizes), self.tolerance)
+        return min(due, self.extra_training)
 
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
@@ -112,7 +124,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         mild = (
             each
             for each in self.offered
-            if each.streams and each.accumulation in batches and is_mild(each, len(pod_sizes))
+            if each.streams and each.accumulation in batches and spec.is_within_terms(each)
         )
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 

@@ -37,6 +37,8 @@ class Signals(Struct, frozen=True, array_like=True):
     # The script sets the rate by a count of its own, which another batch would put out of step
     # with the job's budget.
     counts_steps: bool = False
+    # As the script has reported it since the last step.
+    held_out_loss: float | None = None
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -20,7 +20,7 @@ from cotune.core.errors import InputError
 from cotune.lightning.books import Books
 from cotune.lightning.meeting import Meeting
 from cotune.lightning.steps import StepLoop
-from cotune.torch.hosts import Hosted, require_same_workers
+from cotune.torch.hosts import Hosted, refuse, require_same_workers, swapped
 
 
 class FitLoop(_FitLoop):
@@ -85,6 +85,9 @@ class FitLoop(_FitLoop):
                 ):
                     scheduler = others.pop(0)
         steps.jobs_scheduler = scheduler
+        counts_epochs = any(config.interval == "epoch" for config in trainer.lr_scheduler_configs)
+        why = "its epochs pass sooner, so give the schedulers an interval of 'step'"
+        refuse("extra_training", self._options.get("extra_training") and counts_epochs, why)
         steps.job_clips = not (
             trainer.gradient_clip_algorithm == "value" or _sees_gradients(trainer)
         )
@@ -131,6 +134,13 @@ class FitLoop(_FitLoop):
         self.forget_restart()
         books.has_begun, steps.meeting = True, Meeting(trainer)
         signals: Any = trainer._signal_connector
+        validate = steps.val_loop.run
+
+        def validate_and_report() -> None:
+            validate()
+            job.overhear(trainer.callback_metrics.get("val_loss"))
+
+        self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
         with signals.ending_all(lambda: job.is_waiting), self.held, steps.optimizer_events():
             steps.finish_validation()
             self._before_step()

@@ -49,6 +49,11 @@ class Hosted(Stepper[Any]):
         self._step.forget()
         self._step.commit()
 
+    def overhear(self, held_out_loss: Any) -> None:
+        """What the trainer's own evaluation gave, if it gave that."""
+        if self.held_out_target is not None and held_out_loss is not None:
+            self.report(held_out_loss)
+
     def fill_gradients(self, skipped: StepResult) -> None:
         """A stock trainer's hooks hear of every step, and may count on its gradients."""
         for parameter in self._learner.gradients.parameters:
@@ -69,7 +74,7 @@ class Hosted(Stepper[Any]):
         assert self._step
         own, setting = self._learner.updater.own_accumulation, self._step.setting
         counts = {setting.accumulation, *self._learner.shift.quotas}
-        return counts == {own}
+        return counts == {own} and self._learner.updater.counted == 1
 
 
 @contextmanager

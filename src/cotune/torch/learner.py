@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic
 
@@ -62,6 +62,10 @@ class Learner(Generic[Batch]):
     updater: Updater
     state: TrainingState
     goal: Goal
+    # The share of extra data that a setting is due, on so many pods.
+    make_up: Callable[[Setting, int], float] = lambda setting, pods: 0.0
+    # What the script has reported since the last step.
+    held_out_loss: float | None = None
     stop_requested: bool = False
     # This rank's script says that the target is reached.
     claims_target: bool = False
@@ -122,14 +126,16 @@ class Learner(Generic[Batch]):
         self.updater.reset()
         self._forget_statistics()
 
-    def begin(self, accumulation: int) -> int:
+    def begin(self, setting: Setting) -> int:
         """Returns this worker's micro-batches."""
-        shift = self.shift
+        shift, accumulation = self.shift, setting.accumulation
         if shift.share(accumulation) > 1:  # The job's last step is cut short.
             able = {rank: 1.0 for rank, quota in enumerate(shift.quotas) if quota}
             quotas = share_out(accumulation * self.workers, able)
             shift = Shift(shift.crew, tuple(quotas.get(rank, 0) for rank in range(self.workers)))
-        self.updater.share = shift.share(accumulation)
+        extra = 0 if shift.quotas else self._extra_micro_batches(setting)
+        self.updater.counted = accumulation / (accumulation + extra)
+        self.updater.share = shift.share(accumulation) / self.updater.counted
         self.seek(shift)
         self.gradients.begin()
         self.buffers.begin()
@@ -137,7 +143,13 @@ class Learner(Generic[Batch]):
         is_due = self.workers > 1 and self.state.progress.step in _STATE_CHECKS
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
-        return shift.quota(self.rank, accumulation)
+        return shift.quota(self.rank, accumulation) + extra
+
+    def _extra_micro_batches(self, setting: Setting) -> int:
+        """Spread evenly over the steps by their numbers, so that a restart changes nothing."""
+        pods, step = len(set(self.shift.pods)) or self.workers, self.state.progress.step
+        each_step = self.make_up(setting, pods) * setting.accumulation
+        return int((step + 1) * each_step) - int(step * each_step)
 
     def contribute(
         self,
@@ -253,6 +265,7 @@ class Learner(Generic[Batch]):
             # A loss tells the step loop that this skip is no sign of divergence.
             routine = self.loss_scale.can_shrink and tally.count > 0 and math.isfinite(tally.loss)
             return Signals(tally.loss / tally.count if routine else None, own_steps=own_steps)
+        held_out_loss, self.held_out_loss = self.held_out_loss, None
         probes = self.leads and not result.setting.streams
         return Signals(
             loss=result.loss,
@@ -263,6 +276,7 @@ class Learner(Generic[Batch]):
             own_steps=own_steps,
             rate_has_fallen=self.state.progress.rate_has_fallen,
             counts_steps=self.state.progress.counts_steps,
+            held_out_loss=held_out_loss,
         )
 
     def _forget_statistics(self) -> None:

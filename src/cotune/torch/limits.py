@@ -25,6 +25,8 @@ class Limits:
     # Samples in a step at accumulation 1, where the loader tells.
     global_micro_batch: int | None
     max_local_steps: int | None = None
+    tolerance: float | None = None
+    extra_training: float | None = None
 
     @property
     def default(self) -> Setting:
@@ -67,6 +69,16 @@ class Limits:
 
     def vouch(self, spec: JobSpec) -> JobSpec:
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
+        for name, share in ("tolerance", self.tolerance), ("extra_training", self.extra_training):
+            if share is not None and not (isinstance(share, int | float) and 0 <= share <= 1):
+                raise InputError(f"{name} is a share from 0 to 1, as 0.05 is for 5%; not {share!r}")
+        if self.extra_training and not spec.length:
+            budget = "max_steps, or epochs or max_samples with a loader that has a length"
+            raise InputError(f"extra_training lengthens a budget, so it needs {budget}")
+        if self.extra_training:
+            spec = replace(spec, extra_training=self.extra_training, tolerance=0.0)
+        if self.tolerance is not None:
+            spec = replace(spec, tolerance=self.tolerance)
         return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1)
 
     def length(

@@ -33,7 +33,7 @@ class Step(Generic[Batch]):
         self._loaded: deque[Batch] = deque()
         self._awaits_backward = self._has_begun = False
         self._count = self._loss = 0.0
-        self._quota = learner.begin(setting.accumulation)
+        self._quota = learner.begin(setting)
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:

@@ -7,6 +7,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Generic
 
@@ -67,6 +68,7 @@ class Stepper(Generic[Batch]):
         # When to end.
         target_loss: float | None = None,
         stop_at_target: bool = True,
+        held_out_target: float | None = None,
         max_samples: int | None = None,
         max_steps: int | None = None,
         epochs: int | None = None,
@@ -78,6 +80,8 @@ class Stepper(Generic[Batch]):
         max_grad_norm: float | None = None,
         scaler: GradScaler | None = None,
         # What the tuner may do.
+        tolerance: float | None = None,
+        extra_training: float | None = None,
         mode: Mode = "full",
         pin: Pin | None = None,
         min_bits: float | None = None,
@@ -106,6 +110,14 @@ class Stepper(Generic[Batch]):
         if quorum > 1:
             raise InputError(f"quorum is a share of the workers, at most 1, not {quorum!r}")
 
+        if held_out_target is not None:
+            if target_loss is not None:
+                raise InputError("pass target_loss or held_out_target, not both")
+            if not (isinstance(held_out_target, int | float) and math.isfinite(held_out_target)):
+                raise InputError(f"held_out_target is a finite number, not {held_out_target!r}")
+            target_loss, stop_at_target = held_out_target, False
+        self.held_out_target = held_out_target
+
         self._launch = launch = Launch.read(os.environ)
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
@@ -115,7 +127,9 @@ class Stepper(Generic[Batch]):
         )
         global_micro_batch = batch_size and batch_size * self.workers
         batch_limits = max_accumulation, max_global_batch, global_micro_batch
-        limits = Limits(accumulation, pin, min_bits, *batch_limits, max_local_steps)
+        limits = Limits(
+            accumulation, pin, min_bits, *batch_limits, max_local_steps, tolerance, extra_training
+        )
         offered = limits.offered()
         rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
 
@@ -168,8 +182,18 @@ class Stepper(Generic[Batch]):
             recipe=recipe.digest(model, max_grad_norm),
             weight=weight,
             mode=mode,
+            target_is_held_out=held_out_target is not None,
         )
         self._spec = limits.vouch(spec)
+        if extra_training:
+            # The data then passes sooner than the schedule, so the budget is counted in steps.
+            goal = self._learner.goal
+            if self._learner.batches.per_epoch:
+                goal = replace(goal, epochs=None)
+            if global_micro_batch:
+                goal = replace(goal, max_samples=None)
+            self._learner.goal = replace(goal, max_steps=spec.length)
+            self._learner.make_up = self._spec.make_up
         if share_memory(gradients.parameters):
             self._spec = self._spec.as_one_model()
         self._started = False
@@ -266,6 +290,14 @@ class Stepper(Generic[Batch]):
         """Write `metrics` at the present count of the script's own steps."""
         for name, value in self.metrics().items():
             writer.add_scalar(name, value, self.progress.own_steps)
+
+    def report(self, held_out_loss: float) -> None:
+        """The tuner hears the lead's. At `held_out_target`, any one rank's ends the job."""
+        if self.held_out_target is None:
+            raise InputError("job.report needs the option held_out_target")
+        self._learner.held_out_loss = loss = float(held_out_loss)
+        if loss <= self.held_out_target:
+            self.stop(reached_target=True)
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""

@@ -196,6 +196,7 @@ class Loop:
     def _log_evaluate_save(self) -> None:
         """Every evaluation and save that the trainer makes begins here, on all ranks alike."""
         trainer = self._trainer
+        logged = len(trainer.state.log_history)
         trainer._maybe_log_save_evaluate(
             trainer._tr_loss,
             self._grad_norm,
@@ -206,6 +207,8 @@ class Loop:
             self._start_time,
             learning_rate=self._rate,
         )
+        for metrics in trainer.state.log_history[logged:]:
+            self.job.overhear(metrics.get("eval_loss"))
 
     @contextmanager
     def _optimizer_events(self) -> Iterator[None]:

@@ -160,7 +160,7 @@ class SearchPolicy:
         is_monitored = self._network.is_monitored(now, seat.uses)
         if belief.timing.is_measured and (is_monitored or not belief.has_free_exchange):
             return self._best_opening(now, belief)
-        grid, own = seat.grid, belief.spec.default
+        grid, spec, own = seat.grid, belief.spec, belief.spec.default
         crowd = self._granter.shares.most_jobs(belief.spec)
         wait_s = crowd * self._pace_alone(now, seat) * seat.outlook.sent_bytes
         is_crowded = self._network.is_crowded(now, seat.uses)
@@ -168,15 +168,12 @@ class SearchPolicy:
         delay = np.log(np.maximum(wait_s / self._fleet.control_interval, 1.0)) * is_known
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10)
         if delay[belief.default] or (is_crowded and wait_s[belief.default] > _LONG_CROSSING_S):
-            mild = [
-                each
-                for each in belief.spec.harmless
-                if each.streams
-                and each.accumulation == own.accumulation
-                and is_mild(each, len(belief.spec.pod_sizes))
-            ]
+            alike = (each for each in spec.harmless if each.accumulation == own.accumulation)
+            mild = [each for each in alike if each.streams and spec.is_within_terms(each)]
+            # Harm comes early in a run, so a wider allowance waits until the job has been timed.
+            usual = [each for each in mild if is_mild(each, len(spec.pod_sizes))]
             if mild:
-                distance[grid.index[min(mild)]] -= AS_WRITTEN
+                distance[grid.index[min(usual or [max(mild)])]] -= AS_WRITTEN
         return seat.first_choice(delay + distance)
 
     def _best_opening(self, now: float, belief: Belief) -> Setting:

@@ -65,10 +65,12 @@ def test_no_larger_batch_is_advised_to_a_script_that_counts_steps(capsys):
 
 def test_the_options_that_are_named_do_allow_the_setting():
     limits = Limits(1, None, None, None, None, None)
-    spec = limits.vouch(spec_of("job", offered=limits.offered(), finite=True))
+    declared = spec_of("job", offered=limits.offered(), finite=True)
+    spec = limits.vouch(declared).placed(declared.pod_sizes)
     for setting in spec.offered:
         allowing = dataclasses.replace(limits, **options_for(spec, setting))
-        assert setting in allowing.offered() and not allowing.vouch(spec).needs_evidence(setting)
+        allowed = allowing.vouch(declared).placed(declared.pod_sizes)
+        assert setting in allowing.offered() and not allowed.needs_evidence(setting)
 
 
 def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys):
@@ -94,3 +96,15 @@ def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys)
 )
 def test_the_largest_wait_is_named(capsys, changes, said):
     assert said in explained(capsys, **changes)[1]
+
+
+def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch):
+    usual, fewer = (Setting(bits, 1, landing="split") for bits in (0.35, 0.125))
+    monkeypatch.setitem(globals(), "CHOSEN", usual)
+    monkeypatch.setitem(globals(), "ROUND_S", {usual: 6.0, fewer: 2.2, SAFE: 40.0})
+    told, text = explained(capsys, finite=True, length=1000)
+    assert [(each.option, each.can_hurt) for each in told.advice] == [
+        ("tolerance=0.06", True),
+        ("extra_training=0.24", False),
+    ]
+    assert "Its owner's terms: tolerance=0.02 on the final loss." in text

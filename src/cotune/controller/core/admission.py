@@ -56,6 +56,8 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
         return f"a job's gradient has at most {MAX_GRADIENT_BYTES:,} bytes"
     if spec.target_loss is not None and not -inf < spec.target_loss < inf:
         return "a job's target loss must be a finite number"
+    if not (0 <= spec.tolerance <= 1 and 0 <= spec.extra_training <= 1):
+        return "a job's tolerance and extra training are shares, from 0 to 1"
     if len(spec.family or "") > MAX_TEXT:
         return f"a family's name has at most {MAX_TEXT} characters"
     return None

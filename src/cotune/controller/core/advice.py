@@ -1,11 +1,12 @@
 """What keeps a job from a faster setting, and what its owner would gain by allowing one."""
 
 from collections.abc import Sequence
-from math import isfinite
+from math import ceil, isfinite
 from statistics import median
 
 from cotune.core.accounts import Advice, Price
 from cotune.core.configuration import Setting
+from cotune.core.harm import is_mild, make_up
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment
@@ -32,10 +33,19 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
     safe = (spec.default, *spec.harmless)
     options: dict[str, float] = {}
     if all(setting.bits < each.bits for each in safe if each.streams == setting.streams):
-        options["min_bits"] = setting.bits
+        tolerance = _tolerance_for(spec, setting)
+        options |= {"tolerance": tolerance} if tolerance else {"min_bits": setting.bits}
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
     return options
+
+
+def _tolerance_for(spec: JobSpec, setting: Setting) -> float | None:
+    """The least, in whole percent, under which a setting streams within the owner's terms."""
+    pods, shares = len(spec.pod_sizes), (percent / 100 for percent in range(1, 101))
+    return next(
+        (each for each in shares if is_mild(setting, pods, each, spec.extra_training)), None
+    )
 
 
 def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> str:
@@ -67,11 +77,30 @@ def advise(
         key = next(iter(options)) if len(options) == 1 else ""
         if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
             best[key] = _advice(_written(options), preferred, price, compute_s, can_hurt=True)
+            if key == "tolerance" and spec.length:
+                best["extra_training"] = _making_up(spec, preferred, price, compute_s)
     several = best.pop("", None)
     single = sorted(filter(None, best.values()), key=lambda each: -each.least_gain)
     if several and all(several.least_gain > each.least_gain + _WORTH_SAYING for each in single):
         single.append(several)
     return tuple(single)
+
+
+def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advice | None:
+    share = ceil(100 * make_up(then.setting, len(spec.pod_sizes), tolerance=0.0)) / 100
+    longer = then._replace(batches=1 + share, worst_batches=1 + share, fewest_batches=1 + share)
+    option = _written({"extra_training": share})
+    return _advice(option, now, longer, compute_s, can_hurt=False) if share <= 1 else None
+
+
+def terms_of(spec: JobSpec) -> str:
+    """What its owner has asked of its loss."""
+    terms = [f"tolerance={spec.tolerance:g} on the final loss"]
+    if spec.extra_training:
+        terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
+    if spec.target_is_held_out:
+        terms.append(f"held_out_target={spec.target_loss:g}")
+    return ", ".join(terms)
 
 
 def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:

@@ -7,7 +7,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.controller.core.advice import advise, why_not
+from cotune.controller.core.advice import advise, terms_of, why_not
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
@@ -119,6 +119,7 @@ class Explanation(Struct, frozen=True, kw_only=True):
     # Why each setting that looks faster than the preferred one is not.
     passed_over: tuple[tuple[Setting, str], ...]
     advice: tuple[Advice, ...]
+    terms: str
     # Its last few steps, or all if it has ended; and the share of their time on the spine in which
     # its ceiling set the pace, if this leader has seen any.
     lately: Totals
@@ -208,6 +209,7 @@ def explain(
         assessments=assessments,
         passed_over=tuple(passed_over),
         advice=advice,
+        terms=terms_of(job.latest.spec) if job.latest.spec else "",
         lately=lately.totals if recent and job.live else replace(account.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,

@@ -57,6 +57,8 @@ class Progress(msgspec.Struct):
     # As in `Signals`.
     rate_has_fallen: bool = False
     counts_steps: bool = False
+    # The part of `samples_seen` that made up for harm, which the schedule does not count.
+    extra_seen: int = 0
 
     @property
     def own_steps(self) -> int:

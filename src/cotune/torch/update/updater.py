@@ -60,6 +60,8 @@ class Updater:
     script_may_count: bool = False
     # The step's batch over its setting's, which is less if workers are slow or absent.
     share: float = 1.0
+    # Of that batch, the part that the schedule counts. The rest makes up for harm.
+    counted: float = 1.0
     clipping: Clipping = field(init=False)
     lookahead: Lookahead = field(init=False)
 
@@ -93,7 +95,9 @@ class Updater:
         accumulation = skipped.setting.accumulation * self.share
         factor = self.schedule.factor(accumulation / own, noise_scale)
         progress.counts_steps |= self.script_may_count and self.schedule.is_set_by_script
-        with self.schedule.applied(progress.samples_seen, factor, match) as lr:
+        with self.schedule.applied(
+            progress.samples_seen - progress.extra_seen, factor, match
+        ) as lr:
             self.lookahead.step(bits)
         progress.rate_has_fallen |= self.schedule.has_fallen
         self.gradients.take_back()
@@ -109,7 +113,9 @@ class Updater:
     def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""
         each = tally.micro_batches / self.workers
-        self._advance_schedule(progress, tally, accumulation if tally.more else each)
+        own = accumulation * self.counted
+        self._advance_schedule(progress, tally, own if tally.more else min(each, own))
+        progress.extra_seen += round(tally.count * max(1 - own / each, 0.0)) * (self.counted < 1)
         progress.samples += round(tally.samples)
         progress.samples_seen += round(tally.count)
 
@@ -121,7 +127,7 @@ class Updater:
         # After smaller batches, an epoch's rest may come as several short micro-batches.
         ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1
         if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
-            batches = tally.samples / progress.schedule_batch
+            batches = tally.samples * self.counted / progress.schedule_batch
         before = progress.batches_seen
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.

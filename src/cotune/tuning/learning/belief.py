@@ -179,8 +179,9 @@ class Belief:
         spec, memory, fit = self.spec, self.memory, self.family.fit
         made = memory.trace.progress + PROGRESS_OFFSET
         left = math.nan
-        if fit and spec.target_loss is not None and math.isfinite(memory.trace.loss):
-            final = fit.curves.phase_reaching(spec.recipe, memory.trace, spec.target_loss)
+        target = memory.target(spec)
+        if fit and target is not None and math.isfinite(memory.trace.loss):
+            final = fit.curves.phase_reaching(spec.recipe, memory.trace, target)
             left = min(math.exp(min(final, 30.0)) - made, max(5 * made, _USUAL_PROGRESS * 4))
             left = max(left, BLOCK_PHASE * made)  # It has not got there, whatever the curve says.
         if spec.length:

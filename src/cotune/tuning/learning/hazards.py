@@ -103,7 +103,7 @@ class Hazards:
         return setting != own and setting.accumulation == own.accumulation
 
     def _check_for_stall(self, losses: Losses) -> None:
-        memory, stall = self._memory, losses.find_stall(self._spec.target_loss)
+        memory, stall = self._memory, losses.find_stall(self._memory.target(self._spec))
         last_failed = max((each.step for each in memory.failures), default=0)
         if stall is None or abs(memory.step - last_failed) <= 2 * FEWEST_ROUNDS:
             return

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 
 from cotune.core.configuration import Setting
 from cotune.core.harm import HARMLESS_BITS
+from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.learning.failures import Failure
 from cotune.tuning.learning.timing import Timing
@@ -41,6 +42,14 @@ class JobMemory(Struct, array_like=True):
     on_trial_s: float = 0.0
     # The other settings that may have had a part in those skipped steps.
     accomplices: list[Setting] = []
+    # How far the held-out loss that the script reports lies above the training loss.
+    held_out_gap: Mean = field(default_factory=Mean)
+
+    def target(self, spec: JobSpec) -> float | None:
+        """The training loss at which the job should reach its target."""
+        if spec.target_loss is None or not self.held_out_gap.count:
+            return spec.target_loss
+        return spec.target_loss - self.held_out_gap.value
 
 
 class Observer:
@@ -81,6 +90,9 @@ class Observer:
             most = max(_OUTLIER * usual.value, (first / 100) ** 2) if usual.count else math.inf
             usual.add(min(square * setting.batches, most), 5 * span)
             memory.trace.loss_variance = memory.loss_variance.value
+        held_out = signals.held_out_loss
+        if held_out is not None and abs(gap := held_out - memory.trace.loss) < LARGEST:
+            memory.held_out_gap.add(gap, 2)
         return memory.trace.add(step, progress)
 
     def rewind(self, step: int) -> None:

@@ -84,7 +84,8 @@ class Timing(Struct, array_like=True):
             # First rounds open connections, so a second of them does not count against the link.
             self.free_share.add(1.0, count=rounds_a_second)
         self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
-        _add(self.micro_batch_s, setting.accumulation, step.compute_s / setting.accumulation)
+        batches = setting.accumulation * (1 + spec.make_up(setting))
+        _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
         slack, trip = self.slack_s
         if setting.streams:
             work_s, on_time_s = (
@@ -116,9 +117,10 @@ class Timing(Struct, array_like=True):
         # With a negative slack, even the shortest crossing is waited for.
         own_s = np.maximum(compute_s + update_s - slack_s, 0.0)
         summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
+        make_up = [spec.make_up(each) for each in grid.settings] if spec.extra_training else 0
         streamed = Times(
             np.full(len(grid), max(trip_s, 0.0)),
-            compute_s + self._streamed_s(spec),
+            compute_s * np.add(1, make_up) + self._streamed_s(spec),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
         return Times(*np.where(grid.streams, streamed, summed))

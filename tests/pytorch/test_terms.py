@@ -1,0 +1,117 @@
+"""The owner's terms, in `Job` and both trainers: a tolerance, extra training, a held-out target."""
+
+import math
+
+import pytest
+import torch
+from torch.nn.functional import cross_entropy
+from torch.optim.lr_scheduler import OneCycleLR
+from torch.utils.data import DataLoader
+
+from cotune.core.errors import InputError
+from cotune.torch import Job
+from tests.pytorch import hosting, test_lightning, test_transformers
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import Line, line_job
+
+# Its harm would call for more than this share of extra data.
+MADE_UP = {"pin": (0.0625, 2, "split"), "extra_training": 0.25}
+
+
+def budgeted(budget, by_samples):
+    model, seen = Line(), []
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    rate = {"scheduler": OneCycleLR(optimizer, 0.1, total_steps=40)}
+    rate = {"lr": lambda samples: 1 - samples / 320} if by_samples else rate
+    loader = DataLoader(range(160), 2, collate_fn=list)
+    job = Job(model, optimizer, loader, accumulation=2, **rate, **budget, **MADE_UP)
+    for step in job.steps():
+        batches = [step.backward(model(batch), count=len(batch)) for batch in step]
+        seen.append((len(batches), step.commit().lr))
+    return seen
+
+
+@pytest.mark.parametrize(
+    ("budget", "by_samples"), [({"epochs": 2}, False), ({"max_samples": 320}, True)]
+)
+def test_extra_training_adds_data_to_the_same_steps_and_rates(tmp_path, budget, by_samples):
+    lead, other = Launcher(tmp_path, "cotune").run(budgeted, budget, by_samples)
+    assert lead == other and len(lead) == 40
+    assert [count for count, _ in lead[:8]] == [2, 3] * 4
+    assert sum(count for count, _ in lead) == pytest.approx(100, abs=3)
+    optimizer = torch.optim.SGD(Line().parameters(), lr=1)
+    scheduler = OneCycleLR(optimizer, 0.1, total_steps=40)
+    for step, (_, rate) in enumerate(lead):
+        assert rate == pytest.approx(1 - step / 40 if by_samples else scheduler.get_last_lr()[0])
+        optimizer.step()
+        scheduler.step()
+
+
+def test_a_job_that_does_not_stream_takes_no_extra_data():
+    model, job = line_job([[1.0]] * 30, extra_training=1)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+    assert job.progress.step == job.progress.samples_seen == 30
+
+
+@pytest.mark.parametrize(("reports", "outcome"), [((3, 0.9), "reached"), ((math.nan, 2), "missed")])
+def test_only_a_reported_loss_reaches_a_held_out_target(reports, outcome):
+    """The training loss is below the target from the start."""
+    model, job = line_job([[1.0]] * 30, held_out_target=1)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if (number := step.commit().step) in (10, 20):
+            job.report(torch.tensor(reports[number // 20]))
+    assert job.outcome == outcome and (job.progress.own_steps == 21) == (outcome == "reached")
+
+
+@pytest.mark.parametrize(
+    ("options", "said"),
+    [
+        ({"tolerance": 5}, "as 0.05 is for 5%"),
+        ({"tolerance": math.nan}, "tolerance is a share"),
+        ({"extra_training": "10%"}, "extra_training is a share"),
+        ({"extra_training": 0.1, "epochs": None, "target_loss": 1}, "lengthens a budget"),
+        ({"held_out_target": 1, "target_loss": 1}, "not both"),
+        ({"held_out_target": math.nan}, "finite number"),
+    ],
+)
+def test_terms_that_make_no_sense_are_refused(options, said):
+    with pytest.raises(InputError, match=said):
+        line_job([[1.0]], **options)
+
+
+class Validated(test_lightning.Module):
+    def validation_step(self, batch, batch_idx):
+        self.log("val_loss", cross_entropy(self.net(batch[0]), batch[1]), sync_dist=True)
+
+
+def in_trainers(folder):
+    torch.distributed.init_process_group("gloo")
+    runs = {}
+    for name, options in ("extra", MADE_UP), ("target", {"held_out_target": 99, "tolerance": 0.05}):
+        with hosting.on_cluster(folder, f"hf-{name}"):
+            runs["hf", name] = test_transformers.train(folder / f"hf-{name}", cotune=options)
+        with hosting.on_cluster(folder, f"pl-{name}"):
+            runs["pl", name] = test_lightning.fit(folder / name, cotune=options, kind=Validated)
+    return runs
+
+
+def test_both_trainers_take_the_terms(tmp_path, cluster_folder, issue_ticket):
+    jobs = [f"{trainer}-{name}" for trainer in ("hf", "pl") for name in ("extra", "target")]
+    runs, _ = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, in_trainers)
+    heard = runs["hf", "extra"]["heard"]
+    assert heard["step_end"] == 8 and heard["step_end"] + heard["substep_end"] > 14
+    assert runs["pl", "extra"]["place"][0] == 12
+    assert runs["pl", "extra"]["heard"]["train_batch_start"] > 24
+    # The first evaluations are after steps 3 and 2, and one more step follows a stop.
+    assert (runs["hf", "target"]["heard"]["step_end"], runs["pl", "target"]["place"][0]) == (4, 3)
+    assert runs["hf", "target"]["outcome"] == runs["pl", "target"]["outcome"] == "reached"
+
+
+def test_lightning_refuses_extra_training_under_a_schedule_by_epochs(tmp_path):
+    with hosting.ticket(tmp_path), pytest.raises(InputError, match="epochs pass sooner"):
+        test_lightning.fit(tmp_path, "epochs", cotune={"extra_training": 0.1})
