@@ -9,8 +9,10 @@ A block is 32 rows of 8 lanes. Its payload is `bits` rows of 32-bit words, each 
 codes of consecutive rows of one lane, and then the scale in bfloat16.
 """
 
+from typing import Any
+
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes
 from cotune.core.gradients import Floats
@@ -24,7 +26,7 @@ STEPS_PER_MEAN = {1: 0.5, 2: 0.8013, 3: 1.3616, 4: 2.3803, 8: 25.905}
 SMALLEST_MEAN = 1e-30
 
 
-def bfloat16() -> DTypeLike:
+def bfloat16() -> Any:
     """Importing it adds a second to every start, and the compiled rungs do without it."""
     import ml_dtypes
 
