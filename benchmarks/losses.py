@@ -167,7 +167,10 @@ def training(
         cotune(Path(name), "up", "--detach")
         try:
             launch = Launch(
-                Path(name) / f"job-{os.getpid()}", torchrun, seed, (accumulation, slow, way, idle)
+                Path(name) / f"job-{Path(name).name}",
+                torchrun,
+                seed,
+                (accumulation, slow, way, idle),
             )
             with contextlib.closing(launch):
                 launch.next_step(time.time())
@@ -236,7 +239,10 @@ def minutely(
     way: Way = Way.TUNED,
     seed: int = 1,
 ) -> None:
-    """Time to the loss that a calm run has after so many minutes, with a kill in every minute."""
+    """Time to the loss that a calm run has after so many minutes, with a kill in every minute.
+
+    The two run side by side, so that other work on the machine weighs on both.
+    """
 
     def curve(launch: Launch) -> tuple[np.ndarray, np.ndarray]:
         steps = [event for event in launch.steps() if event.measurement.signals.loss]
@@ -245,12 +251,14 @@ def minutely(
         times = np.array([event.at - steps[0].at for event in steps[window - 1 :]])
         return times, np.convolve(losses, np.ones(window) / window, "valid")
 
-    with training(torchrun, seed, way=way) as launch:
-        time.sleep(minutes * MINUTE_S)
-        times, losses = curve(launch)
-    target = losses.min()
-    calm_s, draw = times[losses.argmin()], random.Random(seed)
-    with training(torchrun, seed, way=way) as launch:
+    draw, calm_s = random.Random(seed), minutes * MINUTE_S
+    with training(torchrun, seed, way=way) as calm, training(torchrun, seed, way=way) as launch:
+
+        def target() -> tuple[float, float]:
+            times, losses = curve(calm)
+            best = losses[times <= calm_s].argmin()
+            return times[best], losses[best]
+
         began, rank, back_at = time.time(), 0, 0
         for second in range(1, 2 * minutes * MINUTE_S):
             time.sleep(max(began + second - time.time(), 0))
@@ -259,12 +267,12 @@ def minutely(
                 back_at = 0 if torchrun else second + back_after
             elif second == back_at:
                 launch.start(rank)
-            if second > calm_s and second % 5 == 0 and curve(launch)[1].min() <= target:
+            if second > calm_s and second % 5 == 0 and curve(launch)[1].min() <= target()[1]:
                 break
         times, losses = curve(launch)
-        reached = times[losses <= target]
+        calm_s, loss = target()
+        reached = times[losses <= loss]
         ratio = round(reached[0] / calm_s, 3) if reached.size else None
-        # Unlike the ratio, this does not depend on the machine's load in the other run.
         held_up = sum(each.held_up_s for each in regroups(launch.events())) / (time.time() - began)
         figures = {"calm_s": round(calm_s), "ratio": ratio, "share_held_up": round(held_up, 3)}
         print(json.dumps(figures | costs(launch.events())))
