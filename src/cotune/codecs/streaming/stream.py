@@ -55,6 +55,8 @@ class Stream:
         self._flying: list[list[Entries]] = [[] for _ in self._shards]
         # Of the shards that this worker aims: the trail, and this pod's pieces that landed since.
         self._trails: dict[int, tuple[Floats, list[Term]]] = {}
+        # By shard and payload: this pod's pieces, until they land, so that none is unpacked twice.
+        self._own: list[dict[bytes, Entries]] = [{} for _ in self._shards]
 
     def code(
         self,
@@ -97,7 +99,8 @@ class Stream:
             own_seed = xxh32_intdigest(f"{seed} {self._pod} {shard} {late}".encode())
             entries = _encoded(part, ahead, own_seed, floor, positions[:count])
             ahead.append(Term(entries, -1))
-            pieces.append(Piece(self._pod, shard, bool(late), payload.pack(entries, part.blocks)))
+            self._own[shard][packed := payload.pack(entries, part.blocks)] = entries
+            pieces.append(Piece(self._pod, shard, bool(late), packed))
         return pieces
 
     def land(
@@ -122,16 +125,12 @@ class Stream:
             for piece in arriving[part.number]:
                 share, is_own = shares[piece.pod], piece.pod == self._pod
                 flying = flying[1:] if is_own and piece.late else flying
-                terms.append(
-                    Term(payload.unpack(piece.payload, part.blocks), share - is_own, share)
-                )
+                terms.append(Term(entries := self._entries(piece, part), share - is_own, share))
                 if is_own and part.number in self._trails:
-                    sent.append(Term(payload.unpack(bytes(piece.payload), part.blocks), -1))
-            # Copies, as the caller's buffers may not last.
-            left = [
-                payload.unpack(bytes(piece.payload), part.blocks)
-                for piece in departing[part.number]
-            ]
+                    sent.append(Term(entries, -1))
+            left = [self._entries(piece, part) for piece in departing[part.number]]
+            late = (bytes(piece.payload) for piece in departing[part.number])
+            self._own[part.number] = dict(zip(late, left, strict=True))
             return terms, flying + left, sent
 
         plans = list(each(plan, self._shards))
@@ -150,6 +149,12 @@ class Stream:
             np.copyto(own, agreed)
         self._trails.clear()
         self.recall()
+
+    def _entries(self, piece: Piece, part: Shard) -> Entries:
+        if piece.pod != self._pod:
+            return payload.unpack(piece.payload, part.blocks)
+        packed = bytes(piece.payload)  # These are kept, and the caller's buffers may not last.
+        return self._own[part.number].get(packed) or payload.unpack(packed, part.blocks)
 
     def _aimed(self, part: Shard, steps: float) -> tuple[Shard, list[Term]]:
         """The trail follows the distance, and a landing moves both. So its step is the velocity."""
