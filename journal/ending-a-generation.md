@@ -18,7 +18,7 @@ These were weighed by reasoning, and only the first of each row was built.
 | an absent rank's share | the others do it, unless a smaller batch is 6% quicker | always keeping the batch doubles the step at accumulation 1; always shrinking changes a recipe for nothing |
 | a replacement | the job stands still at a commit while it loads | replaying sums to it needs a backlog of whole gradients, and state that no snapshot holds (lookahead, clipping, local steps) |
 | a signal | always save | survivors may be about to get it too, and cannot know |
-| a signal in a trial | save the copy from before it | a saved trial could never be undone |
+| a signal in a trial | at first, the copy from before it; [now the last step](losing-no-step.md) | |
 | the copy | one, spread over each pod | a second, kept until steps vouch for the first, doubles the memory; a bad copy only costs going to the checkpoint |
 | streams | wait for the rank, with its order kept by its neighbours | going on would leave its data to be trained on alone at the epoch's end |
 

@@ -26,7 +26,7 @@ from cotune.torch.engines.tuned import Tuned, _Call
 from cotune.torch.methods.streamed import Streamed
 from cotune.worker.core import lead
 from cotune.worker.parcels import Parcels
-from tests.pytorch.launching import Launcher
+from tests.pytorch.launching import Launcher, free_port
 from tests.pytorch.test_on_cluster import await_steps, launcher
 from tests.pytorch.toys import Line, classifier, points, weights
 
@@ -388,4 +388,23 @@ def test_a_pod_that_is_one_landing_behind_takes_only_its_pieces(tmp_path):
         (e.rank, e.stamp.step) for e in applied if e.stamp.generation == 1 and e.at > regrouped.at
     ]
     assert late == [(3, 6)]
+    assert check(history).violations == []
+
+
+def test_a_second_launch_has_the_first_save_its_last_step(cotune, tmp_path):
+    launch = launcher(cotune, tmp_path, "launched-twice")
+    arguments = tmp_path, "strided", {"pin": (0.5, 1, "split")}
+    first = [launch.start(rank, script, *arguments, dawdle) for rank in (0, 1)]
+    try:
+        await_step(tmp_path, 5)
+        launch.environment["COTUNE_PORT"] = free_port()
+        launch.run(script, *arguments)
+        with pytest.raises(RuntimeError, match="takes its place"):
+            first[0].result()
+    finally:
+        for worker in first:
+            worker.kill()
+    history = read_history(tmp_path / "history")
+    assert [each.steps_done_again for each in regroups(history)] == [0]
+    assert_each_sample_once(tmp_path)
     assert check(history).violations == []
