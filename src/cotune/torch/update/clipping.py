@@ -18,14 +18,16 @@ class Clipping:
         self._max_norm = max_norm or math.inf
         self._usual_factor = self._residual_share = 1.0
 
-    def apply(self, total: Floats, count: float, sketch: Floats, surveyed: Survey) -> float:
-        """Scale `total` in place, unless the norm that this returns is infinite."""
+    def apply(
+        self, total: Floats, count: float, sketch: Floats, surveyed: Survey, then: float = 1.0
+    ) -> float:
+        """Scale `total` in place, and `then` by a factor, unless the returned norm is infinite."""
         total_norm, total_sketch = surveyed
         if not (math.isfinite(total_norm) and np.isfinite(sketch).all()):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count
         factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
-        torch.from_numpy(total).mul_(factor / count)
+        torch.from_numpy(total).mul_(then * factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
         return mean_norm

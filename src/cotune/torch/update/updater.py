@@ -11,6 +11,7 @@ from cotune.torch.saving.state import Progress
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.lookahead import Lookahead
+from cotune.torch.update.optimizers import ignores_scale
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.tally import Tally
 
@@ -80,12 +81,14 @@ class Updater:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
-        down and the rate up, which cancels unless the optimizer divides by the gradient's size.
+        down and the rate up, which cancels unless the optimizer divides by the gradient's size. One
+        that is known to gets it back at full size, as its long memory would blur a changing match.
         """
         total, bits = self.gradients.total, skipped.setting.gradient_bits
         count = tally.count * match
         surveyed = self.gradients.survey_total(bits, skipped.step)
-        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, surveyed)
+        then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
+        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, surveyed, then)
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
