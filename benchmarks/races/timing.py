@@ -73,7 +73,7 @@ def _hook_bytes(model, hook):
     if not hook.startswith("powersgd"):
         return gradient_bytes(model) / (2 if hook == "fp16" else 1)
     rank = int(hook.removeprefix("powersgd:"))
-    sides = [(shape[0], prod(shape[1:])) for shape in shapes(model)]
+    sides = [(prod(shape[:1]), prod(shape[1:])) for shape in shapes(model)]
     return 4 * sum(min(rank * (m + n), m * n) for m, n in sides)
 
 

@@ -10,10 +10,3 @@ def ignores_scale(optimizer: optim.Optimizer) -> bool:
     is_decoupled = isinstance(optimizer, optim.AdamW)
     adds_decay = not is_decoupled and any(it.get("weight_decay") for it in optimizer.param_groups)
     return isinstance(optimizer, _NORMALISING) and not adds_decay
-
-
-def is_stock(optimizer: optim.Optimizer) -> bool:
-    """Whether it is one of PyTorch's on which streaming was measured, or a subclass."""
-    names = "SGD", "ASGD", "RAdam", "Adadelta", "Adafactor", "Muon"
-    others = (getattr(optim, name) for name in names if hasattr(optim, name))
-    return isinstance(optimizer, (*_NORMALISING, *others))
