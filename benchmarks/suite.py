@@ -50,8 +50,11 @@ NO_SEARCH = ("fixed:", "untuned", "bandit", "independent")
 Models = Literal["open", "traps", "set-aside", "made-up"]
 
 
-def scenario_path(seed: int, models: Models, suite: str, corpus: Path, folder: Path) -> Path:
-    place = folder / f"{models}-{suite}", SUITES[suite]
+def scenario_path(
+    seed: int, models: Models, suite: str, jobs: int, corpus: Path, folder: Path
+) -> Path:
+    kind = SUITES[suite]._replace(most_jobs=min(jobs, SUITES[suite].most_jobs))
+    place = folder / f"{models}-{suite}-{kind.most_jobs}", kind
     if models == "made-up":
         return generate_from(seed, made_up.model, *place)
     recordings = indexed(corpus / "set-aside" if models == "set-aside" else corpus)
@@ -181,6 +184,7 @@ def main(
     suite: Literal["usual", "scarce", "long", "waves"] = "usual",
     seeds: Annotated[str, typer.Option(help="FIRST:END[:STEP], without END itself.")] = "0:30",
     policy: Annotated[list[str] | None, typer.Option(help="Beside joint. Default: rivals.")] = None,
+    jobs: Annotated[int, typer.Option(min=1, help="The most in a fleet.")] = 40,
     corpus: Path = CORPUS,
     shard: str = "0/1",
     processes: int = len(os.sched_getaffinity(0)),
@@ -191,7 +195,9 @@ def main(
     mine, shards = map(int, shard.split("/"))
     cache.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(processes) as pool:
-        make = partial(scenario_path, models=models, suite=suite, corpus=corpus, folder=cache)
+        make = partial(
+            scenario_path, models=models, suite=suite, jobs=jobs, corpus=corpus, folder=cache
+        )
         numbers = range(*map(int, seeds.split(":")))[mine::shards]
         paths = files[mine::shards] if files else list(pool.map(make, numbers))
         cases = run_all(pool, paths, policies, cache)

@@ -20,6 +20,10 @@ The function was fitted to these six figures, so they do not test it. A setting 
 two pods, 0.7 on three, which is interpolated, and 1 on four. Nothing is on more, nor with no part on time, under which a
 stiff model collapsed in 9 to 11 runs of 36, against 4 for exact training.
 
+Later runs on fresh seeds gave 1.3 on two pods, 1.9 on three and 2.8 on four at 0.46 bits, where the function says 1.3, 2.0 and
+2.6. Lion, which the product matches like any other optimizer, ended at 1.9 on two pods, and 3.0 on four at 1.02 bits. So an
+optimizer that is not PyTorch's own is taken to suffer 1.45 times as much, which also keeps it from streaming on four pods.
+
 Summing at 4 bits was harmless by default in 0.2.0. A model with tables ended 6% above DDP there, so the limit is now 8.
 
 ## The opening

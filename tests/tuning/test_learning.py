@@ -1,5 +1,6 @@
 import math
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec import msgpack
@@ -10,6 +11,7 @@ from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Grid, knobs
 from cotune.tuning.learning.failures import Failure, suspicion
 from cotune.tuning.learning.knowledge import Knowledge, decode, encode
+from cotune.tuning.learning.memory import JobMemory
 from cotune.tuning.learning.slowdown import BATCHING, Points, Prior
 from cotune.tuning.learning.trace import MOST_BLOCKS, Trace
 from cotune.tuning.levers import Levers
@@ -47,16 +49,10 @@ def test_signals_move_the_prior_but_absurd_ones_not_far():
     assert 0.28 < absurdly_high < absurdly_low < 0.95
 
 
-@pytest.mark.parametrize("slowdown", [0.0, math.log(1.5)])
-def test_what_workers_measure_counts_long_before_a_noisy_loss_could_tell(slowdown):
-    student = Student(Model(steps=600, cost=lambda bits: math.exp(slowdown * (bits <= 1))), 0.25)
-    student.train(SAFE, steps=200)
-    student.train(COARSE, steps=30, slowdown=slowdown)
-    blind = Student(student.model, 0.25)
-    blind.train(SAFE, steps=200)
-    blind.train(COARSE, steps=30)
-    errors = [abs(math.log(each.steps_over(COARSE, SAFE)) - slowdown) for each in (student, blind)]
-    assert errors[0] < 0.8 * errors[1]
+def test_a_block_of_the_second_release_opens_without_the_workers_readings():
+    old = [[1.0, 1, 8], 40, 5, 30.0, [2.5, 5], [8.0, 5], [0.1, 5], [0.2, 5]]
+    trace = decode(b"\x02" + msgspec.msgpack.encode([[], [[old]]]), JobMemory).trace
+    assert (trace.loss, trace.blocks[0].batches) == (2.5, 40)
 
 
 def test_a_decaying_rate_is_no_stall_and_no_slowdown():

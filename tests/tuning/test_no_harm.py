@@ -43,6 +43,8 @@ class Run:
     """A job under `joint`, whose gradient is so noisy that a larger batch always looks good."""
 
     monitored = True
+    # Bytes a second that its monitors see other tenants send.
+    others = 0.0
     # What the workers have seen of the rate.
     seen = MappingProxyType({})
 
@@ -68,7 +70,7 @@ class Run:
             self.snapshots += job.commit(step, every=1e9)
             assert self.health.diverged(step) is None
             for pod in (0, 1) * self.monitored:
-                world.controller.link_sample(world.now, LinkSample(pod, 1.0, 0.0, 0.0))
+                world.controller.link_sample(world.now, LinkSample(pod, 1.0, self.others, 0.0))
             world.settle()
             world.tick()
             world.settle()

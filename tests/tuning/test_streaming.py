@@ -1,12 +1,20 @@
 """When a job with default options streams, and at how many bits."""
 
 import pytest
+import torch
+from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.measurements import LinkSample
+from cotune.core.measurements import LinkSample, Parts
 from cotune.tuning.policies import make_policy
-from tests.tuning.test_no_harm import CONGESTED_S, GRADIENT_BYTES, IDLE_S, Run, declared
+from tests.tuning.test_no_harm import (
+    CONGESTED_S,
+    GRADIENT_BYTES,
+    MICRO_BATCH_S,
+    Run,
+    declared,
+)
 from tests.tuning.toy import Model, Student
 
 EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
@@ -40,16 +48,43 @@ def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
     assert (setting.bits, setting.streams) == (bits, pods <= 4)
 
 
+class Signs(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 1e-3})
+
+
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 8)])
+def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
+    monkeypatch.setattr(torch.optim, "AdamW", Signs)
+    setting = opening(0.9, 5.0, pods)
+    assert (setting.bits, setting.streams) == (bits, pods <= 3)
+
+
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
     assert opening(0.9, 5.0, min_bits=1) == Setting(1, 1, landing="split")
     assert opening(0.9, 5.0, min_bits=8) == opening(0.9, 5.0, max_local_steps=1) == Setting(8, 1)
 
 
-def test_a_streaming_job_does_not_go_back_to_one_model_when_the_link_clears():
-    run = Run(declared(epochs=50), CONGESTED_S)
-    assert run.train(20)[-1] == FEWEST
-    run.capacity = GRADIENT_BYTES / IDLE_S
-    assert all(each.streams for each in run.train(300)[20:])
+class DearRun(Run):
+    streaming_s = 0.0
+
+    def _measure(self, floor):
+        step = super()._measure(floor)
+        more_s = self.streaming_s * step.setting.streams
+        spine_s = step.step_s - step.compute_s
+        parts = Parts(step.compute_s, 0.0, 0.0, more_s, spine_s, 0.0)
+        return replace(step, step_s=step.step_s + more_s, parts=parts)
+
+
+@pytest.mark.parametrize(("share", "goes_back"), [(0.0, False), (0.15, False), (1.0, True)])
+def test_on_a_link_that_has_cleared_only_dear_streaming_is_given_up(share, goes_back):
+    run = DearRun(declared(epochs=50), crossing_s=0.01)
+    whole, run.capacity = run.capacity, run.capacity / 300
+    run.others = whole - run.capacity
+    run.streaming_s = share * MICRO_BATCH_S
+    assert run.train(20)[-1].streams
+    run.capacity, run.others = whole, 0.0
+    assert all(each.streams for each in run.train(300)[20:]) != goes_back
 
 
 @pytest.mark.parametrize(

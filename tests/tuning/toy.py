@@ -103,12 +103,12 @@ class Student:
         self.model, self.noise, self.random = model, noise, random.Random(seed)
         self.progress, self.step, self.seconds = 0.0, 0, 0.0
 
-    def train(self, setting, until=math.inf, steps=math.inf, rate=None, slowdown=None):
+    def train(self, setting, until=math.inf, steps=math.inf, rate=None):
         last = self.step + steps
         while self.progress < until and self.step < last:
             if self.progress < self.model.stalls(setting):
                 self.progress += (1 if rate is None else rate) / self.model.needed(setting)
-            self._report(setting, rate, slowdown)
+            self._report(setting, rate)
             self.knowledge.learn()
             if self.belief.staleness >= 1:
                 self.belief.outlook()
@@ -118,13 +118,13 @@ class Student:
         log_steps, index = self.belief.outlook().log_rounds, self.belief.grid.index
         return math.exp(log_steps[index[setting]] - log_steps[index[base]])
 
-    def _report(self, setting, rate, slowdown):
+    def _report(self, setting, rate):
         compute_s = 0.3 * setting.accumulation
         self.step, self.seconds = self.step + 1, self.seconds + compute_s
         loss = self.random.gauss(loss_at(self.progress), self.noise / setting.accumulation**0.5)
         held_out = self.held_out_gap and loss + self.held_out_gap
         noise_scale = self.model.critical * self.model.honesty
-        signals = Signals(loss, noise_scale, (), rate, slowdown, held_out_loss=held_out)
+        signals = Signals(loss, noise_scale, (), rate, held_out_loss=held_out)
         name = self.belief.spec.name
         step = Measurement(name, 1, self.step, 1, setting, compute_s, compute_s, 0, (), signals)
         self.belief.observe(step)

@@ -1,6 +1,7 @@
 """Which settings leave a model's final loss alone. journal/streaming-by-default.md has the data."""
 
 from math import sqrt
+from typing import NamedTuple
 
 from cotune.core.configuration import Setting
 
@@ -14,6 +15,8 @@ _MARGIN = 0.875
 _HARMLESS_PODS, _MEASURED_PODS = 4, 8
 # The share of extra data that lowers a final loss by a share of itself.
 _DATA_PER_LOSS = 5.0
+# Lion was harmed this many times more than any of PyTorch's own optimizers.
+_OTHER_OPTIMIZER = 1.45
 
 
 def streaming_harm(bits: float, pods: float) -> float:
@@ -21,21 +24,37 @@ def streaming_harm(bits: float, pods: float) -> float:
     return 0.006 * sqrt(pods / 2) / bits + 0.004 * max(pods - 2, 0)
 
 
-def make_up(setting: Setting, pods: int, tolerance: float) -> float:
-    """The share of extra training that would bring a setting's harm within a tolerance."""
-    if not setting.streams:
-        return 0.0
-    return _DATA_PER_LOSS * max(streaming_harm(setting.bits, pods) - _MARGIN * tolerance, 0.0)
+class Terms(NamedTuple):
+    """What decides how few bits a job may send."""
 
+    pods: int
+    has_stock_optimizer: bool = True
+    tolerance: float = PROMISED_TOLERANCE
+    extra_training: float = 0.0
 
-def is_mild(
-    setting: Setting, pods: int, tolerance: float = PROMISED_TOLERANCE, extra_training: float = 0.0
-) -> bool:
-    """Whether its exchange keeps any model and schedule within these terms. Its batch may not."""
-    if not setting.streams:
-        return setting.bits >= HARMLESS_BITS
-    is_allowed_more = tolerance > PROMISED_TOLERANCE or extra_training > 0
-    most_pods = _MEASURED_PODS if is_allowed_more else _HARMLESS_PODS
-    # With nothing on time, a stiff model can collapse.
-    is_measured = pods <= most_pods and setting.parts()[0] > 0
-    return is_measured and make_up(setting, pods, tolerance) <= extra_training
+    @property
+    def usual(self) -> "Terms":
+        """Had its owner said nothing."""
+        return Terms(self.pods, self.has_stock_optimizer)
+
+    def shortfall(self, setting: Setting) -> float:
+        """The share of extra training that would bring a setting's harm within the tolerance."""
+        if not setting.streams:
+            return 0.0
+        harm = streaming_harm(setting.bits, self.pods)
+        harm *= 1 if self.has_stock_optimizer else _OTHER_OPTIMIZER
+        return _DATA_PER_LOSS * max(harm - _MARGIN * self.tolerance, 0.0)
+
+    def make_up(self, setting: Setting) -> float:
+        """The share of extra data that the job trains on at a setting."""
+        return self.extra_training and min(self.shortfall(setting), self.extra_training)
+
+    def allow(self, setting: Setting) -> bool:
+        """Whether its exchange keeps any model and schedule within them. Its batch may not."""
+        if not setting.streams:
+            return setting.bits >= HARMLESS_BITS
+        are_wide = self.tolerance > PROMISED_TOLERANCE or self.extra_training > 0
+        most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
+        # With nothing on time, a stiff model can collapse.
+        is_measured = self.pods <= most_pods and setting.parts()[0] > 0
+        return is_measured and self.shortfall(setting) <= self.extra_training

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.harm import HARMLESS_BITS, PROMISED_TOLERANCE, is_mild, make_up
+from cotune.core.harm import HARMLESS_BITS, PROMISED_TOLERANCE, Terms
 
 Mode = Literal["observe", "rate-only", "full"]
 
@@ -66,10 +66,17 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     tolerance: float = PROMISED_TOLERANCE
     extra_training: float = 0.0
     target_is_held_out: bool = False
+    # One of `torch.optim`'s, or a subclass.
+    has_stock_optimizer: bool = True
 
     @property
     def workers(self) -> int:
         return sum(self.pod_sizes.values())
+
+    @property
+    def terms(self) -> Terms:
+        pods = len(self.pod_sizes)
+        return Terms(pods, self.has_stock_optimizer, self.tolerance, self.extra_training)
 
     @property
     def keeps_batch(self) -> bool:
@@ -88,14 +95,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             it for it in self.offered if it.streams and it.accumulation == setting.accumulation
         )
         return min((it.bits for it in alike), default=inf) <= setting.bits <= FULL_BITS
-
-    def is_within_terms(self, setting: Setting) -> bool:
-        return is_mild(setting, len(self.pod_sizes), self.tolerance, self.extra_training)
-
-    def make_up(self, setting: Setting, pods: int | None = None) -> float:
-        """The share of extra data that the job trains on at a setting."""
-        due = make_up(setting, pods or len(self.pod_sizes), self.tolerance)
-        return min(due, self.extra_training)
 
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
@@ -124,7 +123,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         mild = (
             each
             for each in self.offered
-            if each.streams and each.accumulation in batches and spec.is_within_terms(each)
+            if each.streams and each.accumulation in batches and spec.terms.allow(each)
         )
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 

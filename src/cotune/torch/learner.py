@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic
 
@@ -12,6 +12,7 @@ import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
+from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
@@ -62,8 +63,7 @@ class Learner(Generic[Batch]):
     updater: Updater
     state: TrainingState
     goal: Goal
-    # The share of extra data that a setting is due, on so many pods.
-    make_up: Callable[[Setting, int], float] = lambda setting, pods: 0.0
+    terms: Terms = field(default=Terms(pods=1))
     # What the script has reported since the last step.
     held_out_loss: float | None = None
     stop_requested: bool = False
@@ -148,7 +148,7 @@ class Learner(Generic[Batch]):
     def _extra_micro_batches(self, setting: Setting) -> int:
         """Spread evenly over the steps by their numbers, so that a restart changes nothing."""
         pods, step = len(set(self.shift.pods)) or self.workers, self.state.progress.step
-        each_step = self.make_up(setting, pods) * setting.accumulation
+        each_step = self.terms._replace(pods=pods).make_up(setting) * setting.accumulation
         return int((step + 1) * each_step) - int(step * each_step)
 
     def contribute(

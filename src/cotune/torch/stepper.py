@@ -45,6 +45,7 @@ from cotune.torch.step import Step
 from cotune.torch.support import refuse_unsupported
 from cotune.torch.update.buffers import Buffers
 from cotune.torch.update.gradients import Gradients
+from cotune.torch.update.lookahead import is_stock
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.schedule import Scaling, Schedule
 from cotune.torch.update.updater import Goal, StepResult, Updater
@@ -182,6 +183,7 @@ class Stepper(Generic[Batch]):
             recipe=recipe.digest(model, max_grad_norm),
             weight=weight,
             mode=mode,
+            has_stock_optimizer=is_stock(optimizer),
             target_is_held_out=held_out_target is not None,
         )
         self._spec = limits.vouch(spec)
@@ -193,7 +195,7 @@ class Stepper(Generic[Batch]):
             if global_micro_batch:
                 goal = replace(goal, max_samples=None)
             self._learner.goal = replace(goal, max_steps=spec.length)
-            self._learner.make_up = self._spec.make_up
+            self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters):
             self._spec = self._spec.as_one_model()
         self._started = False

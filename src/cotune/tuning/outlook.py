@@ -12,6 +12,8 @@ class Outlook(NamedTuple):
     log_rounds: Reals
     # Added to it for doubt, for the chance of a failure, and for leaving the owner's recipe.
     reluctance: Reals
+    # And for what it costs to get there.
+    switching: Reals
     # A round's time apart from crossing the spine, and how much of the crossing runs beside that.
     own_s: Reals
     hidden_s: Reals
@@ -19,7 +21,8 @@ class Outlook(NamedTuple):
     sent_bytes: Reals
     # The share of those that nothing can hide.
     exposed: Reals
-    # The owner's own setting, and the time of a round's compute and update there.
+    # The owner's own setting, and the time of a round's compute and update there. With no time,
+    # the job is not drawn back to it.
     recipe: int
     recipe_work_s: float
     # Above 0 for a setting that is ruled out, and higher the more firmly.

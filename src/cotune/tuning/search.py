@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import Struct
 
 from cotune.core.configuration import Reason, Setting
-from cotune.core.harm import is_mild
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
@@ -160,21 +159,20 @@ class SearchPolicy:
         is_monitored = self._network.is_monitored(now, seat.uses)
         if belief.timing.is_measured and (is_monitored or not belief.has_free_exchange):
             return self._best_opening(now, belief)
-        grid, spec, own = seat.grid, belief.spec, belief.spec.default
-        crowd = self._granter.shares.most_jobs(belief.spec)
-        wait_s = crowd * self._pace_alone(now, seat) * seat.outlook.sent_bytes
-        is_crowded = self._network.is_crowded(now, seat.uses)
-        is_known = crowd > 1 or is_monitored
-        delay = np.log(np.maximum(wait_s / self._fleet.control_interval, 1.0)) * is_known
+        spec, grid, outlook = belief.spec, seat.grid, seat.outlook
+        crowd = self._granter.shares.most_jobs(spec)
+        pace = crowd * self._pace_alone(now, seat)
+        long_s = self._fleet.control_interval if crowd > 1 or is_monitored else math.inf
+        if self._network.is_crowded(now, seat.uses):
+            long_s = _LONG_CROSSING_S
+        delay = np.log(np.maximum(pace * outlook.sent_bytes / long_s, 1.0))
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10)
-        if delay[belief.default] or (is_crowded and wait_s[belief.default] > _LONG_CROSSING_S):
-            alike = (each for each in spec.harmless if each.accumulation == own.accumulation)
-            mild = [each for each in alike if each.streams and spec.is_within_terms(each)]
-            # Harm comes early in a run, so a wider allowance waits until the job has been timed.
-            usual = [each for each in mild if is_mild(each, len(spec.pod_sizes))]
-            if mild:
-                distance[grid.index[min(usual or [max(mild)])]] -= AS_WRITTEN
-        return seat.first_choice(delay + distance)
+        if delay[belief.default] and (streamed := _first_streamed(spec)):
+            # Streaming has its own costs, and is not left lightly.
+            round_s, index = round_times(outlook, pace), grid.index[streamed]
+            summed = [grid.index[each] for each in spec.harmless if not each.streams]
+            distance[index] -= AS_WRITTEN * (round_s[index] < round_s[summed].min(initial=math.inf))
+        return seat.first_choice(delay + distance + AS_WRITTEN / 2 * grid.streams)
 
     def _best_opening(self, now: float, belief: Belief) -> Setting:
         seat = self._seats[belief.spec.name]
@@ -269,6 +267,14 @@ class SearchPolicy:
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
+
+
+def _first_streamed(spec: JobSpec) -> Setting | None:
+    """Harm comes early in a run, so a wider allowance waits until the job has been timed."""
+    alike = (each for each in spec.harmless if each.accumulation == spec.default.accumulation)
+    allowed = [each for each in alike if each.streams and spec.terms.allow(each)]
+    usual = [each for each in allowed if spec.terms.usual.allow(each)]
+    return min(usual) if usual else max(allowed, default=None)
 
 
 def _forced(spec: JobSpec, view: JobView | None) -> Setting | None:

@@ -6,7 +6,6 @@ from statistics import median
 
 from cotune.core.accounts import Advice, Price
 from cotune.core.configuration import Setting
-from cotune.core.harm import is_mild, make_up
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment
@@ -42,10 +41,8 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
 
 def _tolerance_for(spec: JobSpec, setting: Setting) -> float | None:
     """The least, in whole percent, under which a setting streams within the owner's terms."""
-    pods, shares = len(spec.pod_sizes), (percent / 100 for percent in range(1, 101))
-    return next(
-        (each for each in shares if is_mild(setting, pods, each, spec.extra_training)), None
-    )
+    wider = (spec.terms._replace(tolerance=percent / 100) for percent in range(1, 101))
+    return next((terms.tolerance for terms in wider if terms.allow(setting)), None)
 
 
 def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> str:
@@ -87,7 +84,7 @@ def advise(
 
 
 def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advice | None:
-    share = ceil(100 * make_up(then.setting, len(spec.pod_sizes), tolerance=0.0)) / 100
+    share = ceil(100 * spec.terms._replace(tolerance=0.0).shortfall(then.setting)) / 100
     longer = then._replace(batches=1 + share, worst_batches=1 + share, fewest_batches=1 + share)
     option = _written({"extra_training": share})
     return _advice(option, now, longer, compute_s, can_hurt=False) if share <= 1 else None

@@ -10,7 +10,7 @@ from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec
 from cotune.lab.rivals.future import Future
 from cotune.tuning.arrays import Reals
-from cotune.tuning.learning.belief import REUNION, Belief
+from cotune.tuning.learning.belief import Belief
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.search import SearchPolicy
@@ -49,7 +49,7 @@ class _Recording:
             log_rounds=np.log((steps + 0.1) / (made + 0.1)),
             reluctance=0 * timed.reluctance,
             unproven=timed.unproven & False,
-            ruled_out=np.maximum(fails, REUNION * (timed.ruled_out == REUNION)),
+            ruled_out=fails * 1.0,
             recipe_work_s=0.0,
             progress_left=max(float(self.progress[-1]) - progress, 1.0),
         )

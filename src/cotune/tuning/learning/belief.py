@@ -26,8 +26,8 @@ LEAST_GAIN = 0.015
 _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
-# Going back to one model sends a whole state over the spine. It bars less than any failure.
-REUNION = 0.75
+# Going back to one model must save this much, beyond sending a state of so many gradients' size.
+_REUNION_GAIN, _STATE_SIZE = 0.25, 3
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
@@ -117,20 +117,26 @@ class Belief:
 
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
-        bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
-        if self.memory.setting and self.memory.setting.streams:
-            bars = np.maximum(bars, REUNION * ~grid.streams)
+        streams, unproven = bool(grid.streams[present]), self.trials.unproven()
+        # Going back to one model ends the generation, and would end a trial with it.
+        barred = self.trials.barred() | (streams & unproven & ~grid.streams)
+        bars = np.maximum(self.hazards.ruled_out(), barred)
+        steps_left = progress_left / self._progress_made[present]
+        reunion = np.where(grid.streams, 0.0, self._reunion(steps_left) if streams else 0.0)
+        if streams:  # One model would make the same trip, and wait for the same slow pod.
+            own_s = np.where(grid.streams, own_s, own_s + own_s[present])
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation),
             reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
+            switching=reunion,
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes,
             exposed=grid.on_time,
             recipe=self.default,
-            recipe_work_s=float(self.timing.work_s(grid.accumulation)[self.default]),
+            recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],
             ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),
-            unproven=self.trials.unproven(),
+            unproven=unproven,
             progress_left=progress_left,
         )
 
@@ -142,6 +148,12 @@ class Belief:
         settling = FEWEST_ROUNDS / 2 + self.memory.step / 30
         haste = 0.0 if is_opening else _HASTE * math.exp(-rounds / settling)
         return max(haste, _INERTIA * min(self.hazards.losses.awaited_steps() / 10, 1.0))
+
+    def _reunion(self, steps_left: float) -> float:
+        """What going back to one model adds to the logarithm of the time that is left."""
+        step_s, *_ = self.timing.latest
+        state_s = _STATE_SIZE * self.spec.gradient_bytes * self.timing.pace
+        return _REUNION_GAIN + math.log1p(state_s / (steps_left * step_s.value + 1e-9))
 
     def _points_ahead(self) -> Points:
         """A choice lasts a while, so it is made for a phase a little ahead."""

@@ -16,29 +16,23 @@ from scipy.linalg import solve_triangular
 from cotune.tuning.arrays import Reals
 from cotune.tuning.learning.curves import CELL, Curves
 from cotune.tuning.learning.observations import History, Observations
-from cotune.tuning.learning.slowdown import BATCHING, Parts, Points, Prior, expected
+from cotune.tuning.learning.slowdown import Parts, Points, Prior, expected
 from cotune.tuning.learning.trace import PROGRESS_OFFSET
 
 # Progress ripples by a share between that of a made-up curve and that of one which says nothing.
 _SMOOTHEST, _ROUGHEST = 0.03, 2.0
-# Workers' own measurement of a slowdown is off for good by this much, and this share of itself;
-# it forgets over about this many steps. journal/measuring-harm.md has the measurements.
-SIGNAL_BIAS, _SIGNAL_SHARE, SIGNAL_STEPS = 0.08, 0.6, 16
 # Two points whose mean stands for a whole block's.
 _GAUSS_POINTS = 0.5 + np.array([[-1], [1]]) / math.sqrt(12)
 
 
 class _Linear(NamedTuple):
-    """The observations as a linear function of the unknowns, each about its prior mean.
-
-    Rows are the blocks' losses, and then the slowdowns that workers measured themselves.
-    """
+    """The blocks' losses as a linear function of the unknowns, each about its prior mean."""
 
     residual: Reals
-    # Parts by rows by blocks; and losses by cells.
+    # Parts by losses by blocks; and losses by cells.
     by_part: Reals
     by_cell: Reals
-    # The rows' covariance is `smooth + roughness ** 2 * rough`.
+    # The losses' covariance is `smooth + roughness ** 2 * rough`.
     smooth: Reals
     rough: Reals
 
@@ -84,29 +78,14 @@ class Fit:
         reach = (seen.earlier + np.eye(len(made)) / 2) * made
         by_slowdown = ((steepness / progress).mean(axis=0)[:, None] * reach)[has_loss]
         by_cell = -falls[has_loss]
-
-        # Workers measure all of a slowdown but the batch's part.
-        told = np.flatnonzero(seen.slowdown_count * seen.is_lossy)
-        is_told = np.arange(len(values)) != BATCHING
-        losses, reports = slice(len(by_cell)), slice(len(by_cell), None)
-        by_part = np.tile(np.vstack([by_slowdown, np.eye(len(made))[told]]), (len(values), 1, 1))
-        by_part[BATCHING, reports] = 0.0
-        by_part *= slopes[:, None, :]
-        residual = np.r_[misfit[has_loss], (seen.slowdown - is_told @ values)[told]]
-        residual += np.einsum("pmn,pn->m", by_part, parts.mean - self._prior.mean)
+        by_part = by_slowdown * slopes[:, None, :]
+        residual = misfit[has_loss] + np.einsum("pmn,pn->m", by_part, parts.mean - self._prior.mean)
 
         same_recipe = seen.same_recipe[np.ix_(has_loss, has_loss)]
         smooth = (by_part @ self._covariance @ by_part.transpose(0, 2, 1)).sum(axis=0)
-        smooth[losses, losses] += same_recipe * (
-            by_cell @ curves.bends @ by_cell.T + self._levels()
-        )
-        smooth[losses, losses] += np.diag(self._noise[has_loss])
-        bias = np.hypot(SIGNAL_BIAS, _SIGNAL_SHARE * seen.slowdown[told])
-        shared = seen.same_recipe * (1 + 1.0 * seen.same_setting) / 2
-        chance = np.diag(SIGNAL_STEPS / seen.slowdown_count[told]) / 4
-        smooth[reports, reports] += np.outer(bias, bias) * (shared[np.ix_(told, told)] + chance)
-        rough = np.zeros_like(smooth)
-        rough[losses, losses] = (
+        smooth += same_recipe * (by_cell @ curves.bends @ by_cell.T + self._levels())
+        smooth += np.diag(self._noise[has_loss])
+        rough = (
             by_slowdown @ seen.ripples @ by_slowdown.T
             + same_recipe * (by_cell @ curves.ripples @ by_cell.T)
             + np.diag((CELL * steepness.mean(axis=0)[has_loss]) ** 2)
@@ -128,7 +107,7 @@ class Fit:
         whitener = solve_triangular(lower, np.eye(len(lower)), lower=True, check_finite=False)
         self._effects = (whitener @ linear.by_part).transpose(0, 2, 1)
         self._surprise = whitener @ linear.residual
-        weights = (whitener.T @ self._surprise)[: len(linear.by_cell)]
+        weights = whitener.T @ self._surprise
         is_member = seen.recipe[has_loss] == np.arange(len(seen.recipes))[:, None]
         pulls = (is_member * weights) @ linear.by_cell
         wanted = pulls @ (curves.bends + self.roughness**2 * curves.ripples)

@@ -47,7 +47,6 @@ def _trace(trace: list[Any]) -> list[Any]:
             (loss, losses),
             (math.exp(noise), 1),
             _ABSENT,
-            _ABSENT,
         ]
         for setting, last, steps, loss, losses, noise, _, _ in old
     ]

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 import numpy as np
 
 from cotune.core.configuration import Configuration, Reason, Setting
-from cotune.core.harm import is_mild
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.learning.failures import Failure, FailureKind
@@ -95,7 +94,7 @@ class Hazards:
     def _is_as_written(self, setting: Setting) -> bool:
         """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
         spec = self._spec
-        is_alike = self._differs_only_in_exchange(setting) and is_mild(setting, len(spec.pod_sizes))
+        is_alike = self._differs_only_in_exchange(setting) and spec.terms.usual.allow(setting)
         return setting == spec.default or is_alike
 
     def _differs_only_in_exchange(self, setting: Setting) -> bool:

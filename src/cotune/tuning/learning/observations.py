@@ -62,12 +62,9 @@ class Observations:
         margin = 2 * np.sqrt(self.loss_variance)
         ceilings = np.where(self.earlier * self.has_loss, self.loss + margin, np.inf).min(axis=1)
         self.loss = np.minimum(self.loss, ceilings + margin)
-        self.slowdown = column(lambda _, block: block.slowdown.value)
-        self.is_lossy = column(lambda _, block: block.setting.gradient_bits < 4)
-        self.slowdown_count = column(lambda _, block: block.slowdown.count)
 
         same_setting = self.points.code[:, None] == self.points.code
-        self.same_job, self.same_setting = same_job, same_setting
+        self.same_job = same_job
         self.same_recipe = self.recipe[:, None] == self.recipe
         # A recipe ripples alike under one setting, each job a little by itself, and warm-up most.
         phase = self.points.phase

@@ -9,7 +9,7 @@ workers timed it.
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Struct, field
@@ -26,6 +26,9 @@ _FREE_EXCHANGE = 0.05
 # A tick of the kernel's scheduler. A wait so short says nothing of the link.
 _TICK_S = 0.004
 _FREE_MEMORY_S = 4.0
+_MOST_CODERS = 16
+
+_Amount = TypeVar("_Amount", float, Reals)
 
 
 class Times(NamedTuple):
@@ -46,7 +49,7 @@ class Timing(Struct, array_like=True):
     coding_s: dict[float, Mean] = {}
     overhead: dict[float, Mean] = {}
     update_s: Mean = field(default_factory=Mean)
-    # What a streamed step takes beyond its compute and its wait for other pods.
+    # What a streamed step takes beyond its compute, its wait for other pods and `_streaming_s`.
     streamed_s: Mean = field(default_factory=Mean)
     # How much more of a summed crossing is hidden than the work explains. And how much longer a
     # streamed step waits than its bytes explain: the trip, and the slowest pod.
@@ -84,22 +87,22 @@ class Timing(Struct, array_like=True):
             # First rounds open connections, so a second of them does not count against the link.
             self.free_share.add(1.0, count=rounds_a_second)
         self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
-        batches = setting.accumulation * (1 + spec.make_up(setting))
+        batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
+        _warmly(self.update_s, parts.update_s)
         slack, trip = self.slack_s
         if setting.streams:
             work_s, on_time_s = (
                 step.step_s - parts.spine_s,
                 busy_s * setting.parts()[0] / setting.bits,
             )
-            _warmly(self.streamed_s, max(work_s - step.compute_s, 0.0))
+            _warmly(self.streamed_s, work_s - step.compute_s - _streaming_s(spec, setting.bits))
             _warmly(trip, max(parts.spine_s - max(on_time_s, busy_s - work_s), 0.0))
             return
         if sent and (nominal := nominal_bytes(spec, setting.bits)):
             _add(self.overhead, setting.bits, sent / nominal)
         _add(self.pod_s, setting.bits, parts.pod_s)
         _add(self.coding_s, setting.bits, parts.coding_s)
-        _warmly(self.update_s, parts.update_s)
         # A crossing that was not waited for shows only that at least so much can hide.
         slack_s = busy_s - parts.spine_s - parts.pod_s - parts.coding_s
         if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
@@ -117,10 +120,11 @@ class Timing(Struct, array_like=True):
         # With a negative slack, even the shortest crossing is waited for.
         own_s = np.maximum(compute_s + update_s - slack_s, 0.0)
         summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
-        make_up = [spec.make_up(each) for each in grid.settings] if spec.extra_training else 0
+        make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         streamed = Times(
             np.full(len(grid), max(trip_s, 0.0)),
-            compute_s * np.add(1, make_up) + self._streamed_s(spec),
+            compute_s * np.add(1, make_up)
+            + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
         return Times(*np.where(grid.streams, streamed, summed))
@@ -128,10 +132,14 @@ class Timing(Struct, array_like=True):
     def round_s(self, grid: Grid, spec: JobSpec) -> Reals:
         """Were bytes to cross as fast as they lately have."""
         own_s, hidden_s, sent_bytes = self.predict(grid, spec)
-        _, busy_s, sent = self.latest
-        pace = busy_s.value / sent.value if sent.value > 0 else 0.0
-        crossing_s = pace * sent_bytes
+        crossing_s = self.pace * sent_bytes
         return np.asarray(own_s + np.maximum(hidden_s + grid.on_time * crossing_s, crossing_s))
+
+    @property
+    def pace(self) -> float:
+        """What a byte has lately taken to cross."""
+        _, busy_s, sent = self.latest
+        return busy_s.value / sent.value if sent.value > 0 else 0.0
 
     def compute_s(self, accumulation: Reals) -> Reals:
         each_s = _between(self.micro_batch_s, accumulation, 1.0)
@@ -142,13 +150,13 @@ class Timing(Struct, array_like=True):
         return self.compute_s(accumulation) + _or_zero(self.update_s)
 
     def _streamed_s(self, spec: JobSpec) -> float:
-        """Until it is measured: the update, the pod's sum, and the coding of the cheapest rung."""
+        """Until it is measured: the update, and the pod's own sum."""
         if self.streamed_s.count:
             return self.streamed_s.value
         pod_size = min(spec.pod_sizes.values(), default=1)
-        coding = [(c.each_s + c.shared_s) / pod_size for c in spec.costs if c.bits < IN_POD_BITS]
-        pod_s = self._pod_s(spec, np.array([IN_POD_BITS]))[0] * (pod_size > 1)
-        return float(_or_zero(self.update_s) + pod_s + min(coding, default=0.0) / spec.cores)
+        coding = (c.each_s + c.shared_s / pod_size for c in spec.costs if c.bits == IN_POD_BITS)
+        sum_s = self._pod_s(spec, np.array([IN_POD_BITS]))[0] + sum(coding) / spec.cores
+        return float(_or_zero(self.update_s) + sum_s * (pod_size > 1))
 
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         """A pod whose time did not fall with the rung moves fp32 at all of them."""
@@ -188,6 +196,18 @@ def _timed_s(spec: JobSpec, cost: RungCost, exact_pod_s: float) -> float:
     if len(spec.pod_sizes) == 1:
         return coded_s
     return min(coded_s, (cost.each_s + cost.shared_s) / pod_size / spec.cores + exact_pod_s)
+
+
+def _streaming_s(spec: JobSpec, bits: _Amount) -> _Amount:
+    """A pod shares the coding of its own pieces, but each worker decodes every pod's."""
+    # At a rotated rung, a worker makes about four passes over the gradient.
+    passes = (cost.each_s / 4 for cost in spec.costs if 1 <= cost.bits < IN_POD_BITS)
+    coders = min([*spec.pod_sizes.values(), _MOST_CODERS])
+    return (
+        min(passes, default=0.0)
+        / spec.cores
+        * ((1 + 2 * bits) / coders + len(spec.pod_sizes) * bits)
+    )
 
 
 def _pod_bits(spec: JobSpec, bits: float) -> float:

@@ -51,7 +51,6 @@ class Block(Struct, array_like=True):
     loss: Mean
     noise_scale: Mean
     learning_rate: Mean
-    slowdown: Mean
 
     @property
     def batches(self) -> int:
@@ -71,7 +70,7 @@ class Block(Struct, array_like=True):
 
     @property
     def means(self) -> tuple[Mean, ...]:
-        return self.loss, self.noise_scale, self.learning_rate, self.slowdown
+        return self.loss, self.noise_scale, self.learning_rate
 
 
 class Trace(Struct, array_like=True):
@@ -122,14 +121,14 @@ class Trace(Struct, array_like=True):
         if is_new:
             if len(blocks) >= MOST_BLOCKS:
                 self._shorten()
-            blocks.append(Block(step.setting, 0, 0, 0.0, Mean(), Mean(), Mean(), Mean()))
+            blocks.append(Block(step.setting, 0, 0, 0.0, Mean(), Mean(), Mean()))
         block = blocks[-1]
         block.last_step = step.step
         block.rounds += 1
         block.progress += progress
         self.progress += progress
         self.batches += step.setting.batches
-        values = signals.loss, signals.noise_scale, signals.learning_rate, signals.slowdown
+        values = signals.loss, signals.noise_scale, signals.learning_rate
         for mean, value in zip(block.means, values, strict=True):
             if value is not None and abs(value) < LARGEST:
                 mean.add(value)

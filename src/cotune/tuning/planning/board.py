@@ -88,7 +88,7 @@ class Board:
         self.log_rounds[cells], self.sent_bytes[cells] = outlook.log_rounds, outlook.sent_bytes
         self.own_s[cells], self.hidden_s[cells] = outlook.own_s, outlook.hidden_s
         self.exposed[cells] = outlook.exposed
-        self.charges[cells] = outlook.reluctance + seat.barred()
+        self.charges[cells] = outlook.reluctance + outlook.switching + seat.barred()
         self.progress_left[row] = outlook.progress_left
         self.recipe[row], self.recipe_work_s[row] = outlook.recipe, outlook.recipe_work_s
 

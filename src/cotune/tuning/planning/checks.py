@@ -28,6 +28,8 @@ def due_check(belief: Belief, outlook: Outlook, costs: Reals) -> Check | None:
         for block, end in zip(trace.blocks, trace.edges()[1:], strict=True):
             if end > since and not spec.needs_evidence(block.setting):
                 return None
+    # Going to and from streaming is too dear for a check.
+    costs = np.where(belief.grid.streams == memory.setting.streams, costs, RULED_OUT**3)
     best = int(np.where(belief.trials.can_hurt, np.inf, costs).argmin())
     extra = costs[best] - costs[belief.grid.index[memory.setting]]
     wasted_s = -memory.timing.round_s(belief.grid, spec)[best] * math.expm1(-max(extra, 0.0))
