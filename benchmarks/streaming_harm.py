@@ -16,6 +16,7 @@ import multiprocessing
 import os
 from collections import defaultdict
 from pathlib import Path
+from random import Random
 from statistics import fmean, stdev
 from typing import Annotated, NamedTuple
 
@@ -76,6 +77,7 @@ def train(
         for count in pods
         for each in (FULL_BITS, *(bits or [default_bits(count)]))
     ]
+    Random(0).shuffle(runs)  # Or one part would get all of the longest model's.
     mine, parts = map(int, part.split("/"))
     with multiprocessing.get_context("spawn").Pool(processes, torch.set_num_threads, (1,)) as pool:
         for row in pool.imap_unordered(ends, runs[mine::parts]):
