@@ -79,15 +79,16 @@ def _unsaved(world: World) -> list[str]:
 def _evictions(world: World) -> list[str]:
     """A launch that nothing else troubles saves its last step before it gives way."""
     entries = world.cluster.entries
-    saved = max(
-        (e.checkpoint.step for e in entries if e.checkpoint and e.checkpoint.generation == 1),
-        default=0,
-    )
     undone = any(entry.configuration.undoes for entry in entries)
-    is_calm = world.launch == 1 and world.faults == {"relaunch"} and not undone
-    steps = (it.model.applied[1] for it in world.workers if it.error and it.model.applied)
+    if undone or world.launch != 1 or world.faults != {"relaunch"}:
+        return []
+    saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
     return [
-        f"lost work: step {n} was left to a second launch" for n in steps if is_calm and n > saved
+        f"lost work: step {step} was left to a second launch"
+        for generation, step in (
+            it.model.applied for it in world.workers if it.error and it.model.applied
+        )
+        if not any(its == generation and last >= step for its, last in saved)
     ]
 
 
