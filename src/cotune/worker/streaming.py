@@ -32,7 +32,7 @@ from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift, Streams
 
-# This leaves under a fiftieth of the squared distance.
+# This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
 
 _NOTHING_SENT = Report(0.0, None, (), True)
@@ -57,7 +57,7 @@ class Streaming:
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
-        self._rate = BitRate()
+        self._rate, self._settling_bits = BitRate(), SETTLING_BITS
         # The other pods', in the last step.
         self._ballots: dict[int, Ballot] = {}
         # The last step's time without its wait for the spine, and when it ended.
@@ -78,6 +78,7 @@ class Streaming:
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
 
         bits = self._choose_bits(stamp)
+        self._settling_bits = max(SETTLING_BITS, setting.step_bits)
         async with self._changing:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
@@ -110,7 +111,7 @@ class Streaming:
         """Gives all pods the mean of their weights, and returns its digest."""
         rounds, holdings, stamp = self._rounds, self._context.holdings, self._rounds.stamp
         late = await self._pieces(self._late, Kind.LATE, self._plan.pods)
-        rest = await self._trainer.send_rest(self._sending(SETTLING_BITS, 0.0))
+        rest = await self._trainer.send_rest(self._sending(self._settling_bits, 0.0))
         rounds.parcels.post(stamp, [(Kind.SETTLING, it.shard, it.payload) for it in rest])
         due = late + await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
         shares = self._shares(shift, rounds.configuration.setting.accumulation)
