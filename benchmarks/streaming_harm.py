@@ -24,10 +24,9 @@ import torch
 import typer
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.harm import is_mild
 from cotune.lab.workloads.catalogue import find
 from cotune.lab.workloads.emulation import EmulatedJob
-from cotune.torch.limits import STREAMED_BITS
+from cotune.lab.workloads.script import Script
 
 # Of the final loss; or of the loss's whole fall, if that is more.
 LIMIT, LIMIT_OF_FALL = 0.02, 0.005
@@ -42,11 +41,10 @@ class Run(NamedTuple):
     bits: float
 
 
-def default_bits(pods: int) -> float:
-    mild = [bits for bits in STREAMED_BITS if is_mild(Setting(bits, 1, landing="split"), pods)]
-    if not mild:
-        raise typer.BadParameter(f"{pods} pods do not stream by default, so give --bits")
-    return min(mild)
+def default_bits(model: str, pods: int) -> list[float]:
+    """Empty if the job would train as one model."""
+    spec = Script(find(model), seed=0).job._spec.placed(dict.fromkeys(range(pods), 1))
+    return sorted(each.bits for each in spec.harmless if each.streams)[:1]
 
 
 def ends(run: Run) -> dict[str, object]:
@@ -70,12 +68,12 @@ def train(
     part: Annotated[str, typer.Option(help="Such as 0/4, for one of four machines.")] = "0/1",
     processes: int = os.cpu_count() or 1,
 ) -> None:
+    cells = {(it, count): bits or default_bits(it, count) for it in models for count in pods}
     runs = [
-        Run(find(model).name, count, seed, each)
+        Run(model, count, seed, each)
         for seed in range(first_seed, first_seed + seeds)
-        for model in models
-        for count in pods
-        for each in (FULL_BITS, *(bits or [default_bits(count)]))
+        for (model, count), streamed in cells.items()
+        for each in streamed and (FULL_BITS, *streamed)
     ]
     Random(0).shuffle(runs)  # Or one part would get all of the longest model's.
     mine, parts = map(int, part.split("/"))
