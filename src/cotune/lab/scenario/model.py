@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import IN_POD_BITS, Setting
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
 from cotune.lab.costs import StandIn, coding_cores, rung_costs
 from cotune.lab.hardware import Hardware
@@ -84,7 +84,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     def spec(self) -> JobSpec:
         offered = self.offered
         default = max(offered, key=lambda each: (not each.streams, each.bits, -each.accumulation))
-        rungs = tuple(sorted({each.bits for each in offered if not each.streams}, reverse=True))
+        summed = {IN_POD_BITS if each.streams else each.bits for each in offered}
+        rungs = tuple(sorted(summed, reverse=True))
         spec = JobSpec(
             name=self.name,
             offered=offered,

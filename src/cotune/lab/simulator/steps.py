@@ -46,6 +46,7 @@ class Steps:
         # how long the first of them waited in the link's queue.
         self._own_s = self._posted_at = self._queued_s = 0.0
         self._setting: Setting | None = None
+        self._is_uniting = False
         self._cost: StepCost
         self.began = self.compute_s = 0.0
         self.attempts = 1
@@ -53,11 +54,14 @@ class Steps:
 
     def begin(self, setting: Setting, micro_batches: int, pause_s: float = 0.0) -> None:
         """`micro_batches` are those of the worker that has most."""
-        if self._setting and self._setting.streams and not setting.streams:
-            # Going back to one model takes one pod's state to the others.
-            self._outbox.post(WIRE_OVERHEAD * self._state_bytes)
+        before, self._setting = self._setting, setting
+        self._begin = partial(self.begin, setting, micro_batches, pause_s)
+        self._is_uniting = bool(before and before.streams and not setting.streams)
+        if self._is_uniting:  # One pod's state goes to the others, between two steps.
+            self._outbox.post(WIRE_OVERHEAD * self._state_bytes, self._unite)
+            return
         self.began, self.attempts = self._clock.now + pause_s, 1
-        self._setting, self._cost = setting, self._cost_of(setting)
+        self._cost = self._cost_of(setting)
         self.compute_s = self._compute_times.slowest_worker(micro_batches)
         self._mean_compute_s = self._micro_batch_s * setting.accumulation
         self._computed_at = self.began + self.compute_s
@@ -69,8 +73,14 @@ class Steps:
 
     def redo(self) -> None:
         """Try an aborted round again. Its gradient is not computed anew."""
+        if self._is_uniting:
+            return self._begin()
         self.attempts += 1
         self._attempt(max(self._ready_at, self._clock.now))
+
+    def _unite(self) -> None:
+        self._outbox.take_usage()
+        self._begin()
 
     def _attempt(self, ready_at: float) -> None:
         exchange, stream = self._cost.exchange, self._cost.stream
