@@ -11,7 +11,7 @@ from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
 from cotune.tuning.grants import spine_pods
-from cotune.tuning.learning.belief import LEAST_GAIN, Belief
+from cotune.tuning.learning.belief import LEAST_GAIN, REUNION_GAIN, Belief
 from cotune.tuning.learning.family import Heritage
 from cotune.tuning.learning.knowledge import Knowledge, decode, encode
 from cotune.tuning.learning.timing import is_free
@@ -168,10 +168,13 @@ class SearchPolicy:
         delay = np.log(np.maximum(pace * outlook.sent_bytes / long_s, 1.0))
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10)
         if delay[belief.default] and (streamed := _first_streamed(spec)):
-            # Streaming has its own costs, and is not left lightly.
-            round_s, index = round_times(outlook, pace), grid.index[streamed]
-            summed = [grid.index[each] for each in spec.harmless if not each.streams]
-            distance[index] -= AS_WRITTEN * (round_s[index] < round_s[summed].min(initial=math.inf))
+            # Streaming has its own costs, and is not left lightly. A rung that needs a trial first
+            # must be as much faster as would make the job go back to it.
+            time = np.log(round_times(outlook, pace))
+            rungs = ~grid.streams & (grid.accumulation == streamed.accumulation)
+            rivals = (time + REUNION_GAIN * belief.trials.can_hurt + outlook.ruled_out)[rungs]
+            index = grid.index[streamed]
+            distance[index] -= AS_WRITTEN * (time[index] < rivals.min(initial=math.inf))
         return seat.first_choice(delay + distance + AS_WRITTEN / 2 * grid.streams)
 
     def _best_opening(self, now: float, belief: Belief) -> Setting:
@@ -266,6 +269,8 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
+        if move.old.streams and not new.streams:
+            return Reason("faster", f"one model should save {move.gain:.0%} over {move.old}")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
 
 

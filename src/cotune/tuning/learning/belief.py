@@ -27,7 +27,7 @@ _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
 # Going back to one model must save this much, beyond sending a state of so many gradients' size.
-_REUNION_GAIN, _STATE_SIZE = 0.25, 3
+REUNION_GAIN, _STATE_SIZE = 0.25, 3
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
@@ -117,10 +117,8 @@ class Belief:
 
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
-        streams, unproven = bool(grid.streams[present]), self.trials.unproven()
-        # Going back to one model ends the generation, and would end a trial with it.
-        barred = self.trials.barred() | (streams & unproven & ~grid.streams)
-        bars = np.maximum(self.hazards.ruled_out(), barred)
+        bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
+        streams = bool(grid.streams[present])
         steps_left = progress_left / self._progress_made[present]
         reunion = np.where(grid.streams, 0.0, self._reunion(steps_left) if streams else 0.0)
         if streams:  # One model would make the same trip, and wait for the same slow pod.
@@ -136,7 +134,7 @@ class Belief:
             recipe=self.default,
             recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],
             ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),
-            unproven=unproven,
+            unproven=self.trials.unproven(),
             progress_left=progress_left,
         )
 
@@ -153,7 +151,7 @@ class Belief:
         """What going back to one model adds to the logarithm of the time that is left."""
         step_s, *_ = self.timing.latest
         state_s = _STATE_SIZE * self.spec.gradient_bytes * self.timing.pace
-        return _REUNION_GAIN + math.log1p(state_s / (steps_left * step_s.value + 1e-9))
+        return REUNION_GAIN + math.log1p(state_s / (steps_left * step_s.value + 1e-9))
 
     def _points_ahead(self) -> Points:
         """A choice lasts a while, so it is made for a phase a little ahead."""

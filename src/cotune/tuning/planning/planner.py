@@ -89,11 +89,16 @@ class Planner:
         new = int(net.argmin())
         if net[new] < 0:
             net += seat.inertia()
-        if net[new] >= 0 or not self.move(row, new, urgent=bool(net[new] < -np.log(1.5))):
+        least, gain = net[new], -float(np.expm1(min(extra[new], 1.0)))
+        streams, unproven = seat.grid.streams, seat.outlook.unproven
+        if streams[present] and not streams[new] and unproven[new]:
+            # Going back to one model ends the generation, and would end a trial with it.
+            new = int(np.where(streams | unproven, np.inf, net).argmin())
+        if least >= 0 or not self.move(row, new, urgent=bool(least < -np.log(1.5))):
             return None
         old = seat.grid.settings[present]
         seat.momentum.moved(now, seat.grid.thrift[new] - seat.grid.thrift[present])
-        return Move(row, old, -float(np.expm1(min(extra[new], 1.0))))
+        return Move(row, old, gain)
 
     def _costs(self, rows: slice) -> Reals:
         return self.board.costs(self.congestion.pace, self._priced * self.congestion.price, rows)
