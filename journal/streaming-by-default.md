@@ -32,3 +32,35 @@ A change lands a control interval and two steps after the first measurement, and
 70 streamed ones. But a step's compute is not known before the first step. So a job opens streaming if a monitor shows that
 others fill half of a link and an exact crossing would take 20 ms, or if on any known link it would take a control interval.
 The price is that a job of very long steps may stream on a crowded link when it need not have.
+
+## Streaming is not always the fastest
+
+The first rule opened every job on a slow link streaming, and barred the way back. In the simulator a pod of 32 to 256 workers
+pays about 0.7 s a gigabyte for its sum at 16 bits and its landing, so streaming was often three times slower than a rung.
+These are simulated fleets of at most 12 jobs.
+
+| change | fleets | before | after |
+| --- | --- | --- | --- |
+| time streaming by its bits, open on it only if it beats the harmless rungs, make no check across kinds, and allow a return | 4 made up | `best-fixed` took 0.54 of `joint`'s time | 1.08 |
+| a return at a price, against none, by itself | 7 made up; 7 scarce | | 0.92 ± 0.10; 1.005 ± 0.006 of the time |
+| open on it only if it beats rungs on trial too; return to those by way of a harmless one | 7 scarce, open models | 1.59 times `informed`'s time | 1.34 |
+
+The return took a third off two fleets and added a fifth to two, at a time when the simulator counted the state's bytes in the
+first step after it, which drove jobs back. It is kept because nothing else undoes a wrong guess at streaming's cost.
+
+**What is left on a scarce spine.** A job's first two steps, and its checks, are at 8 bits where they were at 4: up to a third of
+a short job's time. And low rungs that harm a model are found late.
+
+## Extra training
+
+A larger batch at the same steps leaves the script's schedule alone. With 1.25 times the batch, the mean final loss of 24
+models fell by 4.5 points, so a point is taken to cost 5% more data. At 0.35 bits on two pods that is 8.6%, which comes as one
+more micro-batch in every twelfth step, at the rate that the job gives such a batch. Live training with emulated pods, two
+paired seeds, percent above exact:
+
+| | `lion-lm` | `lstm-lm` | `lstm-words` | `resnet` | `student` | `vit` | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.35 bits | 1.8 | 0.2 | 0.0 | 2.8 | 1.2 | -0.4 | 0.9 |
+| with 8.6% more data | 1.2 | -0.1 | -0.4 | 0.1 | 0.3 | -2.4 | -0.2 |
+
+So it makes up for the harm on average, and not for every model. `lion-lm` now gets 1.45 times as much, which was not run.

@@ -28,7 +28,7 @@ Few are significant, and long fleets were too few to judge.
 | no pause after a move; no waiting on a hump | +0.2; +0.1 | kept: without the first, jobs changed every two rounds |
 | no bar on settings left unproven after a stall | -0.1 | kept: more repeated bad trials without it |
 | a fixed roughness | +1.5 | kept |
-| no readings from workers | 0.0; made up +2.4 | kept for now |
+| no readings from workers | 0.0; made up +2.4 | deleted with streaming |
 | suspect only the settings that are bolder than a failure | +0.4 | not taken |
 
 Trials made only out of doubt were deleted together with the charge for lack of evidence, so that the setting alone

@@ -1,5 +1,7 @@
 """When a job with default options streams, and at how many bits."""
 
+from pathlib import Path
+
 import pytest
 import torch
 from msgspec.structs import replace
@@ -7,6 +9,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Parts
+from cotune.lab.scenario.generator import indexed
 from cotune.tuning.policies import make_policy
 from tests.tuning.test_no_harm import (
     CONGESTED_S,
@@ -15,7 +18,7 @@ from tests.tuning.test_no_harm import (
     Run,
     declared,
 )
-from tests.tuning.toy import Model, Student
+from tests.tuning.toy import Model, Student, play, settings_of
 
 EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
 
@@ -115,3 +118,13 @@ def test_the_time_left_is_to_the_held_out_target_and_not_to_that_training_loss()
         return student.belief.outlook().progress_left
 
     assert progress_left(0.15) > 1.3 * progress_left(None) > 1.3**2 * progress_left(-0.15)
+
+
+def test_a_job_whose_pods_sum_dearly_does_not_stream(tmp_path):
+    """The simulator's pods take a second to sum this gradient at 16 bits."""
+    recording = Path(__file__).parents[2] / "scenarios" / "recordings" / "lstm-words.csv"
+    model = indexed(recording.parent)[recording]()
+    job = {"recording": str(recording), "target_loss": model.target_loss, "loss_noise": 0.01}
+    _, jobs = play(tmp_path, jobs=(job,), loads=((0, 0.95),))
+    assert any(each.setting.streams for each in model.runs)
+    assert not any(each.streams for each in settings_of(jobs["a"]))
