@@ -59,3 +59,50 @@ the spine over a step's own time. The machine was shared, and the runs are singl
 
 That shows no gain. The harmonic mean of that link's capacity is 0.27 bits, under the setting's, so the credit is soon spent.
 Worked out on paper for the same loads, yielding takes the time from 1.33 of compute to 1.23.
+
+## Pooled second moments
+
+On three pods or more, `ratings` ended 2.9% (three, 0.7 bits) and 3.6% (four, 1 bit) above exact training. The research traced
+that to each pod's own second moments. Now an eighth of a step's bits carries a slice of them, a byte a value, and each pod moves
+its own toward the others'. The same runs end 1.2% and 2.2% below. Slices name their place, so pods need not agree on whose
+turn it is. All tensors take part, because a table need not be an `nn.Embedding`.
+
+## Harm on the models that it was designed on
+
+`benchmarks/streaming_harm.py`: percent above exact training, with the standard error.
+
+| two pods, 16 seeds | 0.35 bits | 0.5 | 0.7 |
+| --- | --- | --- | --- |
+| `resnet` | 1.6 ± 0.4 | 0.6 ± 0.4 | -0.3 ± 0.4 |
+| `vit` | 0.0 ± 0.3 | 0.1 ± 0.2 | -0.2 ± 0.3 |
+| `lion-lm` | 1.8 ± 0.2 | 1.5 ± 0.1 | 1.4 ± 0.1 |
+
+Four earlier seeds gave `resnet` 3.2 ± 0.9 at 0.35 bits, so over all twenty it is at 1.9: the default has no margin for it. Those
+four gave `vit` 1.9, before a normalising optimizer got its gradient back at full size. Twelve more models were at 1.3 or less
+on two pods, and at 1.6 or less on four. `glyphs` is too noisy to judge at three seeds (2.0 ± 4.1, and 4.7 ± 3.5 on four pods).
+Lion ended 2.7 above on four pods, so an optimizer that is not PyTorch's does not stream there.
+
+## Low rank and the lookahead stay
+
+`benchmarks/corpus.py gather` sets streaming beside the rung of as many bits, at one seed. At 0.25 bits, streaming's worst of 13
+models is 4.3% above exact, and low rank's is 98%. But low rank still ends lower on six of them, `lion-lm` and `vit` among
+them. It is also all that a job that must hold one model has below 1 bit. No job gets it by default.
+
+## Where a small step goes
+
+`resnet` on its own congested share, on a virtual machine of 8 cores. Alone, a step takes 29.5 ms. Streaming, it takes 63.
+
+| part | ms |
+| --- | --- |
+| the micro-batch, with its data | 38 |
+| waiting for the other pod's | 2.5 |
+| waiting for the spine: a median of 3, and 28 at the ninth decile | 10.4 |
+| after the backward pass: coding 2.8, landing 2, the event loop 2, the optimizer 1.3, and a dozen parts under 1 | 12 |
+
+- Coding and landing take several times what their benchmark does. The micro-batch has just emptied the caches, which is the
+  likely reason.
+- We guessed that the micro-batch is slower because each packet wakes the loop's thread, which takes the interpreter. Making that
+  thread nap for 1 to 10 ms changed nothing. Nor did spinning in place of sleeping. The cause is not known.
+- Telling glibc to keep freed memory took a fifth off `lstm-lm`'s time, in one run, but as much or more off its compute alone. It
+  has nothing to do with the exchange, and would only flatter our ratios, so the job leaves the allocator alone.
+- We estimate that BatchNorm's buffers are a quarter of this model's bytes, and they cross on time.
