@@ -25,7 +25,8 @@ class TreeAttempt:
     """
 
     def __init__(self, seat: Seat, stamp: Stamp, spine: Spine) -> None:
-        self.stamp, self.post = stamp, Post(seat, stamp, Work(spine.is_floating))
+        work = Work(spine.is_floating, seat.buffers.gradient.nbytes)
+        self.stamp, self.post = stamp, Post(seat, stamp, work)
         self._seat, self._spine = seat, spine
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
         self.is_plain = spine.is_plain

@@ -16,6 +16,7 @@ Returned = TypeVar("Returned")
 # In a burst. Jobs differ in size, so with fewer most cores would wait for the longest.
 _JOBS_FOR_EACH_CORE = 2
 _HASHED_AT_ONCE = 1 << 23
+_LEAST_HELPED_BYTES = 1 << 25
 
 _count = 1
 # Inside `in_bursts`, the jobs that wait for the next one, with their sizes.
@@ -35,9 +36,9 @@ def use(count: int) -> None:
         ThreadpoolController().select(prefix="libscipy_openblas").limit(limits=1)
 
 
-def are_several() -> bool:
-    """On one core, a second thread gains nothing for the cost of waking it."""
-    return _count > 1
+def help_with(gradient_bytes: int) -> bool:
+    """Whether other threads should add and send plain floats. Waking them must be worth it."""
+    return _count > 1 and gradient_bytes >= _LEAST_HELPED_BYTES
 
 
 def submit(call: Callable[[], Returned], size: int) -> Future[Returned]:

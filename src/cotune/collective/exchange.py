@@ -36,7 +36,8 @@ class TreeExchange:
     ) -> None:
         self._ticket, self._rank, self._buffers = ticket, rank, buffers
         self._arrivals = Arrivals(events)
-        self._mesh = Mesh(ticket, rank, host, self._arrivals, cores.are_several())
+        helped = cores.help_with(buffers.gradient.nbytes)
+        self._mesh = Mesh(ticket, rank, host, self._arrivals, helped)
         self.address = self._mesh.address
         # Set by `join` on gateways; no other worker may send over the spine.
         self.pacer: Pacer | None = None

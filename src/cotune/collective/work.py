@@ -20,9 +20,9 @@ _LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
 
 
 class Work:
-    def __init__(self, exact: bool) -> None:
-        least_added = _LEAST_ADDED if cores.are_several() else math.inf
-        self._least_handed_over = least_added if exact else _LEAST_CODED
+    def __init__(self, floating: bool, gradient_bytes: int) -> None:
+        least_added = _LEAST_ADDED if cores.help_with(gradient_bytes) else math.inf
+        self._least_handed_over = least_added if floating else _LEAST_CODED
         # A moment counts for the first of these that some chunk is waiting for.
         self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}
         self._waiting = dict.fromkeys(self.waited_s, 0)
