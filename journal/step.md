@@ -1,0 +1,139 @@
+# A shorter step
+
+## The problem
+
+On an idle link a small step took 1.2 to 1.9 times stock DDP's at 32 bits, and 1.3 times with 1,000 tensors. The suspects were
+hand-offs between threads, the interpreter's lock, and work for each tensor.
+
+All figures are live training on loopback, on virtual machines with 32 AMD EPYC cores. Unless said otherwise there are two pods of
+one worker, each with one core. Two runs of the same step differed by up to 40%, so contenders take turns of five steps:
+`python benchmarks/step.py alone ddp 32 0.5:split --model lion-lm --workers 2 --threads 1 --steps 100 --warm-up 10 --turn 5`.
+`alone` exchanges nothing, but waits at a barrier. "Streamed" is `0.5:split`.
+
+## Where the time goes
+
+After a backward pass nothing of ours is in a core's cache. A pass over memory then runs at 7 to 14 GB/s, and a Python call
+takes several times as long as in a loop. `perf` found the interpreter in 25 to 28% of a step's samples, against 11% under `alone`.
+So a step's cost is its passes and its number of calls, whichever thread makes them.
+
+One profile for each column, of `lion-lm` (7 MB) on a busy machine, in ms of one core. The floor is the bytes at 19 GB/s.
+
+| part | bytes a value | floor | 32 bits, midway | streamed, at the end |
+| --- | --- | --- | --- | --- |
+| gathering the gradient | 8 | 0.7 | 1.7 | 1.0 |
+| its norm, twice for a sum | 4 each | 0.4 each | 1.3 | 0.5 |
+| scaling it | 8 | 0.7 | 0.6 | 0.6 |
+| the weights' hash, twice if streamed | 4 each | 0.4 each | 0.6 | 1.0 |
+| sealing and opening | 16 | 1.5 | 3.3 | 0.2 |
+| the kernel's two copies | 16 | 1.5 | 4.6 | 0.3 |
+| adding | 12 | 1.1 | 1.4 | |
+| measuring, coding and landing pieces | 30 or more | 2.7 | | 4.8 |
+| the interpreter | | | about 14 | about 5 |
+
+`alone` pays only for a norm and the scaling. So streaming adds at least 46 bytes a value, or 4 ms to this model's 23: **no
+tuning brings such a step within 1.05 of compute alone**. That needs fewer passes, such as a crossing only every few steps.
+
+## The fixed cost
+
+Each change is added to those above it. Median ms of three runs, on an otherwise idle machine; under 2 ms is noise.
+
+| | `lion-lm`: 32 bits, streamed | `ratings` | `resnet` | 1,000 tensors |
+| --- | --- | --- | --- | --- |
+| before | 56.5, 37.6 | 53.2, 35.9 | 82.3, 70.7 | 120.9, 134.8 |
+| the loop on the script's thread | 56.1, 37.4 | 53.8, 36.5 | 80.2, 70.7 | 123.2, 124.9 |
+| quicker views of tensors; a stock sampler's order watches only PyTorch's generators | 54.7, 36.1 | 50.4, 34.4 | 76.4, 67.5 | 108.7, 107.5 |
+| gradients taken in runs; one norm in a pod of one | 53.9, 35.6 | 49.5, 33.0 | 75.3, 66.7 | 102.4, 102.8 |
+| buffers offered without names; the walk over modules kept | 51.7, 35.2 | 49.2, 31.5 | 76.2, 67.2 | 91.8, 101.7 |
+| the noise sketch only where it is sent, with signs drawn once | 51.6, 35.1 | 47.6, 31.3 | 76.7, 65.4 | 95.1, 101.8 |
+| DDP, `alone` | 39.3, 25.5 | 28.0, 13.0 | 68.4, 57.0 | 92.0, 81.9 |
+
+Not timed alone: keeping the hash's views; hashing only 64 of a batch's indices, which had cost `ratings` 3 ms and grew with the
+workers. Not unpacking a pod's own pieces gained 0.9 ms of processor time, in one run.
+
+## A round at 32 bits
+
+`lion-lm`, one run on a busy machine, where DDP took 42.4 ms.
+
+| | ms | sleeps a step |
+| --- | --- | --- |
+| after the changes above | 59.0 | 42 |
+| chunks of 4 MB, not 1 | 55.7 | 46 |
+| no checksum under the cipher; one pass to see that the sum is finite | 53.9 | 44 |
+| **no threads to add and send** | 47.7 | 15 |
+
+In a second run, hooks at chunks' ends alone gained 1.7 ms. Skipping the result's coding where an owner has nobody below it, and
+moving a table's live rows whole, were most of what took `ratings` from 44.7 to 31.9 ms. With two cores a worker the helper
+threads lost too (202 ms against 161, on a very busy machine), so they now serve only gradients of 32 MB or more. That size is a guess.
+
+What did not pay:
+
+- **Records of 256 kB**, to stay in the cache: 50.1 ms against 49.1. The calls cost what the cache saved.
+- **No overlap with the backward pass**: 49.1 against 50.3 on loopback. A real link has a wait to hide, so overlap stays.
+
+## Which thread runs the loop
+
+**Inline** (`torch/engines/shared_loop.py`): the script's thread runs the event loop while it waits. A second thread sleeps on the
+loop's sockets and next timer. If the script has a signal handler or a running loop of its own, only that thread runs ours.
+**On a thread**, as up to the parent of af689a9: each call of the trainer is a hand-off both ways. Median ms of three runs:
+
+| `lion-lm` | 32 bits: thread, inline | streamed |
+| --- | --- | --- |
+| one core a worker | 59.6, 60.8 | 53.6, 55.8 |
+| two cores and threads | 49.8, 49.5 | 44.6, 45.9 |
+| one thread, and a spare core | 51.9, 50.5 | 51.6, 51.3 |
+| pods of three | 78.2, 73.6 | 73.1, 69.4 |
+
+The guess that these hand-offs were the root was wrong. Inline gains up to 6% in larger pods and loses up to 4% in pods of one, and
+is kept because real pods are large. A second thread that ignores the sockets gained a further 1 to 4 ms when streaming, but the
+sender and the choice of bits both need to see bytes as they come. It was not compared on a large model.
+
+**A native loop** was not built. Sealing, sending and opening are native already, and their Python is about a third of what the
+interpreter does in a round. It might save 1 to 2 ms.
+
+## The sum inside a pod
+
+In a pod of n, each worker sends and receives 2(n - 1)/n of the gradient. At 16 bits in a large pod that is 4 bytes a value each way:
+0.14 s for 110M values at 25 Gb/s, which the backward pass hides but for its last chunk. Coding, checksums and the kernel's copies
+pass about 45 bytes a value through memory, or 0.26 s of one core at 19 GB/s. On a processor that cannot be hidden.
+
+`python benchmarks/allreduce.py --workers 12 --pods 1 --megabytes 6 --bits 32 16`, ms, one run each on a busy machine:
+
+| | 32 bits | 16 bits | two pods of 12, at 32 bits |
+| --- | --- | --- | --- |
+| before | 35.6 | 21.7 | 52.5 |
+| larger chunks, and no helper threads | 16.8 | 12.1 | 48.0 |
+| chunks cut evenly among the pod's lanes | 17.9 | 11.9 | 45.5 |
+| gloo | 25.2 | | 53.4 |
+
+Sixteen bits are faster even on loopback, so they stay. The even cut gains nothing here, but no owner now sums a 16 MB matrix alone.
+
+**Twice DDP's time with 24 workers** was seen on three machines, and does not show on one: there the old code took 0.94 of DDP's.
+The likely cause is that a gradient under 8 MB has one gateway, which relays all of it both ways. That stage takes 28 of the 45 ms
+above, and is unchanged.
+
+## What it came to
+
+Models that no change was tuned on, but for the last row. Medians of three runs, whose ratios differ by up to 0.12, and by up to 0.2
+over `alone`. In brackets is the code before this work, which also had a cheaper streaming coder.
+
+| | DDP, ms | 32 bits over DDP | streamed over DDP | streamed over `alone` |
+| --- | --- | --- | --- | --- |
+| `deliveries` | 35 | 1.10 (1.32) | 1.00 (1.03) | 1.24 |
+| `experts-lm` | 51 | 1.09 (1.20) | 0.98 (1.01) | 1.20 |
+| `graph-charges` | 41 | 1.07 (1.21) | 1.00 (1.12) | 1.12 |
+| `translator` | 52 | 1.05 (1.18) | 0.99 (1.06) | 1.18 |
+| `two-towers` | 43 | 1.08 (1.28) | 0.98 (1.01) | 1.25 |
+| `unet-shapes` | 51 | 1.00 (1.24) | 1.01 (1.18) | 1.26 |
+| `translator` under Hugging Face | 47 | 1.04 | 1.00 | |
+| under Lightning | 52 | 1.01 | 0.98 | |
+| with 24 workers | 119 | 0.76 (0.94) | 0.75 | 1.45 |
+| 1,000 tensors | 86 | 0.98 (1.28) | 0.95 (1.47) | 1.12 |
+
+Models with more values for their compute do worse. With the whole machine busy, `lion-lm` took 1.20 of DDP's time at 32 bits and
+1.2 streamed, and `ratings` 1.10 and 1.14.
+
+## Not done
+
+- **One trip for a summed step.** It still takes two. A pod that commits by itself must be able to resend its payload, which at 32
+  bits is the memory that the next backward pass overwrites.
+- **A slow worker at accumulation 1** needs micro-batches of unequal size, and so another way to deal and count the data.
