@@ -132,8 +132,20 @@ over `alone`. In brackets is the code before this work, which also had a cheaper
 Models with more values for their compute do worse. With the whole machine busy, `lion-lm` took 1.20 of DDP's time at 32 bits and
 1.2 streamed, and `ratings` 1.10 and 1.14.
 
+## A larger model
+
+A GPT of 135 MB on two pods of two, with two cores a worker: one short run for each row, on a machine too busy for its times to count.
+
+| tokens a worker | peak MB: DDP | 32 bits | streamed |
+| --- | --- | --- | --- |
+| 256 | 1,191 | 1,397 | 1,514 |
+| 1,024 | 1,491 | | 1,705 |
+
+With few activations, streaming's 1.27 misses the limit of 1.2. Nothing was changed for memory.
+
 ## Not done
 
 - **One trip for a summed step.** It still takes two. A pod that commits by itself must be able to resend its payload, which at 32
   bits is the memory that the next backward pass overwrites.
+- **A step of 100M parameters** was not timed.
 - **A slow worker at accumulation 1** needs micro-batches of unequal size, and so another way to deal and count the data.
