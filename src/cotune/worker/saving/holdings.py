@@ -1,10 +1,12 @@
 """What a worker's process keeps from one generation to the next."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Sequence
-from tempfile import SpooledTemporaryFile
-from typing import NamedTuple
+from io import BytesIO
+from tempfile import TemporaryFile
+from typing import IO, NamedTuple
 
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
@@ -12,7 +14,7 @@ from cotune.worker.core.round_messages import Held, OwnPart
 from cotune.worker.saving.stash import Stash
 from cotune.worker.trainer import Arrivals, Shift
 
-# In a pod too small to spread a copy thinly, the rest is left to the kernel's file cache.
+# A larger shard of a copy is left to the kernel's file cache.
 _COPY_IN_MEMORY_BYTES = 32 << 20
 
 _log = logging.getLogger(__name__)
@@ -37,8 +39,7 @@ class Holdings:
         self.keepsakes: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
-        self._file: SpooledTemporaryFile[bytes] | None = None
-        self._spans: dict[int, tuple[int, int]] = {}
+        self._files: dict[int, IO[bytes]] = {}
 
     def keep(self, part: OwnPart) -> None:
         self.keepsakes = newest_by_rank([*self.keepsakes.values(), part])
@@ -49,26 +50,32 @@ class Holdings:
             r: part for r, part in self.keepsakes.items() if part.generation >= before
         }
 
-    def add_to_copy(self, position: Position, apart: bool, index: int, shard: bytes) -> None:
-        self._file = self._file or SpooledTemporaryFile(_COPY_IN_MEMORY_BYTES)  # noqa: SIM115
+    async def add_to_copy(self, position: Position, apart: bool, index: int, shard: bytes) -> None:
+        is_large = len(shard) > _COPY_IN_MEMORY_BYTES
         try:
-            start = self._file.seek(0, 2)
-            self._file.write(shard)
-            self._file.flush()
+            # Writing may take seconds, in which the sockets must still be served.
+            file = await asyncio.to_thread(_on_disk, shard) if is_large else BytesIO(shard)
         except OSError as error:
             _log.warning("going back will need a checkpoint, as a copy does not fit: %s", error)
             return self.drop_copy()
-        self._spans[index] = start, len(shard)
-        self.copy = Held(position, apart, tuple(self._spans))
+        self._files[index] = file
+        self.copy = Held(position, apart, tuple(self._files))
 
     def read_copy(self, index: int) -> bytes:
-        assert self._file
-        start, size = self._spans[index]
-        self._file.seek(start)
-        return self._file.read(size)
+        self._files[index].seek(0)
+        return self._files[index].read()
 
     def drop_copy(self) -> None:
-        file, self._file, self._spans, self.copy = self._file, None, {}, None
-        if file:
+        files, self._files, self.copy = self._files, {}, None
+        for file in files.values():
             with contextlib.suppress(OSError):
                 file.close()
+
+
+def _on_disk(shard: bytes) -> IO[bytes]:
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(TemporaryFile())
+        file.write(shard)
+        file.flush()
+        stack.pop_all()
+    return file

@@ -90,7 +90,7 @@ class Opening:
         holdings.drop_copy()
         for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
             shard = await self._make(index, live.position)
-            holdings.add_to_copy(live.position, live.apart, index, shard)
+            await holdings.add_to_copy(live.position, live.apart, index, shard)
 
     async def stash(self, steady: Callable[[], Held | None]) -> Held | None:
         """Returns what it has kept; nothing if the trainer's state is not `steady`."""
