@@ -107,7 +107,7 @@ def test_a_state_that_is_handed_over_shows_nothing_and_is_never_taken_changed():
     assert asyncio.run(run()) == shard
     assert len(tap.seen) > len(shard) and KNOWN not in tap.seen
     tap.flip = 1, len(shard) // 2
-    with pytest.raises(CotuneError, match="did not hand on shard 0"):
+    with pytest.raises(CotuneError, match="with shard 0, was out of reach"):
         asyncio.run(run())
 
 
