@@ -36,9 +36,10 @@ class State(msgspec.Struct):
     tried: int = 0
     # Stands for the optimizer's state, which streaming makes differ by pod.
     moments: int = 0
-    # While streaming: the pod's own weights, and whether they hold the next step's update already.
+    # While streaming: the pod's own weights. If they hold the next step's update already, the
+    # micro-batches that the job had in it.
     own: int | None = None
-    updated: bool = False
+    updated: int = 0
     pod: int = 0
 
 

@@ -22,6 +22,7 @@ from cotune.worker.core import handover
 from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
+from cotune.worker.core.muster import Muster
 from cotune.worker.core.pulse import Naps
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
@@ -229,10 +230,14 @@ def updated_again() -> Build:
     resume = StreamingModel.resume
 
     def forgetful(model: StreamingModel) -> Any:
-        model.state.updated = False
+        model.state.updated = 0
         return resume(model)
 
     return mock.patch.object(StreamingModel, "resume", forgetful)
+
+
+def redone_with_another_batch() -> Build:
+    return mock.patch.object(Muster, "redone", lambda *_: 0)
 
 
 def never_settled() -> Build:
@@ -386,6 +391,7 @@ BUILDS = [
     (parcels_forgotten_at_the_commit, "liveness", ("reset",)),
     (early_votes_dropped, "liveness", ("pause",)),
     (updated_again, "result", ("kill",)),
+    (redone_with_another_batch, "result", ("kill",)),
     (never_settled, "result", ("pause",)),
     (pods_never_united, "liveness", ("fail_over",)),
     (shards_from_pods_apart, "checkpoints", ("kill_all",)),

@@ -93,6 +93,8 @@ class StreamingModel(Model):
         self._flying = ""
         # The steps for which its pod's optimizer stepped twice.
         self.twice: list[int] = []
+        # Those that were redone with another batch than its pod had updated with.
+        self.rebatched: list[int] = []
         self._updated_for, self._may_land = 0, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
@@ -104,11 +106,13 @@ class StreamingModel(Model):
             self.result[:] = self.gradient
         if not self.is_right(commit, sending.ranks):
             self.wrong.append(self._step)
+        batch = sum(self.shift.quota(rank, self._accumulation) for rank in self.shift.crew)
+        self.rebatched += [self._step] * (state.updated not in (0, batch))
         if not state.updated:
             self.twice += [self._step] * (self._updated_for == self._step)
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
             state.own = _mixed(await self.pod_digest(), state.moments)
-        state.updated, state.pod, self._updated_for = True, sending.pod, self._step
+        state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
         self._may_land = True
         pieces = self._pieces(sending, False, self._name)
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
@@ -124,7 +128,7 @@ class StreamingModel(Model):
             self.wrong.append(self._step)
         self._take(arrivals, self._name)
         self._flying = self._name if self.configuration.setting.parts()[1] else ""
-        self.applied, state.updated = (self.configuration.generation, self._step), False
+        self.applied, state.updated = (self.configuration.generation, self._step), 0
         return replace(self.advance(arrivals.non_finite_ranks), pod_digest=await self.pod_digest())
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
@@ -149,7 +153,7 @@ class StreamingModel(Model):
 
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())
-        own = replace(self.state, weights=await self.pod_digest(), own=None, updated=False)
+        own = replace(self.state, weights=await self.pod_digest(), own=None, updated=0)
         return bytes([shard]) + msgspec.msgpack.encode(own)
 
     async def resume(self) -> int:
@@ -163,7 +167,7 @@ class StreamingModel(Model):
             behind = self.state.step - before.step
             self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")
         if self.state.pod != self._world.pods[self.rank]:
-            self.state.own, self.state.updated = None, False
+            self.state.own, self.state.updated = None, 0
         return digest
 
     @property

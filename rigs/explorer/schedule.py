@@ -198,6 +198,8 @@ def judge(world: World, full_store: bool = False) -> list[str]:
             breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
         if model.twice:
             breaches.append(f"result: {who} updated twice for step {model.twice[0]}")
+        if rebatched := model.rebatched:
+            breaches.append(f"result: {who} kept an update of another batch in step {rebatched[0]}")
         if worker.returned and model.state.own not in (None, model.state.weights):
             breaches.append(f"result: {who} returned with its pod's own weights")
         if worker.returned and model.state.updates < world.steps:

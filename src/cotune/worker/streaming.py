@@ -82,7 +82,8 @@ class Streaming:
         async with self._changing:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
-        holdings.live = replace(holdings.live, apart=True, updated=True)
+        batch = shift.micro_batches(orders.accumulation or setting.accumulation)
+        holdings.live = replace(holdings.live, apart=True, updated=batch)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):

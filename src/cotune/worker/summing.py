@@ -36,8 +36,12 @@ async def contribute(
 ) -> Contribution:
     """This worker's micro-batches of the job's next step."""
     trainer, rank = context.trainer, context.placement.rank
-    own = await trainer.accumulate(rounds.stamp.step, rounds.configuration, ready)
-    quota = shift.quota(rank, rounds.configuration.setting.accumulation)
+    configuration = rounds.configuration
+    if orders.accumulation:
+        setting = replace(configuration.setting, accumulation=orders.accumulation)
+        configuration = replace(configuration, setting=setting)
+    own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
+    quota = shift.quota(rank, configuration.setting.accumulation)
     hand_up_keepsake(context, rounds)
     pace = own.compute_s / quota if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())

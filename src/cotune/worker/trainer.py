@@ -44,9 +44,12 @@ class Shift(Struct, frozen=True):
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
 
+    def micro_batches(self, accumulation: int) -> int:
+        return sum(self.quota(rank, accumulation) for rank in self.crew)
+
     def part_of(self, ranks: Iterable[int], accumulation: int) -> float:
         """These ranks' share of a step's micro-batches."""
-        whole = sum(self.quota(rank, accumulation) for rank in self.crew)
+        whole = self.micro_batches(accumulation)
         return sum(self.quota(rank, accumulation) for rank in ranks) / whole
 
     def share(self, accumulation: int) -> float:

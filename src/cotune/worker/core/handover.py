@@ -39,7 +39,7 @@ class Inventory:
         self.landing: set[int] = set()
         if last and self.landed:
             self.landing = {r for r, its in answers.items() if its.unlanded == last.position}
-            self._live |= dict.fromkeys(self.landing, replace(last, updated=False))
+            self._live |= dict.fromkeys(self.landing, replace(last, updated=0))
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
             self._live = {}
@@ -96,10 +96,15 @@ class Inventory:
             return self.copy
         if not (stay_apart and live.apart):
             return replace(
-                live, apart=False, updated=False, revised=generation if live.apart else live.revised
+                live, apart=False, updated=0, revised=generation if live.apart else live.revised
             )
         there = (rank for rank in self._donors(True) if self._answers[rank].pod == pod)
-        return replace(live, updated=any(self._live[rank].updated for rank in there))
+        return replace(live, updated=max((self._live[r].updated for r in there), default=0))
+
+    @property
+    def updated(self) -> int:
+        """As in `Held`, for any pod that streams on."""
+        return max(self._live[rank].updated for rank in self._donors(True))
 
     def _donors(self, stay_apart: bool) -> set[int]:
         assert self.live

@@ -56,6 +56,11 @@ class Muster:
         generation, apart = begin.configuration.generation, self._may_stay_apart(begin)
         return self._inventory.carried(begin.carried, apart, generation, self.pods[rank])
 
+    def redone(self, begin: Begin) -> int:
+        """The micro-batches that the first step must have, as no pod can take its update back."""
+        streams_on = self._inventory.is_live(begin.carried) and begin.configuration.setting.streams
+        return self._inventory.updated if streams_on else 0
+
     def _may_stay_apart(self, begin: Begin) -> bool:
         """Uniting pods sends a whole state over the spine, so only a summed step calls for it."""
         live = self._inventory.live

@@ -44,6 +44,11 @@ class Quotas:
             self._by_accumulation[key] = self._choose(*key)
         return self._by_accumulation[key]
 
+    def of_redone(self, micro_batches: int) -> tuple[int, ...]:
+        """For a streamed step that keeps the batch with which it was begun."""
+        chosen = self._whole(micro_batches, dict.fromkeys(self._crew, 1.0), streams=True)
+        return tuple(chosen.get(rank, 0) for rank in range(self._workers))
+
     def wants_timing(self, now: float) -> bool:
         due = len(self._crew) > 1 and now - self._asked_at >= TIMED_EVERY_S
         if due:
@@ -76,12 +81,7 @@ class Quotas:
         def rate(quotas: Mapping[int, int]) -> float:
             return sum(quotas.values()) / max(costs[r] * count for r, count in quotas.items())
 
-        chosen = share_out(accumulation * self._workers, costs)
-        if streams and {self._pods[rank] for rank in costs} == set(self._pods):
-            # Each pod keeps its share of the batch, on which its matched rate rests.
-            for pod, size in Counter(self._pods).items():
-                there = {rank: cost for rank, cost in costs.items() if self._pods[rank] == pod}
-                chosen |= share_out(accumulation * size, there)
+        chosen = self._whole(accumulation * self._workers, costs, streams)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
         may_shrink = not self._keeps_batch and any(fewer.values())
@@ -91,6 +91,15 @@ class Quotas:
         if len(costs) == self._workers and rate(chosen) < _WORTH_SHRINKING * rate(even):
             return ()
         return tuple(chosen.get(rank, 0) for rank in range(self._workers))
+
+    def _whole(self, batch: int, costs: Mapping[int, float], streams: bool) -> dict[int, int]:
+        chosen, (each, rest) = share_out(batch, costs), divmod(batch, self._workers)
+        if streams and not rest and {self._pods[rank] for rank in costs} == set(self._pods):
+            # Each pod keeps its share of the batch, on which its matched rate rests.
+            for pod, size in Counter(self._pods).items():
+                there = {rank: cost for rank, cost in costs.items() if self._pods[rank] == pod}
+                chosen |= share_out(each * size, there)
+        return chosen
 
 
 def share_out(micro_batches: int, costs: Mapping[int, float]) -> dict[int, int]:

@@ -63,6 +63,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     plain: bool = False
     # First give all streaming pods the mean of their weights.
     settle: bool = False
+    # Of the next step, in place of the setting's: some pod has updated with this one already.
+    accumulation: int = 0
 
 
 class Committed(Message, frozen=True):
@@ -179,8 +181,9 @@ class Held(Struct, frozen=True, array_like=True):
     reached: bool = False
     # The generation in which the weights changed with no step, as pods settled or were united.
     revised: int = 0
-    # Its pod's optimizer has taken the next step already, but that did not commit.
-    updated: bool = False
+    # Its pod's optimizer has taken the next step already, but that did not commit: the job's
+    # micro-batches in that step, or 0.
+    updated: int = 0
     # The generation that took its last step, if others have only handed it on since.
     since: int = 0
     # It is on a machine's disk.
@@ -205,7 +208,7 @@ class Stashed(Struct, frozen=True, order=True):
     shards: int
     # As in `Held`. While pods are apart, which one's it is.
     revised: int = 0
-    updated: bool = False
+    updated: int = 0
     pod: int | None = None
 
     @property

@@ -127,6 +127,8 @@ class JobLead:
         self._last_step = 0
         # The step that is to be decided next is streamed.
         self._streams = False
+        # The micro-batches of the first step, if some pod has already updated with them.
+        self._redone = 0
 
     @property
     def running(self) -> int:
@@ -231,6 +233,10 @@ class JobLead:
         orders = replace(
             sequel.orders, last=self._stopping, plain=self._pod_choice.order(setting), settle=unites
         )
+        if opening and self._redone:
+            quotas = self._quotas.of_redone(self._redone) if self._trainer.elastic else ()
+            accumulation = math.ceil(self._redone / self._placement.workers)
+            return replace(orders, quotas=quotas, accumulation=accumulation)
         if not self._trainer.elastic:
             return orders
         quotas = self._quotas.of(setting.accumulation, setting.streams)
@@ -372,6 +378,7 @@ class JobLead:
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving, since)
+        self._redone = muster.redone(begin)
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:
