@@ -293,6 +293,7 @@ def test_each_sample_counts_once_through_streaming_switches_and_lost_workers(cot
         lose(0)
         since = max(m.step for m in measurements(tmp_path))
         await_checkpoint(tmp_path, since)
+        last_whole = max(m.generation for m in measurements(tmp_path))
         lose(0, 1, 2, 3)
         run_at("")
         (tmp_path / "stop").touch()
@@ -310,6 +311,6 @@ def test_each_sample_counts_once_through_streaming_switches_and_lost_workers(cot
     assert check(history).violations == []
     # Only the loss of all workers went back past the last round.
     entered = {e.generation: e.after_step for e in history if isinstance(e, GenerationEntered)}
-    for generation in sorted(entered)[1:5]:
+    for generation in (each for each in entered if 1 < each <= last_whole):
         before = [m.step for m in measurements(tmp_path) if m.generation < generation]
         assert entered[generation] >= max(before)
