@@ -18,7 +18,7 @@ python -m benchmarks.audit run /tmp/audit    # as root, with nft and etcdctl; 6 
 | bytes sent | nftables counters by group ID | the pacer's own count |
 | who strikes? | each host derives the same schedule from the seed | a driver, which partitions would cut off too |
 
-Each of the 21 checks must also catch a spoiled copy of the record, or the run fails.
+Each of the 24 checks must also catch a spoiled copy of the record, or the run fails.
 
 ## Runs on 0.1.0
 
@@ -141,14 +141,45 @@ Each of these was changed after a run had shown it, and the judge now also excus
 - It added up the ceilings of jobs whose lease had lapsed, and took the empty steps that end local steps for a divergence.
 - It expected a job to end on samples that it had gone back from, and a pin's local steps even from a crew in one pod.
 
+## The third check, for streaming
+
+Seven of the eleven jobs now stream, five by a pin, and one more may by default. A round is a step again, so they get every check
+that summed jobs do: versions, samples, restarts, grants and pins. The checks of local steps are gone. These are new:
+
+| promise | how it is judged |
+| --- | --- |
+| one model between steps | all ranks' digests before and after a step, aborted ones too; and within a step, those of a pod |
+| each sample counts once | the script reads its pod's own weights during a step. Their mean, by shares of the batch, must move by the step's mean gradient to within 0.001, at any bits and landing |
+| pieces really land | a pod stays within 4 + 3 / bits steps' worth of the agreed weights, in mean square |
+| no pod's work is dropped | only with a lost gateway or pod, or on going back to a saved state |
+| checkpoints and the end | a pod's own weights to the bit, or the settled mean; never the agreed weights. The end must be settled |
+
+Comparing the agreed weights with the true sum was rejected: at 0.5 bits they lag by several steps, which would hide a lost sample.
+
+Live training on four cores of a busy machine, which thins the evidence. Workers now run at a lower priority than nodes.
+
+| run | faults | rounds; streamed | result |
+| --- | --- | --- | --- |
+| seed 1, 300 s, on `4c0fe00` | 214 | 1,169; 902 | (11); two signals whose saves outlasted the grace, before the stash; 1.3% over a grant in one window |
+| the same with (11) fixed, and the stash | 201 | 939; 724 | (12). One alarm: a job was revoked before it had started, and so was never listed |
+
+11. **A step ran under two batches.** A streamed step was aborted after its pods had updated, and the next generation began with a
+    pending version at twice the accumulation. The pods kept their updates, so half of the step's samples never counted; going down
+    would have counted some twice. The step is now redone with the batch that it had. The explorer had missed it, and now checks.
+12. **A job restarted at a setting that had just diverged.** Its bad steps spanned 8 bits at two accumulations. Not fixed.
+
+By reading, and not fixed: if a fault ends a generation and the next one sums, the pods take one pod's weights without settling.
+If all of them had updated, that pod's part of the step also counts twice.
+
+Neither run had a version saved under an operator's pin, so that check had no evidence. Pins are now held for 5 s.
+
 ## Not covered
 
 - Below 1 bit the sum itself is not checked, only that all ranks agree and that each contributed once. At 2
   and 1 bits the check is loose, because feedback delays part of a gradient.
 - A rate may exceed its grant unseen by up to about 30%, as few windows are wholly bound.
 - The sixth promise's limits on loss and time, and whether a claim of evidence is true.
-- Under local steps: the round at which a version lands, and whether only one side goes on. The tuner's own choice of local
-  steps is allowed in one job only.
+- Under streaming: the optimizer's state, as the jobs use plain SGD; models of several shards; and the bytes that a setting sends.
 - Jobs of over four workers, link monitors, other tenants, herding, clock skew, five replicas, a replica's full disk, torchrun,
   `override`, `restore`, `rotate`, and training on from a fork.
 - Between machines the stores seldom finish comparing before the next fault, so few of their disks were lost there.

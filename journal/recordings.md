@@ -7,6 +7,9 @@ of our own came from a second copy of the training step, which lacked signals an
 weights of a real job on two pods bit for bit, with dropout, buffers, clipping and a schedule. One shared model
 would halve the optimizer's work, but could not emulate local steps.
 
+**Streaming** is recorded with a split landing at fixed bits, so the runs do not show what a bit rate that follows the link costs.
+Their loss is the agreed weights'. The runs of local steps below are of `148e62d`.
+
 **A constant rate.** Replay enters a run where that run first reached the job's loss. Under a decay, equal losses lie
 at different places in the schedule, so a job could switch its way into an early decay. Runs therefore hold the mean
 of the schedule's rates. The peak was not tried. Harm that shows only after a decay is in `annealed.tsv`, and no

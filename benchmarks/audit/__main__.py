@@ -20,7 +20,7 @@ from pathlib import Path
 from benchmarks.audit.plan import HOSTS, OPERATOR, PODS, STORES, Plan
 
 SELF = [sys.executable, "-m", "benchmarks.audit"]
-START_UP_S = 25
+START_UP_S = 50
 
 
 def run(options) -> int:

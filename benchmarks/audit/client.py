@@ -22,21 +22,22 @@ POISONED_COMPUTE_S = 0.15
 class Bookmark:
     """Rides in each checkpoint, so that the script sees every restore."""
 
-    def __init__(self, note, weights):
-        self.step, self.seen, self._note, self._weights = 0, 0, note, weights
+    def __init__(self, note):
+        self.step, self.seen, self._note = 0, 0, note
 
     def state_dict(self):
         return {"step": self.step, "seen": self.seen}
 
     def load_state_dict(self, state):
         self.step, self.seen = state["step"], state["seen"]
-        self._note("restore", step=self.step, corner=corner_of(self._weights))
+        self._note("restore", step=self.step)
 
 
 def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environment: dict) -> None:
     """One process. The kernel counts its bytes by its group ID."""
     os.environ.update(environment)
     os.setgid(group)
+    os.nice(10)  # Or on few cores the workers would starve the nodes.
     writer = f"{plan.name}-{rank}"
     os.dup2(os.open(out / f"{writer}.log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), 2)
     note = partial(log, out, writer, job=plan.name, rank=rank, process=os.getpid())
@@ -53,47 +54,57 @@ def train(plan: JobPlan, ends: float, note) -> None:
     torch.set_num_threads(1)
     model = torch.nn.Linear(SIDE, SIDE, bias=False)
     torch.nn.init.zeros_(model.weight)
-    weights = model.weight.detach().numpy()
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
-    bookmark = Bookmark(note, weights)
+    bookmark = Bookmark(note)
     options = {"lr_scaling": "none", "checkpoint_every": 2, **plan.options}
     job = Job(model, optimizer, loader, state={"bookmark": bookmark}, **options)
 
     for step in job.steps():
-        began, before = time.time(), weights.copy()
-        setting = [step.setting.bits, step.setting.accumulation, step.setting.local_steps]
-        samples, loss = feed(step, model.weight, poisoned=step.setting.bits < plan.needs_bits)
+        began, before = time.time(), weights_of(model)
+        setting = [step.setting.bits, step.setting.accumulation, step.setting.landing]
+        samples, loss, own = feed(step, model, poisoned=step.setting.bits < plan.needs_bits)
         sent = {"began": began, "samples": samples, "loss": loss, "before": digest(before)}
+        sent["shown_corner"] = corner_of(before)
+        if step.setting.landing and samples:
+            distance = float(np.square(own - before).mean())
+            sent |= {"own": digest(own), "own_corner": corner_of(own), "distance": distance}
         note("sent", step=bookmark.step + 1, setting=setting, **sent)
         result = step.commit()
-        got = {"outcome": result.outcome, "loss": result.loss, "after": digest(weights)}
-        # Under local steps the count is each pod's own guess.
-        if result.applied and plan.local_steps == 1:
-            got |= describe(before - weights, samples, result.samples_seen - bookmark.seen)
+        after = weights_of(model)
+        got = {"outcome": result.outcome, "loss": result.loss, "after": digest(after)}
+        if result.applied:
+            got |= describe(before - after, samples, result.samples_seen - bookmark.seen)
             bookmark.seen = result.samples_seen
         note("got", step=result.step, setting=setting, seen=result.samples_seen, **got)
         if result.outcome != "aborted":
             bookmark.step += 1
         if time.time() > ends:
             job.stop(reached_target=plan.outcome == "reached")
-    end = {"weights": digest(weights), "corner": corner_of(weights), "outcome": job.outcome}
-    note("finish", step=bookmark.step, **end)
+    end = {"weights": digest(weights_of(model)), "weights_corner": corner_of(weights_of(model))}
+    note("finish", step=bookmark.step, outcome=job.outcome, **end)
 
 
-def feed(step, weight, poisoned: bool) -> tuple[list[int], float]:
-    """Each loss has a random part, so a round's mean loss tells which contributions it summed."""
-    samples, losses = [], 0.0
+def weights_of(model) -> np.ndarray:
+    return model.weight.detach().numpy().copy()
+
+
+def feed(step, model, poisoned: bool) -> tuple[list[int], float, np.ndarray | None]:
+    """Each loss has a random part, so a round's mean loss tells which contributions it summed.
+
+    It also gives the weights that the micro-batches met.
+    """
+    samples, losses, own = [], 0.0, None
     for batch in step:
         time.sleep(POISONED_COMPUTE_S if poisoned else COMPUTE_S)
-        numbers = batch.tolist()
+        numbers, own = batch.tolist(), weights_of(model)
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
-        product = (weight * torch.from_numpy(gradient_of(numbers))).sum()
+        product = (model.weight * torch.from_numpy(gradient_of(numbers))).sum()
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))
         step.backward(loss, count=len(numbers))
         samples += numbers
         losses += loss.item()
-    return samples, losses
+    return samples, losses, own
 
 
 def describe(update: np.ndarray, own_samples: list[int], count: int) -> dict:

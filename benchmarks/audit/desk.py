@@ -15,7 +15,7 @@ from benchmarks.audit.plan import (
     CONTROLLERS,
     JOBS,
     PATIENCE_S,
-    PINNED_BITS,
+    PINS,
     REVOKED,
     REVOKED_AT,
     sleep_until,
@@ -26,6 +26,8 @@ from cotune.cluster import find_cluster
 ETCD_PORT = 7403
 READ_EVERY_S = 0.5
 LAST_READS_S = 2.0
+# Long enough for a version to be saved under it.
+PIN_HELD_S = 5.0
 ENDED = "reached", "finished", "missed", "cancelled", "forked"
 
 
@@ -64,16 +66,17 @@ class Desk(Host):
     def _steer(self) -> None:
         draw = random.Random(self.plan.seed)
         while time.time() < self.plan.at(1):
-            job = draw.choice(sorted(PINNED_BITS))
-            setting = [draw.choice(PINNED_BITS[job]), draw.choice([1, 2, 4]), 1]
-            if job == "varied":
-                setting[1:] = reversed(setting[1:])
-            pin = "pin", job, "--bits", setting[0], "--accumulation", setting[1]
-            pin += "--local-steps", setting[2]
-            orders = [(pin, job, setting)] * 6 + [(("unpin", job), job, None)] * 2
+            job = draw.choice(sorted(PINS))
+            (bits, landing), accumulation = draw.choice(PINS[job]), draw.choice([1, 2, 4])
+            pin = "pin", job, "--bits", bits, "--accumulation", accumulation
+            pin += ("--landing", landing) if landing else ()
+            orders = [(pin, job, [bits, accumulation, landing])] * 6 + [
+                (("unpin", job), job, None)
+            ] * 2
             orders += [(("freeze",), "frozen", True)] + [(("unfreeze",), "frozen", False)] * 3
             words, what, value = draw.choice(orders)
-            self._ask(*words, sets=what, to=value)
+            if self._ask(*words, sets=what, to=value) and words[0] == "pin":
+                time.sleep(PIN_HELD_S)
             self._ask("status")
 
     def _revoke(self) -> None:
@@ -114,7 +117,7 @@ class Desk(Host):
         if answer := self._ask("export", name, folder, *which, must=step is not None):
             weights = safetensors.numpy.load_file(folder / "model.safetensors")["weight"]
             facts = {"began": began, "newest": step is None, "step": answer["round"]}
-            facts |= {"weights": digest(weights), "corner": corner_of(weights)}
+            facts |= {"weights": digest(weights), "weights_corner": corner_of(weights)}
             self.note("export", name=name, job=source, **facts)
 
     def _ask(self, *words: object, **facts: object) -> dict | None:

@@ -40,37 +40,35 @@ class JobPlan(NamedTuple):
     copied: float = math.inf
     outcome: str = "missed"
 
-    @property
-    def local_steps(self) -> int:
-        """The most that it may take in a round."""
-        return self.options["pin"][2] if "pin" in self.options else self.options["max_local_steps"]
 
-
-# Only without local steps can a script tell which round a step was.
-PLAIN = {"max_local_steps": 1}
-TUNED = PLAIN | {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
+TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
+ONE_MODEL = TUNED | {"max_local_steps": 1}
 JOBS = (
-    JobPlan("exact", (0, 0, 1, 1), TUNED | {"mode": "rate-only"}),
-    JobPlan("wide", (2, 0, 1, 2), TUNED | {"min_bits": 1}),
+    JobPlan("exact", (0, 0, 1, 1), ONE_MODEL | {"mode": "rate-only"}),
+    JobPlan("wide", (2, 0, 1, 2), ONE_MODEL | {"min_bits": 1}),
+    JobPlan("fragile", (0, 2), ONE_MODEL, begins=0.1, needs_bits=16),
     JobPlan("far", (1, 2, 2), TUNED),
-    JobPlan("fragile", (0, 2), TUNED, begins=0.1, needs_bits=16),
-    JobPlan("early", (1, 0), TUNED | {"min_bits": 16}, begins=0.15, ends=0.45, outcome="reached"),
-    JobPlan("late", (2, 1), TUNED | {"min_bits": 16}, begins=0.55, ends=0.8),
-    JobPlan("twice", (0, 1), PLAIN, copied=0.35, outcome="finished"),
-    # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
-    JobPlan("revoked", (0, 2), PLAIN, begins=0.3, ends=0.75, outcome="cancelled"),
-    JobPlan("local", (0, 0, 1, 2), {"pin": (32, 1, 4)}, outcome="finished"),
-    JobPlan("coded", (1, 1, 2, 2), {"pin": (4, 1, 8)}, outcome="finished"),
-    # It goes into local steps and out of them, and keeps its batch as it waits for all.
     JobPlan(
-        "varied", (2, 0), {"min_bits": 32, "max_local_steps": 4, "quorum": 1}, outcome="finished"
+        "early", (1, 0), TUNED | {"pin": (2, 1, "split")}, begins=0.15, ends=0.45, outcome="reached"
     ),
+    JobPlan("late", (2, 1), TUNED | {"pin": (1, 2, "late")}, begins=0.55, ends=0.8),
+    JobPlan("twice", (0, 1), {}, copied=0.35, outcome="finished"),
+    # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
+    JobPlan(
+        "revoked", (0, 2), {"pin": (4, 1, "on-time")}, begins=0.3, ends=0.75, outcome="cancelled"
+    ),
+    JobPlan("three", (0, 0, 1, 2), {"pin": (8, 1, "split")}, outcome="finished"),
+    JobPlan("thin", (1, 1, 2, 2), {"pin": (0.5, 1, "split")}, outcome="finished"),
+    # It goes into streaming and out of it, and waits for all its ranks.
+    JobPlan("varied", (2, 0), TUNED | {"quorum": 1}),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
-PINNED_BITS = {
-    "wide": (32, 16, 8, 4, 2, 1),
-    "far": (32, 32, 16, 8, 4, 1, 0.5, 0.125),
-    "varied": (32,),
+# The bits and landings that the operator draws from.
+STREAMED = (8, "on-time"), (4, "late"), (2, "split"), (0.5, "split")
+PINS = {
+    "wide": [(bits, "") for bits in (32, 16, 8, 4, 2, 1)],
+    "far": [*((bits, "") for bits in (32, 8, 0.5, 0.125)), *STREAMED],
+    "varied": [(32, ""), (16, ""), *STREAMED],
 }
 
 

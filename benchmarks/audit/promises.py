@@ -5,15 +5,13 @@ import math
 from bisect import bisect_left
 from itertools import groupby, pairwise
 
-import numpy as np
-
-from benchmarks.audit import work
+from benchmarks.audit import streams, work
 from benchmarks.audit.plan import (
     CONTROL_INTERVAL_S,
     FLEET_CAP,
     JOBS,
     OUTAGE_S,
-    PINNED_BITS,
+    PINS,
     PODS,
     REVOKED,
     TOO_LATE,
@@ -25,8 +23,10 @@ from benchmarks.audit.record import (
     Record,
     in_force,
     process_of,
+    setting_in,
     unless,
 )
+from benchmarks.audit.samples import corner_in
 
 # A sender may run ahead by one bucket, a quarter of an interval's grant.
 BURST_S = CONTROL_INTERVAL_S / 4
@@ -35,7 +35,9 @@ BURST_S = CONTROL_INTERVAL_S / 4
 ROLL_CALL_BYTES = 4096
 RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
-LEAST_HARMLESS_BITS = 4
+LEAST_HARMLESS_BITS = 8
+# By the number of pods.
+LEAST_HARMLESS_STREAMED = {2: 0.35, 3: 0.7}
 # A store node or a replica that missed a revocation asks the others this often.
 REVOCATION_SPREADS_S = 3.0
 
@@ -49,8 +51,6 @@ def saved_settings_only(job: JobRecord):
 
 def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
     """Those that the step may have run under, since scripts are not told their generation."""
-    if job.plan.local_steps > 1:  # The ledger counts rounds, so the step is not known.
-        return [entry for entry in job.entries if _runs_under(sent, entry)]
     # The first copy of a job runs until it hears of the second.
     is_ousted = process_of(sent) in job.ousted
     found = []
@@ -61,8 +61,18 @@ def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
             continue
         unheard = [versions[:-1]] * (len(versions) > 1 and job.was_carried_over(versions[-1]))
         entries = (in_force(known, sent["step"]) for known in (versions, *unheard))
-        found += [entry for entry in entries if _runs_under(sent, entry)]
+        redone = _as_redone(job, sent, versions[0])
+        found += [e for e in entries if _runs_under(sent, e) or _runs_under(redone, e)]
     return found
+
+
+def _as_redone(job: JobRecord, sent: dict, first: Entry) -> dict:
+    """A generation's first step keeps the batch with which streaming pods had begun it."""
+    bits, accumulation, landing = sent["setting"]
+    tries = (job.attempts(sent["step"], sent["before"], pod) for pod in job.plan.pods)
+    begun = {it["setting"][1] for sends in tries for it in sends if it["at"] < first.seen}
+    keeps = sent["step"] == first.step and accumulation <= max(begun, default=0)
+    return sent | {"setting": [bits, first.setting[1], landing]} if keeps else sent
 
 
 def _runs_under(sent: dict, entry: Entry) -> bool:
@@ -77,8 +87,10 @@ def no_version_skipped(job: JobRecord):
             # It may have run just before a restart that still found it pending.
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
-            ran = any(s["step"] in steps and s["setting"] == old.setting for s, _ in done)
-            ran |= job.plan.local_steps > 1
+            tried = (sent for sent, _ in done if sent["step"] in steps)
+            ran = any(
+                old.setting in (s["setting"], _as_redone(job, s, old)["setting"]) for s in tried
+            )
             in_order = new.version == old.version + 1
             in_order &= new.generation > old.generation or new.step > old.step
             yield unless(ran and in_order, f"{old} was replaced by {new} before it ran")
@@ -111,12 +123,12 @@ def trains_on_without_controller(job: JobRecord):
 
 
 def restarts_from_newest(job: JobRecord):
-    exports = [(export["at"], _updates_in(job, export)) for export in job.of("export")]
+    exports = [(export["at"], export["step"]) for export in job.of("export")]
     for life in job.lives:
         if life.done:
             then = life.restore["at"] - CLOCKS_AGREE_S
-            saved = job.acknowledged_by(then) if job.plan.local_steps == 1 else 0
-            saved = max([saved, *(updates for at, updates in exports if at < then)])
+            saved = job.acknowledged_by(then)
+            saved = max([saved, *(step for at, step in exports if at < then)])
             text = f"{life.restore} is behind the acknowledged step {saved}"
             yield unless(life.restore["step"] >= saved, text)
     for old, new in pairwise(job.entries):
@@ -125,21 +137,20 @@ def restarts_from_newest(job: JobRecord):
             yield unless(holds, f"{new} goes back from {old}")
 
 
-def _updates_in(job: JobRecord, export: dict) -> int:
-    """Under local steps a checkpoint's step counts rounds, so its weights must tell."""
-    if job.plan.local_steps == 1:
-        return export["step"]
-    return int(np.linalg.norm(job.sums - job.summed(export), axis=1).argmin())
+def _is_whole(job: JobRecord, event: dict, *also: str) -> bool:
+    """Its weights are those after its step: the workers' very own, or the streaming pods' mean."""
+    state = event["step"], event["weights"], corner_in(event, "weights"), event["at"]
+    if not any(each.streams for each in job.rounds_at[event["step"]]):
+        return state[:2] in job.weights_after
+    ways = (how for _, how in streams.origins_of(job, *state))
+    return any(how.startswith(("summed", "settled", *also)) for how in ways)
 
 
 def checkpoints_can_be_read(job: JobRecord):
-    """An export or a fork holds the very weights that the workers had after that step."""
+    """An export or a fork holds a whole model after that step. The agreed weights lag behind."""
     for export in job.of("export"):
         newest = export["step"] >= job.acknowledged_by(export["began"]) or not export["newest"]
-        real = (export["step"], export["weights"]) in job.weights_after
-        if job.plan.local_steps > 1:
-            real = work.is_sum(job, export, job.sums[_updates_in(job, export)])
-            real |= export["weights"] in {end["weights"] for end in job.of("finish")}
+        real = _is_whole(job, export, "one pod's")
         yield unless(real and newest, f"a wrong or old checkpoint: {export}")
     for command in job.record.of("command"):
         if command.get("must") and command["words"][1].startswith(job.name) and command["error"]:
@@ -176,7 +187,7 @@ def _grant_spans(job: JobRecord) -> list[tuple[float, float, float]]:
     """A ceiling may be used from its saving until an interval after a later version has run."""
     # A job has one version pending at most, so the saving of one shows that the last has run.
     ran = {entry.version - 1: entry.seen for entry in reversed(job.entries)}
-    for life in job.lives if job.plan.local_steps == 1 else ():
+    for life in job.lives:
         for sent, got in life.done:
             version = min((entry.version for entry in _versions_for(job, sent)), default=0)
             ran[version] = min(got["at"], ran.get(version, math.inf))
@@ -210,9 +221,7 @@ def bad_settings_stay_ruled_out(job: JobRecord):
     failed = {}
     for life in job.lives:
         for (outcome, setting), run in groupby((got for _, got in life.done), _outcome_and_setting):
-            # The empty steps that end a job under local steps are skipped too.
-            is_bad = outcome == "skipped" and job.plan.needs_bits
-            if is_bad and len(gots := list(run)) >= DIVERGED_AFTER_STEPS:
+            if outcome == "skipped" and len(gots := list(run)) >= DIVERGED_AFTER_STEPS:
                 failed.setdefault(setting, gots[DIVERGED_AFTER_STEPS - 1]["at"])
     for setting, since in failed.items():
         again = [
@@ -232,22 +241,17 @@ def no_harm_by_default(job: JobRecord):
     options = job.plan.options
     pins = [c for c in job.record.of("command") if c.get("sets") == job.name]
     for entry in job.entries:
-        bits, accumulation, local_steps = entry.setting
-        allowed = bits >= options.get("min_bits", LEAST_HARMLESS_BITS)
-        allowed &= (
-            accumulation <= options.get("max_accumulation", 1)
-            and local_steps <= job.plan.local_steps
-        )
-        if "pin" in options:
-            # A crew that knows of no other pod takes no local steps, and one worker has no codec.
-            allowed = all(
-                x in pair
-                for x, *pair in zip(entry.setting, options["pin"], (32, 1, 1), strict=True)
-            )
-        elif entry.warrant == "evidence":
-            allowed |= bits >= options.get("min_bits", 0) and local_steps <= job.plan.local_steps
-        elif entry.number == 1:
-            allowed &= accumulation == local_steps == 1 and bits >= LEAST_HARMLESS_BITS
+        bits, accumulation, landing = entry.setting
+        pods = len(set(job.plan.pods))
+        harmless = LEAST_HARMLESS_STREAMED[pods] if landing else LEAST_HARMLESS_BITS
+        least = options.get("min_bits", 0 if entry.warrant == "evidence" else harmless)
+        allowed = bits >= least and accumulation <= options.get("max_accumulation", 1)
+        allowed &= not (landing and options.get("max_local_steps") == 1)
+        if pin := options.get("pin"):
+            # A crew that knows of no other pod does not stream.
+            allowed = entry.setting in (list(pin), [32, pin[1], ""])
+        elif entry.number == 1 and entry.warrant != "evidence":
+            allowed &= accumulation == 1 and bits >= harmless
         allowed |= any(pin["to"] == entry.setting and pin["began"] < entry.seen for pin in pins)
         yield unless(allowed, f"nobody allowed {entry}")
 
@@ -273,14 +277,14 @@ def revoked_ticket_stops(job: JobRecord):
 
 def commands_hold(record: Record):
     """Status shows the last acknowledged order, or a later one whose answer was lost."""
-    possible = {"frozen": [False]} | {job: [None] for job in PINNED_BITS}
+    possible = {"frozen": [False]} | {job: [None] for job in PINS}
     for command in record.of("command"):
         if what := command.get("sets"):
             possible[what] = [command["to"], *([] if command["answer"] else possible[what])]
         elif command["words"] == ["status"] and (fleet := (command["answer"] or {}).get("fleet")):
-            shown = {job["name"]: job["pinned"] for job in fleet["jobs"]} | {
-                "frozen": fleet["frozen"]
-            }
+            pins = {job["name"]: job["pinned"] for job in fleet["jobs"]}
+            shown = {name: pin and setting_in(pin) for name, pin in pins.items()}
+            shown["frozen"] = fleet["frozen"]
             holds = all(shown.get(what) in values for what, values in possible.items())
             yield unless(holds, f"at {command['at']:.1f}, {json.dumps(shown)} and not {possible}")
 
@@ -307,6 +311,7 @@ def every_job_finishes(job: JobRecord):
         enough = len({end["rank"] for end in ends}) >= needed
         alike = len({end["step"] for end in ends}) == len(last) == 1
         yield unless(enough and alike and last <= saved, f"it ended with {ends}")
+        yield unless(not ends or _is_whole(job, ends[0]), f"its end lacks some work: {ends[:1]}")
     for error in job.of("error"):
         if not _is_fair(job, error):
             yield f"rank {error['rank']} failed at {error['at']:.1f}: {error['text']}"
@@ -340,7 +345,10 @@ OF_EACH_JOB = (
     work.one_configuration_a_round,
     work.right_sum,
     work.each_sample_once,
-    work.local_steps_add_up,
+    streams.one_model_between_steps,
+    streams.pods_count_each_sample_once,
+    streams.pods_stay_close,
+    streams.pods_keep_their_work,
     work.no_step_done_again,
     work.one_side_goes_on,
     saved_settings_only,

@@ -4,14 +4,10 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property, partial
 from itertools import product
-from typing import NamedTuple
 
-import numpy as np
-
-from benchmarks.audit.plan import JobPlan
-from benchmarks.audit.samples import CORNER, MICRO_BATCH, corners_of
+from benchmarks.audit.plan import PODS, JobPlan
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
@@ -51,12 +47,46 @@ class Life:
         return [(sent, got) for sent, got in self.steps if got and got["outcome"] != "aborted"]
 
 
-class Round(NamedTuple):
+@dataclass(repr=False)
+class Round:
     """An applied step: the results that were logged, and the contributions that it summed."""
 
     gots: list[dict]
     # None if no choice of contributions explains the result.
     sends: list[dict] | None
+    # By rank.
+    pods: tuple[int, ...]
+
+    def __repr__(self) -> str:
+        ranks = [sent["rank"] for sent in self.sends or ()]
+        return f"step {self.step} at {self.got['at']:.1f} ({self.got['setting']}, ranks {ranks})"
+
+    @property
+    def step(self) -> int:
+        return self.got["step"]
+
+    @property
+    def streams(self) -> bool:
+        return bool(self.got["setting"][2])
+
+    @cached_property
+    def samples(self) -> list[int]:
+        return sorted(sample for sent in self.sends for sample in sent["samples"])
+
+    @cached_property
+    def by_pod(self) -> dict[int, list[dict]]:
+        """The contributions that had samples."""
+        found = defaultdict(list)
+        for sent in filter(lambda sent: sent["samples"], self.sends):
+            found[self.pods[sent["rank"]]].append(sent)
+        return dict(found)
+
+    @cached_property
+    def shares(self) -> dict[int, float]:
+        return {
+            pod: sum(len(sent["samples"]) for sent in sends) / len(self.samples)
+            for pod, sends in self.by_pod.items()
+        }
 
     @property
     def got(self) -> dict:
@@ -86,9 +116,10 @@ class Record:
 class JobRecord:
     def __init__(self, record: Record, plan: JobPlan):
         self.record, self.plan, self.name = record, plan, plan.name
+        self.of = cache(partial(record.of, job=plan.name))
 
-    def of(self, *kinds: str) -> list[dict]:
-        return self.record.of(*kinds, job=self.name)
+    def pod_of(self, event: dict) -> int:
+        return self.plan.pods[event["rank"]]
 
     @cached_property
     def entries(self) -> list[Entry]:
@@ -100,7 +131,7 @@ class JobRecord:
                     lacking = (r["began"] for r in reads if r["heads"].get(self.name, 0) < number)
                     found[number] = Entry(
                         *(number, raw["kind"], c["generation"], c["version"], c["effective_step"]),
-                        *([*c["setting"], 1][:3], c["grant"]["ceiling"]),
+                        *(setting_in(c["setting"]), c["grant"]["ceiling"]),
                         checkpoint=(saved := (raw["checkpoint"] or {"step": 0})["step"]),
                         resumes=raw["carried"][1] if raw["carried"] else saved,
                         **{name: c[name] for name in ("undoes", "risky", "warrant")},
@@ -142,12 +173,9 @@ class JobRecord:
 
     @cached_property
     def rounds(self) -> list[Round]:
-        """A rank that logged no result is known by what is missing from the loss, if it took part.
-
-        Under local steps a script sees only its pod's steps, so such a job has none.
-        """
+        """A rank that logged no result is known by its part of the loss, if it took part."""
         groups, unanswered = defaultdict(dict), defaultdict(list)
-        steps = [step for life in self.lives for step in life.steps if self.plan.local_steps == 1]
+        steps = [step for life in self.lives for step in life.steps]
         for sent, got in sorted(steps, key=lambda step: (step[1] or step[0])["at"]):
             if got and got["outcome"] == "applied":
                 groups[got["step"], got["loss"]][got["rank"]] = sent, got
@@ -161,12 +189,54 @@ class JobRecord:
                 for rank in range(len(self.plan.pods))
             ]
             crews = (list(filter(None, choice)) for choice in product(*choices))
-            rounds.append(Round(gots, next((c for c in crews if _explain(c, gots[0])), None)))
+            sends = next((crew for crew in crews if _explain(crew, gots[0])), None)
+            rounds.append(Round(gots, sends, self.plan.pods))
         return rounds
 
     @cached_property
     def explained_rounds(self) -> list[Round]:
         return [each for each in self.rounds if each.sends]
+
+    @cached_property
+    def streamed_rounds(self) -> list[Round]:
+        return [each for each in self.explained_rounds if each.streams]
+
+    @cached_property
+    def rounds_at(self) -> dict[int, list[Round]]:
+        """By step."""
+        found = defaultdict(list)
+        for each in self.explained_rounds:
+            found[each.step].append(each)
+        return found
+
+    def attempts(self, step: int, before: str, pod: int) -> list[dict]:
+        """A pod's contributions to a streamed step from these agreed weights, aborted or not."""
+        return self._attempts[step, before, pod]
+
+    @cached_property
+    def _attempts(self) -> dict[tuple[int, str, int], list[dict]]:
+        found = defaultdict(list)
+        for sent in filter(lambda sent: "own" in sent, self.of("sent")):
+            found[sent["step"], sent["before"], self.pod_of(sent)].append(sent)
+        return found
+
+    def was_lost(self, last: dict, until: float) -> bool:
+        """Its process was killed, silent or cut off; or told to go while nothing could be saved."""
+        host = PODS[self.pod_of(last)]
+
+        def during(event: dict) -> bool:
+            end = event["at"] + event["seconds"]
+            return event["at"] < until and last["at"] - CLOCKS_AGREE_S < end
+
+        signals = (each for each in self.of("signal") if process_of(each) == process_of(last))
+        actions = {each["action"] for each in signals if during(each)}
+        faults = list(filter(during, self.record.of("fault")))
+        return bool(
+            actions - {"term"}
+            or ("term" in actions and any(fault["action"] == "fill" for fault in faults))
+            or any(f["host"] == host and f["action"] in ("cut", "split", "orphan") for f in faults)
+            or any(last["at"] < boot["at"] < until for boot in self.record.of("boot", host=host))
+        )
 
     @cached_property
     def ousted(self) -> set[tuple[int, int]]:
@@ -183,24 +253,17 @@ class JobRecord:
         return found
 
     @cached_property
-    def sums(self) -> np.ndarray:
-        """Row s: the corner of the sum of gradients after s steps of the owner's batch."""
-        batch = MICRO_BATCH * len(self.plan.pods)
-        steps = max((sent["step"] for sent in self.of("sent")), default=0)
-        by_step = corners_of(range(steps * batch)).reshape(steps, batch, CORNER).sum(1)
-        return np.vstack([np.zeros(CORNER), by_step.cumsum(0)])
-
-    def summed(self, event: dict) -> np.ndarray:
-        """The same, as read off the weights of a job whose batch never changes."""
-        return -MICRO_BATCH * len(self.plan.pods) * np.array(event["corner"])
-
-    @cached_property
     def weights_after(self) -> set[tuple[int, str]]:
         return {(got["step"], got["after"]) for life in self.lives for _, got in life.done}
 
 
 def in_force(versions: list[Entry], step: int) -> Entry:
     return versions[max(0, bisect_right(versions, step, key=lambda entry: entry.step) - 1)]
+
+
+def setting_in(stored: list) -> list:
+    """Bits, accumulation and landing, from the ledger or `status`. The third place is unused."""
+    return [*stored[:2], stored[3] if len(stored) > 3 else ""]
 
 
 def process_of(event: dict) -> tuple[int, int]:

@@ -9,6 +9,7 @@ from benchmarks.audit import spoilers
 from benchmarks.audit.plan import CONTROLLERS, JOBS
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
 from benchmarks.audit.record import JobRecord, Record, Round
+from benchmarks.audit.streams import transitions
 from benchmarks.audit.work import steps_done_again
 
 BINDING_SHARE = 0.8
@@ -21,10 +22,13 @@ def report(folder: Path, as_json: bool) -> bool:
     record, verdicts = Record(json.loads(text)), {}
     for promise in (*OF_EACH_JOB, *OF_THE_CLUSTER):
         evidence, breaches = weigh(promise, record)
-        spoiled = Record(json.loads(text))
-        with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
-            getattr(spoilers, promise.__name__)(spoiled)
-        noticed = not set(weigh(promise, spoiled)[1]) <= set(breaches)
+        edits = [edit for name, edit in vars(spoilers).items() if name.startswith(promise.__name__)]
+        noticed = bool(edits)
+        for spoil in edits:
+            spoiled = Record(json.loads(text))
+            with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
+                spoil(spoiled)
+            noticed &= not set(weigh(promise, spoiled)[1]) <= set(breaches)
         verdicts[promise.__name__] = {
             "evidence": evidence,
             "breaches": breaches,
@@ -50,13 +54,14 @@ def tally(record: Record) -> dict[str, Counter]:
     shares = [sent / allowed for job in jobs for *_, sent, allowed in rate_windows(job)]
     return {
         "faults": Counter(f"{fault['action']} {_victim(fault)}" for fault in struck),
-        "rounds by bits": Counter(f"{r.got['setting'][0]:g}" for job in jobs for r in job.rounds),
+        "rounds by setting": Counter(
+            "{0:g} {2}".format(*each.got["setting"]).strip() for job in jobs for each in job.rounds
+        ),
         "rounds by crew": Counter(
             _crew(job, each) for job in jobs for each in job.explained_rounds
         ),
-        "local steps": Counter(
-            job.name for job in jobs if job.plan.local_steps > 1 for _ in job.sums[1:]
-        ),
+        "streamed rounds": Counter(job.name for job in jobs for _ in job.streamed_rounds),
+        "pods' distances": sum(map(transitions, jobs), Counter()),
         "steps done again": sum(map(steps_done_again, jobs), Counter()),
         "entries": Counter(entry.kind for job in jobs for entry in job.entries),
         "rate windows": Counter("bound" if s > BINDING_SHARE else "slack" for s in shares),

@@ -1,5 +1,6 @@
 """Data whose right sum anyone can work out: a sample's gradient is a fixed pattern of 1 and -1."""
 
+import base64
 import hashlib
 from collections.abc import Iterable
 
@@ -17,14 +18,18 @@ def gradient_of(samples: Iterable[int]) -> np.ndarray:
     return 2 * bits.sum(0, dtype=np.float32) - len(bits)
 
 
-def corner_of(values: np.ndarray) -> list[float]:
-    return values.flat[:CORNER].tolist()
+def corner_of(values: np.ndarray) -> str:
+    return base64.b64encode(np.asarray(values.flat[:CORNER], "<f4").tobytes()).decode()
 
 
-def corners_of(samples: Iterable[int]) -> np.ndarray:
-    """A row for each sample."""
+def corner_in(event: dict, name: str) -> np.ndarray:
+    return np.frombuffer(base64.b64decode(event[f"{name}_corner"]), "<f4").astype(float)
+
+
+def mean_corner(samples: Iterable[int]) -> np.ndarray:
+    """Of these samples' gradients."""
     noise = b"".join(hashlib.shake_128(b"%d" % each).digest(CORNER // 8) for each in samples)
-    return 2.0 * np.unpackbits(np.frombuffer(noise, np.uint8)).reshape(-1, CORNER) - 1
+    return 2 * np.unpackbits(np.frombuffer(noise, np.uint8)).reshape(-1, CORNER).mean(0) - 1
 
 
 def digest(values: np.ndarray) -> str:

@@ -1,8 +1,8 @@
-"""For each promise, an edit of the record that breaks it. The judge must notice every one."""
+"""Edits of the record, each named after the promise that it breaks. The judge must notice all."""
 
-from benchmarks.audit.plan import FLEET_CAP
-from benchmarks.audit.record import Record
-from benchmarks.audit.samples import corners_of
+from benchmarks.audit.plan import FLEET_CAP, JOBS
+from benchmarks.audit.record import JobRecord, Record
+from benchmarks.audit.samples import corner_in, corner_of, mean_corner
 
 
 def _entries(record: Record, job: str) -> list[dict]:
@@ -10,8 +10,16 @@ def _entries(record: Record, job: str) -> list[dict]:
     return [entry for entry in entries if entry["configuration"]["job"] == job]
 
 
+def _job(record: Record, name: str) -> JobRecord:
+    return JobRecord(record, next(job for job in JOBS if job.name == name))
+
+
+def one_configuration_a_round_streamed(record):
+    record.of("sent", job="thin", rank=2)[9]["setting"] = [0.5, 1, "late"]
+
+
 def one_configuration_a_round(record):
-    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1, 1]
+    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1, ""]
 
 
 def right_sum(record):
@@ -24,10 +32,42 @@ def each_sample_once(record):
     sends[9]["samples"] = sends[8]["samples"]
 
 
-def local_steps_add_up(record):
-    """One sample is counted twice."""
-    restore = record.of("restore", job="local")[-1]
-    restore["corner"] = (restore["corner"] - corners_of([0])[0] / 8).tolist()
+def each_sample_once_streamed(record):
+    sends = record.of("sent", job="thin", rank=1)
+    sends[9]["samples"] = sends[8]["samples"]
+
+
+def one_model_between_steps(record):
+    got = record.of("got", job="thin", rank=2, outcome="applied")[9]
+    got["after"] = record.of("sent", job="thin", rank=2, step=got["step"] + 1)[0]["own"]
+
+
+def one_model_between_steps_in_a_pod(record):
+    record.of("sent", job="thin", rank=1)[9]["own"] = "other"
+
+
+def pods_count_each_sample_once(record):
+    """From some step on, one pod's weights hold a sample twice."""
+    for sent in record.of("sent", job="thin"):
+        if sent["rank"] < 2 and sent["step"] > 9 and "own" in sent:
+            sent["own_corner"] = corner_of(corner_in(sent, "own") - mean_corner([0]) / 4)
+
+
+def pods_stay_close(record):
+    """Nothing lands for twenty steps, each of which adds a quarter."""
+    for sent in record.of("sent", job="thin", step=25):
+        sent["distance"] = 20 / 4
+
+
+def pods_keep_their_work(record):
+    """With no fault, a pod takes the agreed weights for its own."""
+    for sent in _job(record, "thin").streamed_rounds[9].by_pod[1]:
+        sent |= {"own": sent["before"], "own_corner": sent["shown_corner"], "distance": 0.0}
+
+
+def no_step_done_again_streamed(record):
+    for event in record.of("sent", "got", job="thin"):
+        event["step"] -= event["step"] > 9
 
 
 def no_step_done_again(record):
@@ -46,7 +86,17 @@ def one_side_goes_on(record):
 
 
 def no_harm_by_default(record):
-    _entries(record, "twice")[0]["configuration"] |= {"setting": [2.0, 1], "warrant": None}
+    _entries(record, "twice")[0]["configuration"] |= {"setting": [4.0, 1], "warrant": None}
+
+
+def no_harm_by_default_streamed(record):
+    for entry in _entries(record, "twice"):
+        entry["configuration"] |= {"setting": [0.25, 1, 1, "split"], "warrant": None}
+
+
+def no_harm_by_default_pinned(record):
+    for entry in _entries(record, "thin"):
+        entry["configuration"]["setting"] = [0.5, 1, 1, "late"]
 
 
 def revoked_ticket_stops(record):
@@ -63,15 +113,20 @@ def saved_settings_only(record):
             sent["setting"] = switch["setting"]
 
 
+def saved_settings_only_streamed(record):
+    for sent in record.of("sent", job="thin", step=9):
+        sent["setting"] = [0.5, 1, "late"]
+
+
 def no_version_skipped(record):
     for entry in _entries(record, "wide"):
         if entry["configuration"]["version"] == 2:
-            entry["configuration"]["setting"] = [32.0, 3, 1]
+            entry["configuration"]["setting"] = [32.0, 3]
 
 
 def trains_on_without_controller(record):
     for sent in record.of("sent", job="exact"):
-        sent["setting"] = [16.0, 1, 1]
+        sent["setting"] = [16.0, 1, ""]
 
 
 def restarts_from_newest(record):
@@ -83,6 +138,18 @@ def checkpoints_can_be_read(record):
     record.of("export", job="exact")[-1]["step"] -= 1
 
 
+def checkpoints_can_be_read_streamed(record):
+    """It holds the agreed weights."""
+    sent = record.of("sent", job="thin", step=20)[0]
+    agreed = {"step": 19, "weights": sent["before"], "weights_corner": sent["shown_corner"]}
+    record.add(record.of("export", job="thin")[-1] | agreed | {"newest": False})
+
+
+def within_grant_streamed(record):
+    for count in record.of("bytes", pod=1):
+        count["sent"]["three"] *= 1.3
+
+
 def within_grant(record):
     for count in record.of("bytes", pod=1):
         count["sent"]["exact"] *= 1.3
@@ -92,19 +159,26 @@ def bad_settings_stay_ruled_out(record):
     """Its first good setting diverges, and every later version is at it."""
     gots = record.of("got", job="fragile", outcome="applied")
     for got in gots[:16]:
-        got |= {"outcome": "skipped", "setting": [16.0, 3, 1]}
+        got |= {"outcome": "skipped", "setting": [16.0, 3, ""]}
     for entry in _entries(record, "fragile"):
-        entry["configuration"] |= {"setting": [16.0, 3, 1], "version": entry["number"]}
+        entry["configuration"] |= {"setting": [16.0, 3], "version": entry["number"]}
 
 
 def pins_are_obeyed(record):
     for command in record.of("command"):
         if command["words"][0] == "pin":
-            command["to"] = [32.0, 3, 1]
+            command["to"] = [32.0, 3, ""]
 
 
 def every_job_finishes(record):
     record.of("finish")[-1]["step"] -= 1
+
+
+def every_job_finishes_streamed(record):
+    """With one pod's weights, not the mean."""
+    own = record.of("sent", job="thin")[-1]["own_corner"]
+    for end in record.of("finish", job="thin"):
+        end["weights_corner"] = own
 
 
 def nothing_saved_is_lost(record):

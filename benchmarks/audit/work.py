@@ -6,21 +6,17 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.audit.plan import PODS
 from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
-from benchmarks.audit.samples import MICRO_BATCH, SIDE, corners_of, digest, gradient_of
+from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
+from benchmarks.audit.streams import origins_of
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
-# Of the whole sum, for changes at 4 bits: a crossing is off by a tenth, and few weights are read.
-CODED_ERROR = 0.15
-# The last round, and the one under way.
-LOCAL_ROUNDS_AGAIN = 2
 
 
 def one_configuration_a_round(job: JobRecord):
-    for gots, sends in job.rounds:
-        where = f"step {gots[0]['step']} at {gots[0]['at']:.1f}"
+    for where in job.rounds:
+        gots, sends = where.gots, where.sends
         if sends is None:
             yield f"{where} is not the sum of at most one contribution from each rank"
             continue
@@ -31,9 +27,9 @@ def one_configuration_a_round(job: JobRecord):
 
 def right_sum(job: JobRecord):
     """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
-    for gots, sends in job.explained_rounds:
-        if (bits := gots[0]["setting"][0]) >= 1:
-            right = gradient_of(sample for sent in sends for sample in sent["samples"])
+    for summed in job.explained_rounds:
+        if (bits := summed.got["setting"][0]) >= 1 and not summed.streams:
+            gots, right = summed.gots, gradient_of(summed.samples)
             if bits >= 16:
                 holds = all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
             else:
@@ -47,47 +43,21 @@ def each_sample_once(job: JobRecord):
     """A round takes the samples that follow those in its weights, but for any that were skipped."""
     taken = {digest(np.zeros((SIDE, SIDE), np.float32)): {0}}
     skipped = {s for sent in job.of("sent") if np.isnan(sent["loss"]) for s in sent["samples"]}
-    for gots, sends in job.explained_rounds:
-        samples = sorted(sample for sent in sends for sample in sent["samples"])
-        ends = taken.get(sends[0]["before"], ())
+    for each in job.explained_rounds:
+        samples, sent = each.samples, each.sends[0]
+        state = each.step - 1, sent["before"], corner_in(sent, "shown"), sent["at"]
+        ends = taken.get(sent["before"]) or {
+            it.samples[-1] + 1 for it, _ in origins_of(job, *state)
+        }
         first = samples[0]
         follows = any(end <= first and skipped.issuperset(range(end, first)) for end in ends)
         whole = samples == list(range(first, first + len(samples)))
-        yield unless(follows and whole, f"after {ends} samples, {gots[0]} took {samples}")
-        taken.setdefault(gots[0]["after"], set()).add(samples[-1] + 1)
-
-
-def local_steps_add_up(job: JobRecord):
-    """Gradients do not depend on the weights, so the agreed ones sum each sample once."""
-    if job.plan.local_steps == 1:
-        return
-    for restore in job.of("restore"):
-        holds = is_sum(job, restore, job.sums[restore["step"]])
-        yield unless(holds, f"not the sum of its first {restore['step']} steps: {restore}")
-    # Pods stop at different steps, so the end is no whole number of batches.
-    if not job.of("finish"):
-        return
-    last = max(job.lives, key=lambda life: life.restore["at"] * bool(life.done)).restore
-    samples = set(range(last["step"] * MICRO_BATCH * len(job.plan.pods)))
-    newest = {process_of(life.restore): life for life in job.lives}
-    for end in job.of("finish"):
-        samples.update(s for sent, _ in newest[process_of(end)].done for s in sent["samples"])
-    right = corners_of(samples).sum(0)
-    for end in job.of("finish"):
-        yield unless(is_sum(job, end, right), f"not the sum of all its samples: {end}")
-
-
-def is_sum(job: JobRecord, event: dict, right: np.ndarray) -> bool:
-    error = job.summed(event) - right
-    if job.plan.name != "coded":
-        return abs(error).max() < 0.25
-    return np.linalg.norm(error) <= CODED_ERROR * np.linalg.norm(right)
+        yield unless(follows and whole, f"after {ends} samples, {each} took {samples}")
+        taken.setdefault(each.got["after"], set()).add(samples[-1] + 1)
 
 
 def no_step_done_again(job: JobRecord):
     """A job goes back only if it undoes something, or has no worker left that holds the step."""
-    if job.plan.local_steps > 1:
-        yield from _local_steps_again(job)
     for last, following in pairwise(job.explained_rounds):
         again = last.got["step"] + 1 - following.got["step"]
         if again > 0 and not _why_it_went_back(job, last, following):
@@ -105,24 +75,13 @@ def steps_done_again(job: JobRecord) -> Counter:
     return counts
 
 
-def _local_steps_again(job: JobRecord):
-    steps = [got for got in job.of("got") if got["outcome"] == "applied"]
-    times = [got["at"] for got in steps]
-    for life in job.lives:
-        if life.done and (index := bisect_left(times, life.restore["at"])):
-            last, most = steps[index - 1], LOCAL_ROUNDS_AGAIN * job.plan.local_steps
-            holds = last["step"] - life.restore["step"] <= most
-            holds = holds or _was_lost(job, last, life.restore["at"])
-            yield unless(holds, f"{last} was followed by step {life.restore['step'] + 1}")
-
-
 def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
     if process_of(last.got) in job.ousted and process_of(following.got) not in job.ousted:
         return "second launch"
     if any(since < sent["at"] < until and np.isnan(sent["loss"]) for sent in job.of("sent")):
         return "divergence"
-    if all(_was_lost(job, got, until) for got in last.gots):
+    if all(job.was_lost(got, until) for got in last.gots):
         return "all holders lost"
     cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
     is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
@@ -133,25 +92,6 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         if (new.undoes or old.risky) and since < new.seen and new.absent < until:
             return "trial undone" if new.undoes else "ended in a trial"
     return None
-
-
-def _was_lost(job: JobRecord, got: dict, until: float) -> bool:
-    """Its process was killed, silent or cut off; or was told to go while nothing could be saved."""
-    host = PODS[job.plan.pods[got["rank"]]]
-
-    def during(event: dict) -> bool:
-        return event["at"] < until and got["at"] - CLOCKS_AGREE_S < event["at"] + event["seconds"]
-
-    actions = {
-        s["action"] for s in job.of("signal") if process_of(s) == process_of(got) and during(s)
-    }
-    faults = [fault for fault in job.record.of("fault") if during(fault)]
-    return bool(
-        actions - {"term"}
-        or ("term" in actions and any(fault["action"] == "fill" for fault in faults))
-        or any(f["host"] == host and f["action"] in ("cut", "split", "orphan") for f in faults)
-        or any(got["at"] < boot["at"] < until for boot in job.record.of("boot", host=host))
-    )
 
 
 def one_side_goes_on(job: JobRecord):

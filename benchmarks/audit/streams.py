@@ -1,0 +1,180 @@
+"""The promises about a job whose pods stream, and so hold different weights within a step.
+
+A script is shown the *agreed* weights between steps, and its pod's *own* during one. Whatever the
+pods send each other, and however late, the mean of their own must move as one model would have.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import product
+
+import numpy as np
+
+from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
+from benchmarks.audit.samples import corner_in, mean_corner
+
+# Rounding in fp32. One sample moves each weight by a 32nd or more.
+EXACT = 1e-3
+# Of the pods' distance, what a settling may leave. It leaves a seventh, and few weights are read.
+SETTLED = 0.25
+# Of a setting's bits, the fewest that a job may send unless it is pinned.
+LEAST_SHARE = 0.25
+
+
+def one_model_between_steps(job: JobRecord):
+    """All ranks see the same weights around a step, and those of a pod the same within it."""
+    for each in job.streamed_rounds:
+        shown = {sent["before"] for sent in each.sends}, {got["after"] for got in each.gots}
+        own = {(job.pod_of(sent), sent["own"]) for sent in each.sends if sent["samples"]}
+        alike = len(shown[0]) == len(shown[1]) == 1 and len(own) == len(dict(own))
+        yield unless(alike, f"{each} showed {shown}, and by pod {own}")
+    for life in job.lives:
+        for sent, got in life.steps:
+            if got and got["outcome"] == "aborted" and sent["setting"][2]:
+                yield unless(got["after"] == sent["before"], f"an aborted step showed {got}")
+
+
+def pods_count_each_sample_once(job: JobRecord):
+    """From one step to the next, the mean of the pods moves by that of the gradients."""
+    for each in job.streamed_rounds:
+        ends = {pod: job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod}
+        ends = {
+            pod: next((sent for sent in sends if sent["at"] > each.began), None)
+            for pod, sends in ends.items()
+        }
+        if all(sent and not _holds_agreed(sent) for sent in ends.values()):
+            mean = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in ends.items())
+            error = min(abs(mean - right).max() for right in right_means(job, each))
+            yield unless(error < EXACT, f"after {each} the pods' mean is off by {error:.3g}")
+
+
+def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
+    """What the mean of the pods' own weights may be after a step.
+
+    If a pod is lost in it, the others may keep the updates that they had made. Its samples are then
+    dropped with the rest of what it had not landed, but none may count twice.
+    """
+    tries = {pod: _attempts_in(job, each, pod) for pod in each.by_pod}
+    start = sum(each.shares[pod] * corner_in(sends[0], "own") for pod, sends in tries.items())
+    yield start - mean_corner(each.samples)
+    absent = set(job.plan.pods) - set(each.by_pod)
+    if any(job.attempts(each.step, each.sends[0]["before"], pod) for pod in absent):
+        for counted in product(*(_batches(job, sends) for sends in tries.values())):
+            samples = [sample for batch in counted for sample in batch]
+            if len(set(samples)) == len(samples) and set(samples) <= set(each.samples):
+                pairs = zip(tries, counted, strict=True)
+                yield start - sum(each.shares[pod] * mean_corner(batch) for pod, batch in pairs)
+
+
+def _attempts_in(job: JobRecord, each: Round, pod: int) -> list[dict]:
+    """A pod's at the step, since it last took the agreed weights for its own."""
+    sends = job.attempts(each.step, each.sends[0]["before"], pod)
+    sends = [sent for sent in sends if sent["at"] <= max(it["at"] for it in each.by_pod[pod])]
+    # A pod that has updated shows other weights from then on, until it starts afresh.
+    fresh = [
+        index
+        for index, sent in enumerate(sends)
+        if _holds_agreed(sent) and not (index and _holds_agreed(sends[index - 1]))
+    ]
+    return sends[max(fresh, default=0) :]
+
+
+def _batches(job: JobRecord, sends: list[dict]) -> set[tuple[int, ...]]:
+    """All that one pod may have summed from these contributions."""
+    ranks = {sent["rank"] for sent in sends}
+    choices = [{(), *(tuple(s["samples"]) for s in sends if s["rank"] == r)} for r in ranks]
+    return {sum(choice, ()) for choice in product(*choices)} - {()}
+
+
+def _holds_agreed(sent: dict) -> bool:
+    return sent["own"] == sent["before"]
+
+
+def pods_stay_close(job: JobRecord):
+    """What a pod has not landed stays within a few steps' worth, and more at fewer bits."""
+    if not (rounds := job.streamed_rounds):
+        return
+    bits = min(each.got["setting"][0] for each in rounds)
+    bits *= 1 if "pin" in job.plan.options else LEAST_SHARE
+    # A step adds this to the mean square, and one bit a value takes over half of it away.
+    step = 1 / min(len(each.samples) * share for each in rounds for share in each.shares.values())
+    for each in rounds:
+        furthest = max(sends[0]["distance"] for sends in each.by_pod.values())
+        text = f"in {each} a pod is {furthest / step:.1f} steps from the agreed weights"
+        yield unless(furthest <= (4 + 3 / bits) * step, text)
+
+
+def pods_keep_their_work(job: JobRecord):
+    """Only a lost gateway or pod, or a return to a saved state, drops what has not landed."""
+    for verdict, text in _transitions(job):
+        yield unless(verdict, text)
+
+
+def transitions(job: JobRecord) -> Counter:
+    """What became of the pods' distances, where they did not simply stream on."""
+    return Counter(verdict or "no reason" for verdict, _ in _transitions(job))
+
+
+def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
+    for each in job.explained_rounds:
+        first = min(each.sends, key=lambda sent: sent["at"])
+        state = each.step - 1, first["before"], corner_in(first, "shown"), first["at"]
+        if not (origins := list(origins_of(job, *state))):
+            if any(it.streams for it in job.rounds_at[each.step - 1]):
+                yield None, f"{each} began from weights that no step before it explains"
+            continue
+        last, how = origins[-1]
+        lost = "with a gateway" if _lost_a_gateway(job, last, each.got["at"]) else None
+        if how == "agreed":
+            pods = set(last.by_pod) & set(each.by_pod)
+            if not each.streams or any(_holds_agreed(_attempts_in(job, each, p)[0]) for p in pods):
+                yield lost and f"dropped {lost}", f"{each} dropped what a pod had not landed"
+        elif how == "one pod's":
+            saved = any(entry.resumes == last.step and entry.undoes for entry in job.entries)
+            saved |= any(entry.checkpoint == last.step for entry in job.entries)
+            why = "from a saved state" if saved else lost
+            yield why and f"one pod's, {why}", f"{each} began from one pod's weights alone"
+        elif how != "summed":
+            yield how, ""
+
+
+def origins_of(
+    job: JobRecord, step: int, digest: str, corner: np.ndarray, at: float
+) -> Iterator[tuple[Round, str]]:
+    """The rounds that may have left a model with these weights after this step, and how."""
+    for each in job.rounds_at[step]:
+        if each.began > at + CLOCKS_AGREE_S:
+            continue
+        if not each.streams:
+            yield from [(each, "summed")] * (digest == each.got["after"])
+        elif how := _how_it_follows(job, each, digest, corner, at):
+            yield each, how
+
+
+def _how_it_follows(
+    job: JobRecord, each: Round, digest: str, corner: np.ndarray, at: float
+) -> str | None:
+    following = [job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod]
+    if digest == each.got["after"] and any(following):
+        return "agreed"
+    if any(sends and sends[0]["own"] == digest for sends in following):
+        return "one pod's"
+    # What there is to settle: the pods' distances before the step, and the step.
+    left = max(
+        np.sqrt(sends[0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
+        for pod, sends in each.by_pod.items()
+    )
+    error = min(np.sqrt(np.square(corner - right).mean()) for right in right_means(job, each))
+    if error <= SETTLED * left:
+        return "settled"
+    if digest == each.got["after"]:
+        return "agreed"
+    is_excused = error <= 2 * left and _lost_a_gateway(job, each, at)
+    return "settled in part, with a gateway lost" if is_excused else None
+
+
+def _lost_a_gateway(job: JobRecord, last: Round, until: float) -> bool:
+    """A gradient this small has one in each pod: its lowest rank that is there."""
+    gateways = [min(sends, key=lambda sent: sent["rank"]) for sends in last.by_pod.values()]
+    failed = {process_of(error) for error in job.of("error") if error["at"] < until}
+    return any(job.was_lost(sent, until) or process_of(sent) in failed for sent in gateways)
