@@ -67,6 +67,23 @@ that to each pod's own second moments. Now an eighth of a step's bits carries a 
 its own toward the others'. The same runs end 1.2% and 2.2% below. Slices name their place, so pods need not agree on whose
 turn it is. All tensors take part, because a table need not be an `nn.Embedding`.
 
+## A longer memory
+
+Five of the six unseen models passed when they were first opened. `deliveries` did not: it has tables, and RMSprop with a memory
+of ten steps. Such an optimizer moves a rare row a full step at each visit, only one pod makes that visit, and the pods' mean
+keeps a share of it. Pooling every 64 steps cannot help. A memory that is as many times longer as there are pods restores the
+balance, on paper. Percent above exact training, four to eight seeds, with standard errors of 0.2 to 0.6:
+
+| memory longer by | 2 pods | 3 | 4 |
+| --- | --- | --- | --- |
+| nothing | 2.7 | 5.4 | 7.0 |
+| the match squared | 0.1 | | 3.1 |
+| the number of pods | | 0.8 | |
+| twice that | | | -1.7 |
+| **the match to the fourth** | -0.8 | 0.3 | 0.3 |
+
+`lstm-lm` and `tiny-lm` did not move. The power was chosen on `deliveries`, which is therefore no longer unseen for harm.
+
 ## Harm on the models that it was designed on
 
 `benchmarks/streaming_harm.py`: percent above exact training, with the standard error.
@@ -78,7 +95,7 @@ turn it is. All tensors take part, because a table need not be an `nn.Embedding`
 | `lion-lm` | 1.8 ± 0.2 | 1.5 ± 0.1 | 1.4 ± 0.1 |
 
 Four earlier seeds gave `resnet` 3.2 ± 0.9 at 0.35 bits, so over all twenty it is at 1.9: the default has no margin for it. Those
-four gave `vit` 1.9, before a normalising optimizer got its gradient back at full size. Twelve more models were at 1.3 or less
+four gave `vit` 1.9. Twelve more models were at 1.3 or less
 on two pods, and at 1.6 or less on four. `glyphs` is too noisy to judge at three seeds (2.0 ± 4.1, and 4.7 ± 3.5 on four pods).
 Lion ended 2.7 above on four pods, so an optimizer that is not PyTorch's does not stream there.
 

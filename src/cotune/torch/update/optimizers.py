@@ -1,8 +1,13 @@
 """What is known of an optimizer by its class."""
 
+from collections.abc import Mapping
+from typing import Any
+
 from torch import optim
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
+# Pooling serves a memory this long, and a change would upset Adam's correction of its start.
+_LONG_MEMORY = 0.998
 
 
 def ignores_scale(optimizer: optim.Optimizer) -> bool:
@@ -10,3 +15,22 @@ def ignores_scale(optimizer: optim.Optimizer) -> bool:
     is_decoupled = isinstance(optimizer, optim.AdamW)
     adds_decay = not is_decoupled and any(it.get("weight_decay") for it in optimizer.param_groups)
     return isinstance(optimizer, _NORMALISING) and not adds_decay
+
+
+def longer_memory(
+    optimizer: optim.Optimizer, group: Mapping[str, Any], by: float
+) -> dict[str, Any]:
+    """A group's options for a second moment that spans `by` times as many steps.
+
+    A pod sees a rare row less often than the job does, and a short memory would forget it between
+    visits. Each visit would then move it a full step, of which the pods' mean keeps only a share.
+    """
+
+    def longer(decay: float) -> float:
+        return max(decay, min(1 - (1 - decay) / by, _LONG_MEMORY))
+
+    if isinstance(optimizer, optim.RMSprop):
+        return {"alpha": longer(group["alpha"])}
+    if isinstance(optimizer, _NORMALISING) and "betas" in group:
+        return {"betas": (group["betas"][0], longer(group["betas"][1]))}
+    return {}

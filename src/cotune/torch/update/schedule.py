@@ -15,6 +15,7 @@ from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, LRScheduler
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch.saving.functions import ignores_argument
+from cotune.torch.update.optimizers import longer_memory
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
 # A rule's name, or a function of the batch over the owner's own batch.
@@ -115,14 +116,16 @@ class Schedule:
         before, self._used = self._used, tuple(map(float, bases))
         self.has_fallen = any(map(lt, self._used, before))
         factors = {"lr": factor * match, "weight_decay": 1 / match}
-        scaled = [
-            (group, key, group[key])
-            for group in groups
-            for key in factors
-            if factors[key] != 1 and group.get(key)
-        ]
-        for group, key, base in scaled:
-            group[key] = base * factors[key]
+        scaled = []
+        for group in groups:
+            changed = {
+                key: group[key] * by for key, by in factors.items() if by != 1 and group.get(key)
+            }
+            if match != 1:
+                # The square allows for the usual coordinate, and rare rows need more.
+                changed |= longer_memory(self.optimizer, group, match**4)
+            scaled += [(group, key, group[key]) for key in changed]
+            group.update(changed)
         try:
             yield float(bases[0]) if bases else math.nan
         finally:
