@@ -1,3 +1,5 @@
+from functools import partial
+
 import pytest
 import torch
 from torch import nn
@@ -56,3 +58,10 @@ def test_a_moment_that_either_pod_lacks_is_left_alone():
 def test_an_optimizer_with_no_second_moment_keeps_all_bits_for_the_weights():
     assert pod(0)[0].exist()
     assert not pod(0, torch.optim.SGD)[0].exist()
+
+
+def test_a_centred_moment_is_not_pooled_as_its_variance_could_turn_negative():
+    ours, states = pod(0, partial(torch.optim.RMSprop, alpha=0.1, centered=True))
+    for part in every_part(pod(1, torch.optim.RMSprop)[0]):
+        ours.take(part, 0.5)
+    assert all((state["square_avg"] >= state["grad_avg"].square()).all() for state in states)

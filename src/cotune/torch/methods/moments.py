@@ -64,7 +64,8 @@ class Moments:
                 return
             state = self._optimizer.state.get(parameter, {})
             moment = next((state[key] for key in _KEYS if key in state), None)
-            if _is_like(moment, parameter):
+            # Centred RMSprop takes the root of its moment less a square, which must stay smaller.
+            if _is_like(moment, parameter) and "grad_avg" not in state:
                 assert moment is not None
                 low, high = max(start, first), min(stop, self._starts[index + 1])
                 flat = moment.detach().as_strided((moment.numel(),), (1,))
