@@ -98,9 +98,14 @@ def model_for(case):
 class Listener(transformers.TrainerCallback):
     def __init__(self, after_step):
         self.heard, self.after_step = Counter(), after_step
-        events = "epoch_begin epoch_end step_begin substep_end optimizer_step evaluate save"
+        self.updated_to = []
+        events = "epoch_begin epoch_end step_begin substep_end evaluate save"
         for event in events.split():
             setattr(self, f"on_{event}", lambda *_, event=event, **__: self.heard.update([event]))
+
+    def on_optimizer_step(self, args, state, control, model, **_):
+        self.heard["optimizer_step"] += 1
+        self.updated_to.append(weights(model).sum())
 
     def on_step_end(self, args, state, control, **_):
         self.heard["step_end"] += 1
@@ -154,6 +159,7 @@ def train(output, *case, resume=None, **options):
     return {
         "weights": weights(trainer.model),
         "heard": heard,
+        "updated to": trainer.pop_callback(Listener).updated_to,
         "logs": logs,
         "board": board.scalars,
         "tokens": trainer.state.num_input_tokens_seen,
@@ -291,6 +297,7 @@ def check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, fol
         ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
         assert (ours["heard"], ours["saved"]) == (stock["heard"], stock["saved"])
         assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
+        assert ours["updated to"] == ranks[1][f"local {case}"]["updated to"] != []
     last = transformers.GPT2LMHeadModel.from_pretrained(folder / "local-tokens/checkpoint-8")
     assert (weights(last) == ranks[0]["local tokens"]["weights"]).all()
 

@@ -47,7 +47,7 @@ class Loop:
         if isinstance(scheduler, ReduceLROnPlateau | GreedyLR):  # An evaluation steps these.
             shared["scheduler"], scheduler = scheduler, None
         loader, sharded = unprepare(prepared)
-        self._optimizer = trainer.optimizer.optimizer
+        self._optimizer, self._streams = trainer.optimizer.optimizer, False
         self.job = Hosted(
             trainer.model,
             self._optimizer,
@@ -152,7 +152,7 @@ class Loop:
     def _commit(self, step: Step[Any]) -> StepResult:
         trainer, progress = self._trainer, self.job.progress
         batches, count = progress.batches_seen, progress.samples_seen
-        self._rate = trainer._get_learning_rate()
+        self._rate, self._streams = trainer._get_learning_rate(), step.setting.streams
         try:
             result = step.commit()
         except InputError as error:
@@ -163,6 +163,8 @@ class Loop:
             if count:  # A stock rank adds up its own share.
                 loss = self._passes.loss * self.job.workers / count
             trainer._tr_loss += loss * batches
+            if self._streams:
+                self._tell("on_optimizer_step")
         elif result.outcome == "skipped":
             self._grad_norm = math.nan if result.non_finite_ranks else 0.0
             self.job.fill_gradients(result)
@@ -216,9 +218,14 @@ class Loop:
         self._trainer.optimizer._opt_called = True
         with (
             self._optimizer.register_step_pre_hook(lambda *_: self._tell("on_pre_optimizer_step")),
-            self._optimizer.register_step_post_hook(lambda *_: self._tell("on_optimizer_step")),
+            self._optimizer.register_step_post_hook(self._after_update),
         ):
             yield
+
+    def _after_update(self, *_: Any) -> None:
+        """While the job streams, callbacks hear of it once the model holds the agreed weights."""
+        if not self._streams:
+            self._tell("on_optimizer_step")
 
     def _tell(self, event: str) -> None:
         trainer = self._trainer
