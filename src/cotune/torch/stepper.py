@@ -36,13 +36,13 @@ from cotune.torch.gauges import ScalarWriter
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.methods.weights import share_memory
+from cotune.torch.methods.weights import has_afterword, share_memory
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.saving.state import Progress, Stateful, TrainingState
 from cotune.torch.step import Step
-from cotune.torch.support import refuse_unsupported
+from cotune.torch.support import refuse_unsupported, refuse_writes_in_forward
 from cotune.torch.update.buffers import Buffers
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.lookahead import is_stock
@@ -164,6 +164,8 @@ class Stepper(Generic[Batch]):
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
         codes = self._placement and self.workers > 1
+        if codes:
+            refuse_writes_in_forward(model)
         if self._placement:
             cores.use(torch.get_num_threads())
         spec = JobSpec(
@@ -315,6 +317,8 @@ class Stepper(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
+        if has_afterword(learner.updater.schedule.optimizer):
+            self._spec = self._spec.as_one_model()
         return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 
     def _on_commit(self, result: StepResult) -> None:

@@ -43,3 +43,13 @@ def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object
         raise InputError(
             "the optimizer has a parameter that is not in the model; register it there"
         )
+
+
+def refuse_writes_in_forward(model: nn.Module) -> None:
+    """Each worker would change the rows that it looks up, and the workers' weights would differ."""
+    for name, module in model.named_modules():
+        if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.max_norm is not None:
+            raise InputError(
+                f"max_norm, in {name or 'the model'}, is not supported: it rewrites other rows on "
+                "each worker; scale the rows that it returns instead"
+            )

@@ -300,7 +300,7 @@ class Tuned:
     def _apply(self, request: _Apply, setting: Setting) -> StepResult | None:
         self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.
         result, answer = request.work(setting)
-        self._over, self._digest = False, answer.digest if result else None
+        self._over, self._digest = False, answer.digest or None if result else None
         self._answer(request.answer, answer)
         return result
 

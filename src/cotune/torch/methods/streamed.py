@@ -24,7 +24,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import moments
-from cotune.torch.methods.weights import PodWeights
+from cotune.torch.methods.weights import PodWeights, has_afterword
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
@@ -60,6 +60,8 @@ class Streamed:
         self._weights: PodWeights | None = None
         # Of the weights that the script was shown last.
         self._digest = 0
+        # At what the step under way must leave alone, as it began.
+        self._glance = 0
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
         self.reset()
@@ -73,14 +75,13 @@ class Streamed:
         self._update: _Update | None = None
         self._sample: Floats = np.empty(0, np.float32)
         self._needs_one_model = self._optimizer_is_known = self.owes_settling = False
+        # All pods have heard that one needs it, and so will take one pod's whole state.
+        self._will_unite = False
 
     def begin(self) -> None:
         weights = self._started()
-        if (digest := self._learner.state.digest()) != self._digest:
-            # The script has changed the weights that it was shown, and may do so at every step.
-            self._digest, self._needs_one_model = digest, True
-            weights.take_writes()
-            self._stream.adopt_agreed()
+        self._take_writes()
+        self._glance = weights.glance()
         weights.use_own()
 
     def update(
@@ -110,7 +111,9 @@ class Streamed:
         result = learner.skipped_step(setting, arrivals.non_finite_ranks)
         tally, updates = self._hear(arrivals, result.step)
         offer = Offer.unpack(arrivals.offer)
-        needs_one_model = any(update.needs_one_model for update, _ in updates.values())
+        self._will_unite = needs_one_model = any(
+            update.needs_one_model for update, _ in updates.values()
+        )
         if not needs_one_model:  # Or else buffers that are too large to send may differ by pod.
             learner.check_agreement(tally, offer, len(learner.shift.crew))
         self._land(arrivals)
@@ -124,7 +127,7 @@ class Streamed:
         self.owes_settling = learner.has_ended
         return result, Applied(
             signals,
-            self._digest,
+            self._compared_digest,
             learner.has_ended,
             learner.reached_target,
             pod_digest=0 if self._is_alone else weights.own_digest(),
@@ -137,26 +140,31 @@ class Streamed:
 
     def settle(self, arrivals: Arrivals) -> int:
         weights = self._started()
-        self._land(arrivals)
+        if not self._take_writes():  # What the script wrote is newer than the pieces.
+            self._land(arrivals)
         self._stream.adopt_agreed()
         weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
-        return self._digest
+        return self._compared_digest
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
         if self._weights:
             self._stream.recall()
-            self._weights.show_agreed()
+            if self._weights.holds_own:
+                self._weights.show_agreed()
 
     def pod_weights(self) -> AbstractContextManager[None]:
-        """In here the model holds its pod's own weights."""
-        return self._weights.holding_own() if self._weights else nullcontext()
+        """In here the model holds its pod's own weights, or what the script has written since."""
+        return (
+            self._weights.holding_own() if self._weights and not self._is_written else nullcontext()
+        )
 
     def state(self) -> dict[str, Any] | None:
         """Beside the agreed weights, all that a worker needs to stream on in this one's place."""
         if not self._weights:
             return None
+        self._take_writes()
         update = self._update and (tuple(self._update), self._sample)
         weights, match = self._weights.hidden(), self._match.state()
         return {"pod": self._pod, "weights": weights, "match": match, "update": update}
@@ -171,9 +179,27 @@ class Streamed:
         elif state["update"]:
             self._update, self._sample = _Update(*state["update"][0]), state["update"][1]
 
+    @property
+    def _compared_digest(self) -> int:
+        """None is compared until pods have united, as what the script wrote may differ by pod."""
+        return 0 if self._will_unite and not self._learner.has_ended else self._digest
+
+    @property
+    def _is_written(self) -> bool:
+        """The script has changed the weights that it was shown, and may do so at every step."""
+        return not self._started().holds_own and self._learner.state.digest() != self._digest
+
+    def _take_writes(self) -> bool:
+        if is_written := self._is_written:
+            self._started().take_writes()
+            self._stream.adopt_agreed()
+            self._digest, self._needs_one_model = self._learner.state.digest(), True
+        return is_written
+
     def _started(self) -> PodWeights:
         if not self._weights:
-            self._weights = weights = PodWeights(self._learner.gradients.parameters)
+            gradients = self._learner.gradients
+            self._weights = weights = PodWeights(gradients.parameters, gradients.frozen)
             self._stream = Stream(weights.own, weights.agreed, self._pod)
             self._digest = self._learner.state.digest()
         return self._weights
@@ -189,6 +215,8 @@ class Streamed:
         if result.applied and not self._optimizer_is_known:
             self._optimizer_is_known = True
             self._needs_one_model |= self._optimizer_holds_weights()
+        self._needs_one_model |= has_afterword(learner.updater.schedule.optimizer)
+        self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
         return _Update(result.applied, result.grad_norm, result.lr, result.lr_factor, one_model)
 

@@ -12,18 +12,25 @@ from itertools import accumulate, pairwise
 import numpy as np
 import torch
 from torch import Tensor
+from torch.optim.optimizer import Optimizer, _global_optimizer_post_hooks
+from xxhash import xxh3_64
 
 from cotune.collective import cores
 from cotune.core.gradients import Floats
+from cotune.torch.contents import raw
+from cotune.torch.update.lookahead import is_stock
 
 # Each tensor starts a cache line, as PyTorch's own do.
 _ALIGNMENT = 16
+# So many of a tensor's values show whether it is being updated.
+_GLANCE = 256
 
 
 class PodWeights:
     """Make it while all pods hold the same weights. `own` and `agreed` are flat, by tensor."""
 
-    def __init__(self, parameters: Sequence[Tensor]) -> None:
+    def __init__(self, parameters: Sequence[Tensor], frozen: Sequence[Tensor] = ()) -> None:
+        self._frozen = frozen
         sizes = [parameter.numel() for parameter in parameters]
         starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
         self._memory = memory = torch.zeros(starts[-1]).numpy()
@@ -41,18 +48,27 @@ class PodWeights:
             self.agreed.append(agreed.as_strided(own.shape, (1,)).numpy())
             (self._pointed if is_plain else self._copied).append((parameter, laid_out, agreed))
             np.copyto(own, self.agreed[-1])
-        self._holds_own = False
+        self.holds_own = False
 
     def own_digest(self) -> int:
         return cores.digest([self._memory.view(np.uint8).data])
+
+    def glance(self) -> int:
+        """A hash of a little of each tensor that a step must leave alone, as all pods share it."""
+        seen = xxh3_64()
+        for agreed in self.agreed:
+            seen.update(agreed[:_GLANCE].data)
+        for parameter in self._frozen:
+            seen.update(raw(parameter.data.reshape(-1)[:_GLANCE]))
+        return seen.intdigest()
 
     def hidden(self) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
         return [*map(torch.from_numpy, self.own), *(agreed for _, _, agreed in self._copied)]
 
     def use_own(self) -> None:
-        if not self._holds_own:
-            self._holds_own = True
+        if not self.holds_own:
+            self.holds_own = True
             for parameter, own, _ in self._pointed:
                 parameter.data = own
             for parameter, own, _ in self._copied:
@@ -68,7 +84,7 @@ class PodWeights:
             own.add_(parameter.data.float().sub_(own.to(parameter.dtype)))
 
     def show_agreed(self) -> None:
-        self._holds_own = False
+        self.holds_own = False
         for parameter, _, agreed in self._pointed:
             parameter.data = agreed
         for parameter, _, agreed in self._copied:
@@ -85,7 +101,7 @@ class PodWeights:
 
     @contextmanager
     def holding_own(self) -> Iterator[None]:
-        held_own = self._holds_own
+        held_own = self.holds_own
         self.use_own()
         try:
             yield
@@ -98,6 +114,14 @@ def share_memory(parameters: Sequence[Tensor]) -> bool:
     """Such parameters would come untied in the pod's own weights."""
     spans = sorted((each.data_ptr(), each.nbytes) for each in parameters if each.numel())
     return any(start + size > following for (start, size), (following, _) in pairwise(spans))
+
+
+def has_afterword(optimizer: Optimizer) -> bool:
+    """Whether the script's code follows PyTorch's step, as to mask or average the weights."""
+    hooks = *optimizer._optimizer_step_post_hooks.values(), *_global_optimizer_post_hooks.values()
+    code = (*hooks, optimizer.step) if is_stock(optimizer) else hooks
+    homes = (getattr(each, "__module__", None) or "" for each in code)
+    return not all(home.startswith(("torch.", "cotune.")) for home in homes)
 
 
 def is_dense(tensor: Tensor) -> bool:

@@ -31,6 +31,7 @@ class Gradients:
             raise InputError("the optimizer has no parameter that requires a gradient")
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
+        self.frozen = [each for each in model.parameters() if each not in self._trained]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
         size = sum(parameter.numel() for parameter in self.parameters)
         self._total_memory = Scratch(size)

@@ -1,0 +1,149 @@
+"""Scripts that touch the weights in ways that streaming cannot serve, on pods of two and of one."""
+
+import os
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import cross_entropy
+
+from cotune.core.errors import InputError
+from cotune.history.check import check
+from cotune.history.files import read_history
+from cotune.torch import Job
+from tests.pytorch.launching import Launcher, free_port
+from tests.pytorch.toys import classifier, points, weights
+
+STEPS = 12
+
+
+def fit(model, optimizer=None, forward=None, before=bool, after=bool):
+    optimizer = optimizer or torch.optim.AdamW(model.parameters(), 0.01)
+    job, results = Job(model, optimizer, points(200), pin=(0.35, 1, "split"), max_steps=STEPS), []
+    for step in job.steps():
+        before()
+        for inputs, labels in step:
+            loss = cross_entropy((forward or model)(inputs).float(), labels, reduction="sum")
+            step.backward(loss, count=len(labels))
+        results.append(step.commit())
+        after(results[-1].step)
+    return {"results": results, "weights": weights(model).tobytes()}
+
+
+def pruning(how):
+    model = classifier()
+    weight = model[0].weight
+    kept = weight.abs() > 0.15
+
+    def mask(*_):
+        weight.data.mul_(kept)
+
+    class Masking(torch.optim.SGD):
+        def step(self):
+            super().step()
+            mask()
+
+    optimizer = (Masking if how == "subclass" else torch.optim.SGD)(model.parameters(), 0.1)
+
+    def add_hook(step):
+        if (how, step) in (("hook", 0), ("late hook", 4)):
+            optimizer.register_step_post_hook(mask)
+
+    add_hook(0)
+    return fit(model, optimizer, after=add_hook) | {"regrown": int(weight[~kept].count_nonzero())}
+
+
+def overwriting(dtype):
+    model, seen = classifier().to(dtype), []
+    bias = model[0].bias
+    ends = fit(
+        model,
+        forward=lambda inputs: model(inputs.to(dtype)),
+        before=lambda: seen.append(bias.unique().tolist()),
+        after=lambda step: step > 3 and bias.data.fill_(step),
+    )
+    return ends | {"seen": seen[4:]}
+
+
+def momentum_encoder():
+    student, teacher = classifier(), classifier().requires_grad_(False)
+
+    def forward(inputs):
+        for own, follower in zip(student.parameters(), teacher.parameters(), strict=True):
+            follower.data = follower.data.lerp(own.data, 0.1)
+        return student(inputs)
+
+    return fit(nn.ModuleList([student, teacher]), forward=forward)
+
+
+def pruning_by_gradients():
+    model = classifier()
+    weight = model[0].weight
+    return fit(model, after=lambda step: step == 4 and weight.data.mul_(weight.grad > 0))
+
+
+class Viewing(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.1})
+        self._views = {weight: weight.data for weight in self.param_groups[0]["params"]}
+
+    def step(self):
+        for weight, view in self._views.items():
+            view.sub_(weight.grad, alpha=self.param_groups[0]["lr"])
+
+
+def stepping_old_views():
+    model = classifier()
+    return fit(model, Viewing(model.parameters()))
+
+
+PRUNINGS, DTYPES = ("hook", "late hook", "subclass"), ("float32", "bfloat16")
+CASES = {how: (pruning, how) for how in PRUNINGS}
+CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
+CASES |= {it.__name__: (it,) for it in (momentum_encoder, pruning_by_gradients, stepping_old_views)}
+
+
+def run_all(ports, folder):
+    os.environ["COTUNE_POD"], ends = str(int(os.environ["RANK"]) // 2), {}
+    for port, (name, (case, *arguments)) in zip(ports, CASES.items(), strict=True):
+        os.environ["COTUNE_PORT"], os.environ["COTUNE_HISTORY"] = str(port), str(folder / name)
+        ends[name] = case(*arguments)
+    try:
+        fit(nn.Sequential(nn.Embedding(8, 3, max_norm=1.0)))
+    except InputError as error:
+        ends["max_norm"] = str(error)
+    return ends
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("writes")
+
+
+@pytest.fixture(scope="module")
+def ranks(folder):
+    return Launcher(folder, "cotune", 3).run(run_all, [free_port() for _ in CASES], folder)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
+    results = ranks[0][name]["results"]
+    assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
+    assert results[0].setting.streams == (name not in ("hook", "subclass"))
+    assert not any(result.setting.streams for result in results[6:])
+    assert len({each[name]["weights"] for each in ranks}) == 1
+    assert check(read_history(folder / name)).violations == []
+
+
+@pytest.mark.parametrize("how", PRUNINGS)
+def test_weights_that_are_masked_after_each_update_end_as_zeros(ranks, how):
+    assert ranks[0][how]["regrown"] == 0
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
+    assert ranks[0][dtype]["seen"] == [[step] for step in range(4, STEPS)]
+
+
+def test_a_table_that_rewrites_the_rows_it_looks_up_is_refused(ranks):
+    assert all("max_norm, in 0, is not supported" in each["max_norm"] for each in ranks)
