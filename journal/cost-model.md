@@ -40,6 +40,18 @@ The goal of 1.15 is missed, and on 2 cores so is the floor of 1.5, narrowly. The
 is low for small gradients and for workers that share a core. Larger pods were tried only with the first form (8 workers in 2
 or 4 pods, 100 MB: within 1.34), and none had more than one group, so Larkspur's are counted but not measured.
 
+### A streamed step
+
+Weighing, coding and landing a block each count as decoding as many values, beside the passes over memory. That form came from
+timing the kernels once, and no constant was fitted. `python benchmarks/costs.py --megabytes 120 --bits 16`: live, from the update
+until the step has landed, split, with four workers on four cores of a busy machine.
+
+| bits | 2 | 1 | 0.35 | 0.0625 |
+| --- | --- | --- | --- | --- |
+| real over modelled, the middle of three | 0.75 | 1.07 | 1.10 | 1.20 |
+
+Other sizes and larger pods are not measured. Pooling the moments of three or more pods is not counted.
+
 ## Against live runs
 
 `cotune run`, then `python benchmarks/agreement.py SCENARIO DIR`. Simulated over live, one run each.

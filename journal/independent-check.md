@@ -162,6 +162,7 @@ Live training on four cores of a busy machine, which thins the evidence. Workers
 | --- | --- | --- | --- |
 | seed 1, 300 s, on `4c0fe00` | 214 | 1,169; 902 | (11); two signals whose saves outlasted the grace, before the stash; 1.3% over a grant in one window |
 | the same with (11) fixed, and the stash | 201 | 939; 724 | (12). One alarm: a job was revoked before it had started, and so was never listed |
+| seed 2, 200 s, on `6b285cc` | 133 | 1,039; 818 | (12); a job's ranks all failed with "another lead has begun", after ranks were replaced; a job ended as the disks were full, and raised |
 
 11. **A step ran under two batches.** A streamed step was aborted after its pods had updated, and the next generation began with a
     pending version at twice the accumulation. The pods kept their updates, so half of the step's samples never counted; going down
@@ -171,7 +172,8 @@ Live training on four cores of a busy machine, which thins the evidence. Workers
 By reading, and not fixed: if a fault ends a generation and the next one sums, the pods take one pod's weights without settling.
 If all of them had updated, that pod's part of the step also counts twice.
 
-Neither run had a version saved under an operator's pin, so that check had no evidence. Pins are now held for 5 s.
+Every check has caught its spoiled copies in some run, but no run has had the evidence for all. The first two had no version saved
+under an operator's pin, so pins are now held for 5 s. In the last two, grants hardly ever bound.
 
 ## Not covered
 
