@@ -24,6 +24,9 @@ Later runs on fresh seeds gave 1.3 on two pods, 1.9 on three and 2.8 on four at 
 2.6. Lion, which the product matches like any other optimizer, ended at 1.9 on two pods, and 3.0 on four at 1.02 bits. So an
 optimizer that is not PyTorch's own is taken to suffer 1.45 times as much, which also keeps it from streaming on four pods.
 
+`resnet` is at the limit. In the product's own emulation, five paired seeds ended 2.9, 2.7, 2.2, -0.5 and 1.5 above at 0.35 bits, a
+mean of 1.8, and the corpus's one seed 4.5. At 0.5 bits the five gave a mean of 0.8, and at 0.7 three gave 0.1.
+
 Summing at 4 bits was harmless by default in 0.2.0. A model with tables ended 6% above DDP there, so the limit is now 8.
 
 ## The opening

@@ -49,6 +49,20 @@ Time over that of 0.2.0, with 7 to 14 fleets in a cell, and errors of 2 to 5%:
 On the models set aside, false stalls fell from 109 of 127 to 12 of 19, and repeated bad trials rose from 1 to 11. The limit
 of 200 steps came from an earlier study of those models.
 
+## With streaming
+
+Time without a part over `joint`'s, on seven congested fleets of at most 12 jobs, from the open corpus with its streamed runs:
+
+| without | usual | scarce |
+| --- | --- | --- |
+| priorities | 1.009 ± 0.006 | 1.030 ± 0.010 |
+| prices | 1.013 ± 0.004 | 0.993 ± 0.010 |
+| the fit and stall finding | 1.015 ± 0.010 | 1.02 ± 0.05, and 4 repeated bad trials for none |
+| families | 1.021 ± 0.011 | 0.946 ± 0.022 |
+| checks | 1.000 ± 0.004; made up, 0.96 ± 0.03 | 0.989 ± 0.007 |
+
+Checks gain nothing in the mean. They stay only for the rung twelve times slower than its prior, which nothing else finds.
+
 ## What failed
 
 - *Curing false stalls will save time.* Hardly: patience with true stalls costs about as much.
