@@ -76,6 +76,17 @@ def momentum_encoder():
     return fit(nn.ModuleList([student, teacher]), forward=forward)
 
 
+def large_average():
+    model = classifier()
+    model.register_buffer("average", torch.zeros(1024, 32, 8))
+
+    def forward(inputs):
+        model.average.lerp_(model[0].weight.data, 0.1)
+        return model(inputs)
+
+    return fit(model, forward=forward) | {"weights": model.average.numpy().tobytes()}
+
+
 def pruning_by_gradients():
     model = classifier()
     weight = model[0].weight
@@ -100,7 +111,8 @@ def stepping_old_views():
 PRUNINGS, DTYPES = ("hook", "late hook", "subclass"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
-CASES |= {it.__name__: (it,) for it in (momentum_encoder, pruning_by_gradients, stepping_old_views)}
+WRITERS = momentum_encoder, large_average, pruning_by_gradients, stepping_old_views
+CASES |= {each.__name__: (each,) for each in WRITERS}
 
 
 def run_all(ports, folder):

@@ -114,7 +114,9 @@ class Streamed:
         self._will_unite = needs_one_model = any(
             update.needs_one_model for update, _ in updates.values()
         )
-        if not needs_one_model:  # Or else buffers that are too large to send may differ by pod.
+        if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
+            offer.buffers = learner.buffers.without_unsent(offer.buffers)
+        else:
             learner.check_agreement(tally, offer, len(learner.shift.crew))
         self._land(arrivals)
         weights.show_agreed()

@@ -105,6 +105,12 @@ class Buffers:
         """The hashes of the changed buffers that cannot be sent, and so must change alike."""
         return self._too_large
 
+    def without_unsent(self, offered: Offered) -> Offered:
+        """So that `adopt` leaves those alone which could not be sent, though they may differ."""
+        for name in self._too_large:
+            self._changed.pop(name, None)
+        return {key: it for key, it in offered.items() if not _is_unsent(it)}
+
     def adopt(self, offered: Offered) -> None:
         values = self._in_full(offered)
         kept = {name: self._agreed[name] for name in self._changed.keys() & self._agreed.keys()}
@@ -197,6 +203,10 @@ def refuse_differing(names: Iterable[str]) -> InputError:
         f"{ROOM_BYTES:,} bytes of these are shared; make it from the same seed on all ranks, or "
         "keep it as a plain attribute if each needs its own"
     )
+
+
+def _is_unsent(value: Value | bytes) -> bool:
+    return isinstance(value, Value) and value.data is None
 
 
 def _is_plain(tensor: Tensor) -> bool:
