@@ -78,11 +78,11 @@ balance, on paper. Percent above exact training, four to eight seeds, with stand
 | --- | --- | --- | --- |
 | nothing | 2.7 | 5.4 | 7.0 |
 | the match squared | 0.1 | | 3.1 |
-| the number of pods | | 0.8 | |
+| the number of pods | | 0.8 | 0.7 |
 | twice that | | | -1.7 |
 | **the match to the fourth** | -0.8 | 0.3 | 0.3 |
 
-`lstm-lm` and `tiny-lm` did not move. The power was chosen on `deliveries`, which is therefore no longer unseen for harm.
+`lstm-lm`, `tiny-lm` and `ratings` did not move. The power was chosen on `deliveries`, which is therefore no longer unseen for harm.
 
 ## Harm on the models that it was designed on
 
