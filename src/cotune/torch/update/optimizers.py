@@ -6,8 +6,8 @@ from typing import Any
 from torch import optim
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
-# Pooling serves a memory this long, and a change would upset Adam's correction of its start.
-_LONG_MEMORY = 0.998
+# Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
+_LONG_MEMORY = 0.98
 
 
 def ignores_scale(optimizer: optim.Optimizer) -> bool:
