@@ -133,12 +133,13 @@ class StreamingModel(Model):
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         await asyncio.sleep(self._world.network.delay())
+        self._flying = ""
         return self._pieces(sending, False, f"the rest of step {self.state.step}")
 
     async def settle(self, arrivals: Arrivals) -> int:
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
-        self.state.own, self._flying = self.state.weights, ""
+        self.state.own = self.state.weights
         return self.state.weights
 
     async def apply(self, commit: Commit) -> Applied:

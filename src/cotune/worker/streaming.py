@@ -111,10 +111,9 @@ class Streaming:
     async def settle(self, shift: Shift) -> int:
         """Gives all pods the mean of their weights, and returns its digest."""
         rounds, holdings, stamp = self._rounds, self._context.holdings, self._rounds.stamp
-        late = await self._pieces(self._late, Kind.LATE, self._plan.pods)
         rest = await self._trainer.send_rest(self._sending(self._settling_bits, 0.0))
         rounds.parcels.post(stamp, [(Kind.SETTLING, it.shard, it.payload) for it in rest])
-        due = late + await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
+        due = await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
         shares = self._shares(shift, rounds.configuration.setting.accumulation)
         async with self._changing:
             digest = await self._trainer.settle(Arrivals(due, shares))

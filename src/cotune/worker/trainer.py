@@ -170,7 +170,7 @@ class Streams(Protocol):
     async def land(self, arrivals: Arrivals) -> Applied: ...
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
-        """Code what is left of the pod's distance."""
+        """Code all of the pod's distance. The late pieces in flight will never land."""
 
     async def settle(self, arrivals: Arrivals) -> int:
         """Land those, and take the agreed weights for the pod's own; return the digest."""

@@ -180,7 +180,7 @@ class EmulatedJob:
         """Gives streaming pods the mean of their weights, as the end of a job does."""
         if self._late is not None:
             rests = (pod.streamed.send_rest(pod.sending(SETTLING_BITS)) for pod in self.pods)
-            arrivals, self._late = Arrivals([*self._late, *chain(*rests)], self._shares), []
+            arrivals, self._late = Arrivals([*chain(*rests)], self._shares), []
             for pod in self.pods:
                 pod.streamed.settle(arrivals)
 

@@ -138,6 +138,7 @@ class Streamed:
 
     def send_rest(self, sending: Sending) -> list[Piece]:
         self._started()
+        self._stream.recall()
         return self._code(sending, None, -self._learner.state.progress.step)
 
     def settle(self, arrivals: Arrivals) -> int:
