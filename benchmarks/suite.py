@@ -8,10 +8,10 @@
     python benchmarks/suite.py --suite waves                       # load that swings in seconds
     python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
-The models are the `open` corpus; the same among `traps`; those `made-up`; or, for final figures
-only, those `set-aside`. Scenarios and results are kept in the cache, until a source file that they
-depend on changes. To use several machines, give each a `--shard`, such as 0/4, merge their caches,
-and run once more with none.
+The models are the `open` corpus; the same among `traps`; those `made-up`; those `set-aside` until
+0.2.0; or, for final figures only, the `unseen`. Scenarios and results are kept in the cache, until
+a source file that they depend on changes. To use several machines, give each a `--shard`, such as
+0/4, merge their caches, and run once more with none.
 """
 
 import cotune.cli  # isort: skip  # One BLAS thread, as the command has.
@@ -47,7 +47,7 @@ RIVALS = [policy for policy in POLICIES if any(policy in each.rivals for each in
 # These policies run no code of the search, so their results outlive a change to it.
 NO_SEARCH = ("fixed:", "untuned", "bandit", "independent")
 
-Models = Literal["open", "traps", "set-aside", "made-up"]
+Models = Literal["open", "traps", "set-aside", "unseen", "made-up"]
 
 
 def scenario_path(
@@ -57,7 +57,7 @@ def scenario_path(
     place = folder / f"{models}-{suite}-{kind.most_jobs}", kind
     if models == "made-up":
         return generate_from(seed, made_up.model, *place)
-    recordings = indexed(corpus / "set-aside" if models == "set-aside" else corpus)
+    recordings = indexed(corpus / models if models in ("set-aside", "unseen") else corpus)
     if models == "traps":
         return generate(seed, list(recordings), *place)
     return generate_from(seed, lambda draws: draws.choice(list(recordings.values()))(), *place)
