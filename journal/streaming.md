@@ -82,7 +82,17 @@ balance, on paper. Percent above exact training, four to eight seeds, with stand
 | twice that | | | -1.7 |
 | **the match to the fourth** | -0.8 | 0.3 | 0.3 |
 
-`lstm-lm`, `tiny-lm` and `ratings` did not move. The power was chosen on `deliveries`, which is therefore no longer unseen for harm.
+`lstm-lm`, `tiny-lm` and `ratings` did not move. But `translator`, under Adam with a memory of 50 steps, went from 0.8 to 2.9 on two
+pods, and from -0.4 to 3.4 on four. So no memory is lengthened beyond 50 steps. With that cap, and both models under Adam with a
+memory of 20 steps, on two pods:
+
+| | not lengthened | lengthened |
+| --- | --- | --- |
+| `translator` | 6.1 | 1.0 |
+| `deliveries` | 0.9 | -0.2 |
+
+The power was chosen on `deliveries` and the cap on `translator`, so those two are no longer unseen for harm. That two of six fresh
+models each showed a new harm suggests that the next six will too.
 
 ## Harm on the models that it was designed on
 

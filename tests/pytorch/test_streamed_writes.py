@@ -108,11 +108,16 @@ def stepping_old_views():
     return fit(model, Viewing(model.parameters()))
 
 
+def rprop():
+    model = classifier()
+    return fit(model, torch.optim.Rprop(model.parameters()))
+
+
 PRUNINGS, DTYPES = ("hook", "late hook", "subclass"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_by_gradients, stepping_old_views
-CASES |= {each.__name__: (each,) for each in WRITERS}
+CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop)}
 
 
 def run_all(ports, folder):
@@ -141,7 +146,7 @@ def ranks(folder):
 def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     results = ranks[0][name]["results"]
     assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
-    assert results[0].setting.streams == (name not in ("hook", "subclass"))
+    assert results[0].setting.streams == (name not in ("hook", "subclass", "rprop"))
     assert not any(result.setting.streams for result in results[6:])
     assert len({each[name]["weights"] for each in ranks}) == 1
     assert check(read_history(folder / name)).violations == []

@@ -317,7 +317,9 @@ class Stepper(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
-        if has_afterword(learner.updater.schedule.optimizer):
+        optimizer = learner.updater.schedule.optimizer
+        # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
+        if has_afterword(optimizer) or isinstance(optimizer, torch.optim.Rprop):
             self._spec = self._spec.as_one_model()
         return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 
