@@ -20,7 +20,8 @@ def during_and_after(kind, key, match, **options):
     ("kind", "key", "given", "used"),
     [
         (RMSprop, "alpha", 0.9, 0.975),
-        (AdamW, "betas", (0.8, 0.96), (0.8, 0.99)),
+        (AdamW, "betas", (0.8, 0.9), (0.8, 0.975)),
+        (AdamW, "betas", (0.8, 0.96), (0.8, 0.98)),
         (Adam, "betas", (0.9, 0.999), (0.9, 0.999)),
         (ASGD, "alpha", 0.75, 0.75),
     ],
