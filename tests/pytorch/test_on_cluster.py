@@ -155,10 +155,12 @@ def test_no_sample_is_lost_or_repeated_across_switches_and_a_lost_worker(cotune,
                 tmp_path, lambda m, s=setting: (m.setting.bits, m.setting.accumulation) == s
             )
             sent[setting] = np.median([step.transfers[0].sent_bytes for step in steps])
+        # On a busy machine it has streamed first, and uniting took a generation.
+        before = max(m.generation for m in measurements(tmp_path))
         (tmp_path / "die").touch()
         workers[1].process.join()
         workers[1] = pair.start(1, note_samples, tmp_path)
-        await_steps(tmp_path, lambda m: m.generation > 1 and len(m.transfers) == 2)
+        await_steps(tmp_path, lambda m: m.generation > before and len(m.transfers) == 2)
         (tmp_path / "stop").touch()
         survivor, _ = (worker.result() for worker in workers)
     finally:
