@@ -45,14 +45,7 @@ INLINE Floats flip(Floats row, Words signs, int index) {
     return (Floats)((Words)row ^ (signs << index & SIGN));
 }
 
-INLINE Floats mix_lanes(Floats v) {
-    v = (Floats){v[1], v[0], v[3], v[2], v[5], v[4], v[7], v[6]}
-        + v * (Floats){1, -1, 1, -1, 1, -1, 1, -1};
-    v = (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]}
-        + v * (Floats){1, 1, -1, -1, 1, 1, -1, -1};
-    return (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]}
-        + v * (Floats){1, 1, 1, 1, -1, -1, -1, -1};
-}
+#include "_lanes.h"
 
 INLINE void hadamard(Floats rows[ROWS]) {
     UNROLL for (int i = 0; i < ROWS; i++) rows[i] = mix_lanes(rows[i]);

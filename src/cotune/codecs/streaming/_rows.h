@@ -112,14 +112,7 @@ static Floats UNITS[256] __attribute__((aligned(64))), MIXED[256] __attribute__(
 INLINE Floats flipped(Floats v, Row where) { return v * UNITS[where]; }
 INLINE Floats wiped(Floats v, Row where) { return (Floats)((Ints)v & (UNITS[where] > 0)); }
 
-INLINE Floats mix_lanes(Floats v) {
-    v = (Floats){v[1], v[0], v[3], v[2], v[5], v[4], v[7], v[6]}
-        + v * (Floats){1, -1, 1, -1, 1, -1, 1, -1};
-    v = (Floats){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]}
-        + v * (Floats){1, 1, -1, -1, 1, 1, -1, -1};
-    return (Floats){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]}
-        + v * (Floats){1, 1, 1, 1, -1, -1, -1, -1};
-}
+#include "../_lanes.h"
 
 INLINE void transform_signs(Bits signs, Bits flips, float scale, Floats out[ROWS]) {
     EACH_ROW out[i] = MIXED[signs.rows[i]];
