@@ -99,7 +99,7 @@ class Streaming:
         rounds.take(verdict)
         arrivals = Arrivals(
             due,
-            self._shares(shift, setting.accumulation),
+            self._shares(shift),
             leaving,
             {pod: np.frombuffer(each.vote.tally, TALLY_TYPE) for pod, each in ballots.items()},
             verdict.non_finite_ranks,
@@ -114,9 +114,8 @@ class Streaming:
         rest = await self._trainer.send_rest(self._sending(self._settling_bits, 0.0))
         rounds.parcels.post(stamp, [(Kind.SETTLING, it.shard, it.payload) for it in rest])
         due = await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
-        shares = self._shares(shift, rounds.configuration.setting.accumulation)
         async with self._changing:
-            digest = await self._trainer.settle(Arrivals(due, shares))
+            digest = await self._trainer.settle(Arrivals(due, self._shares(shift)))
         assert holdings.live
         holdings.live, self._late = replace(holdings.live, revised=stamp.generation), None
         return digest
@@ -219,8 +218,8 @@ class Streaming:
             replace(vote, compute_and_spine_s=self._pod_vote.compute_s + waited_s),
         )
 
-    def _shares(self, shift: Shift, accumulation: int) -> dict[int, float]:
-        return {n: shift.part_of(pod.ranks, accumulation) for n, pod in self._plan.pods.items()}
+    def _shares(self, shift: Shift) -> dict[int, float]:
+        return {n: shift.part_of(pod.ranks) for n, pod in self._plan.pods.items()}
 
 
 def _piece(parcel: Parcel) -> Piece:

@@ -47,10 +47,9 @@ class Shift(Struct, frozen=True):
     def micro_batches(self, accumulation: int) -> int:
         return sum(self.quota(rank, accumulation) for rank in self.crew)
 
-    def part_of(self, ranks: Iterable[int], accumulation: int) -> float:
-        """These ranks' share of a step's micro-batches."""
-        whole = self.micro_batches(accumulation)
-        return sum(self.quota(rank, accumulation) for rank in ranks) / whole
+    def part_of(self, ranks: Iterable[int]) -> float:
+        """These ranks' share of a step's micro-batches, which is the same at any accumulation."""
+        return sum(self.quota(rank, 1) for rank in ranks) / self.micro_batches(1)
 
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""
