@@ -36,7 +36,7 @@ from cotune.torch.gauges import ScalarWriter
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.methods.weights import has_afterword, share_memory
+from cotune.torch.methods.weights import share_memory
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
@@ -45,8 +45,8 @@ from cotune.torch.step import Step
 from cotune.torch.support import refuse_unsupported, refuse_writes_in_forward
 from cotune.torch.update.buffers import Buffers
 from cotune.torch.update.gradients import Gradients
-from cotune.torch.update.lookahead import is_stock
 from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.optimizers import is_stock, may_stream
 from cotune.torch.update.schedule import Scaling, Schedule
 from cotune.torch.update.updater import Goal, StepResult, Updater
 from cotune.worker.placement import QUORUM
@@ -317,9 +317,7 @@ class Stepper(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
-        optimizer = learner.updater.schedule.optimizer
-        # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
-        if has_afterword(optimizer) or isinstance(optimizer, torch.optim.Rprop):
+        if not may_stream(learner.updater.schedule.optimizer):
             self._spec = self._spec.as_one_model()
         return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 

@@ -24,7 +24,8 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import moments
-from cotune.torch.methods.weights import PodWeights, has_afterword
+from cotune.torch.methods.weights import PodWeights
+from cotune.torch.update.optimizers import may_stream
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
@@ -218,7 +219,7 @@ class Streamed:
         if result.applied and not self._optimizer_is_known:
             self._optimizer_is_known = True
             self._needs_one_model |= self._optimizer_holds_weights()
-        self._needs_one_model |= has_afterword(learner.updater.schedule.optimizer)
+        self._needs_one_model |= not may_stream(learner.updater.schedule.optimizer)
         self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
         return _Update(result.applied, result.grad_norm, result.lr, result.lr_factor, one_model)

@@ -12,13 +12,11 @@ from itertools import accumulate, pairwise
 import numpy as np
 import torch
 from torch import Tensor
-from torch.optim.optimizer import Optimizer, _global_optimizer_post_hooks
 from xxhash import xxh3_64
 
 from cotune.collective import cores
 from cotune.core.gradients import Floats
 from cotune.torch.contents import raw
-from cotune.torch.update.lookahead import is_stock
 
 # Each tensor starts a cache line, as PyTorch's own do.
 _ALIGNMENT = 16
@@ -114,14 +112,6 @@ def share_memory(parameters: Sequence[Tensor]) -> bool:
     """Such parameters would come untied in the pod's own weights."""
     spans = sorted((each.data_ptr(), each.nbytes) for each in parameters if each.numel())
     return any(start + size > following for (start, size), (following, _) in pairwise(spans))
-
-
-def has_afterword(optimizer: Optimizer) -> bool:
-    """Whether the script's code follows PyTorch's step, as to mask or average the weights."""
-    hooks = *optimizer._optimizer_step_post_hooks.values(), *_global_optimizer_post_hooks.values()
-    code = (*hooks, optimizer.step) if is_stock(optimizer) else hooks
-    homes = (getattr(each, "__module__", None) or "" for each in code)
-    return not all(home.startswith(("torch.", "cotune.")) for home in homes)
 
 
 def is_dense(tensor: Tensor) -> bool:

@@ -21,6 +21,7 @@ from torch.optim import Optimizer
 
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.core.gradients import Floats
+from cotune.torch.update.optimizers import is_stock
 
 # Momentum m delays a gradient by m / (1 - m) steps, and the best offset is about a quarter of that.
 SHARE_OF_DELAY = 0.25
@@ -131,13 +132,6 @@ def _rows_with_zeros(values: Tensor) -> Tensor:
         return torch.empty(0)
     live = values.bool().reshape(len(values), -1).view(torch.uint8)
     return (live.amin(1) == 0).nonzero().flatten()
-
-
-def is_stock(optimizer: Optimizer) -> bool:
-    return any(
-        kind is not Optimizer and kind.__module__.startswith("torch.optim.")
-        for kind in type(optimizer).__mro__
-    )
 
 
 def _updates_ahead(group: dict[str, Any]) -> float:

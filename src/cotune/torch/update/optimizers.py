@@ -1,25 +1,44 @@
-"""What is known of an optimizer by its class."""
+"""What is known of an optimizer."""
 
 from collections.abc import Mapping
 from typing import Any
 
 from torch import optim
+from torch.optim.optimizer import Optimizer, _global_optimizer_post_hooks
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
 _LONG_MEMORY = 0.98
 
 
-def ignores_scale(optimizer: optim.Optimizer) -> bool:
+def is_stock(optimizer: Optimizer) -> bool:
+    return any(
+        kind is not Optimizer and kind.__module__.startswith("torch.optim.")
+        for kind in type(optimizer).__mro__
+    )
+
+
+def may_stream(optimizer: Optimizer) -> bool:
+    # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
+    return not (isinstance(optimizer, optim.Rprop) or _has_afterword(optimizer))
+
+
+def _has_afterword(optimizer: Optimizer) -> bool:
+    """Whether the script's code follows PyTorch's step, as to mask or average the weights."""
+    hooks = *optimizer._optimizer_step_post_hooks.values(), *_global_optimizer_post_hooks.values()
+    code = (*hooks, optimizer.step) if is_stock(optimizer) else hooks
+    homes = (getattr(each, "__module__", None) or "" for each in code)
+    return not all(home.startswith(("torch.", "cotune.")) for home in homes)
+
+
+def ignores_scale(optimizer: Optimizer) -> bool:
     """Whether its step is the same for gradients that are all twice as large."""
     is_decoupled = isinstance(optimizer, optim.AdamW)
     adds_decay = not is_decoupled and any(it.get("weight_decay") for it in optimizer.param_groups)
     return isinstance(optimizer, _NORMALISING) and not adds_decay
 
 
-def longer_memory(
-    optimizer: optim.Optimizer, group: Mapping[str, Any], by: float
-) -> dict[str, Any]:
+def longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) -> dict[str, Any]:
     """A group's options for a second moment that spans `by` times as many steps.
 
     A pod sees a rare row less often than the job does, and a short memory would forget it between
