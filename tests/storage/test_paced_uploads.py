@@ -3,19 +3,20 @@
 import asyncio
 import socket
 
+import pytest
+
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.bucket import Bucket
 from cotune.transport.certificates import context, issue
 
-PIECE = 16 << 10
 
-
-def test_an_upload_that_nobody_reads_is_held_only_by_the_kernel_and_one_buffer():
+@pytest.mark.parametrize("piece", [3 << 10, 16 << 10])
+def test_an_upload_leaves_by_the_quantum_and_stops_if_nobody_reads(piece):
     class Pacer:
-        quantum, spent = PIECE, 0
+        quantum, spent, largest = piece, 0, 0
 
         async def spend(self, size):
-            self.spent += size
+            self.spent, self.largest = self.spent + size, max(self.largest, size)
             await asyncio.sleep(0)
 
     async def upload(listener):
@@ -24,7 +25,7 @@ def test_an_upload_that_nobody_reads_is_held_only_by_the_kernel_and_one_buffer()
         bucket = Bucket(access, f"https://127.0.0.1:{listener.getsockname()[1]}", pacer, 0)
         put = asyncio.ensure_future(bucket.put("shard", bytes(4 << 20)))
         with await asyncio.to_thread(lambda: serving.wrap_socket(listener.accept()[0], True)):
-            while pacer.spent < PIECE:
+            while pacer.spent <= piece:
                 await asyncio.sleep(0.01)
             await asyncio.sleep(0.3)
             put.cancel()
@@ -35,4 +36,5 @@ def test_an_upload_that_nobody_reads_is_held_only_by_the_kernel_and_one_buffer()
         listener.bind(("127.0.0.1", 0))
         listener.listen()
         asyncio.run(upload(listener))
-    assert pacer.spent <= 3 * PIECE
+    assert pacer.largest < 1.01 * piece
+    assert pacer.spent <= 2 * piece + (12 << 10)

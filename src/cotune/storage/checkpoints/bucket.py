@@ -29,7 +29,7 @@ from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Unknown, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
-from cotune.transport.tcp import limit_unsent, received
+from cotune.transport.tcp import limit_unsent, received, unacknowledged
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
@@ -39,6 +39,7 @@ REQUEST_OVERHEAD_BYTES = 3072
 PIECE_BYTES = 1 << 20
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _RECORD_BYTES = (16 << 10) - _TLS_RECORD_OVERHEAD_BYTES
+_PACKET_BYTES = 1400
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
 # For each of the buffers that a download fills before the pacer has seen it.
@@ -76,6 +77,12 @@ class Bucket:
         return (
             min(PIECE_BYTES, max(self._pacer.quantum // 4, least)) if self._pacer else PIECE_BYTES
         )
+
+    @property
+    def _piece_bytes(self) -> int:
+        """Paid for first and then written at once, so on a small grant less than a whole record."""
+        quantum = self._pacer.quantum if self._pacer else PIECE_BYTES
+        return self._buffer_bytes(min(max(quantum, _PACKET_BYTES), _RECORD_BYTES))
 
     async def put(self, key: str, data: bytes) -> None:
         async with asyncio.timeout(None) as silence:
@@ -188,9 +195,9 @@ class Bucket:
         rest = memoryview(data)
         while rest:
             # Or asyncio's buffers would take half a megabyte, to leave in one burst later.
-            while self._pacer and not _takes_more(opened[-1]):
+            while self._pacer and not _takes_more(opened[-1], self._pacer.quantum):
                 await asyncio.sleep(_FULL_SOCKET_S)
-            piece = rest[: self._buffer_bytes(_RECORD_BYTES)]
+            piece = rest[: self._piece_bytes]
             rest = rest[len(piece) :]
             await self._progress(len(piece), silence)
             yield piece
@@ -203,7 +210,7 @@ class Bucket:
 
     async def _charge(self, size: int) -> None:
         while self._pacer and size > 0:
-            size -= (piece := min(size, self._buffer_bytes(_RECORD_BYTES)))
+            size -= (piece := min(size, self._piece_bytes))
             records = math.ceil(piece / _RECORD_BYTES)
             await self._pacer.spend(piece + records * _TLS_RECORD_OVERHEAD_BYTES)
 
@@ -229,11 +236,13 @@ class Bucket:
         return sock
 
 
-def _takes_more(sock: socket.socket) -> bool:
+def _takes_more(sock: socket.socket, quantum: int) -> bool:
     if sock.fileno() < 0:
         raise ConnectionResetError("it hung up")
+    # What is unacknowledged when a link is cut is sent again, all at once, when it heals.
+    is_behind = quantum < PIECE_BYTES and unacknowledged(sock) > max(quantum, 2 * _PACKET_BYTES)
     poll = select.poll()
-    poll.register(sock, select.POLLOUT)
+    poll.register(sock, 0 if is_behind else select.POLLOUT)  # Errors are always reported.
     return bool(poll.poll(0))
 
 
