@@ -205,6 +205,9 @@ def test_a_job_that_has_gone_far_past_its_familys_last_fit_still_knows_what_is_l
         ([(1, 4)], [(1, 4), (8, 1)], {(1, 4)}),
         ([(8, 4)], [(1, 4), (1, 4)], {(1, 4)}),
         ([(1, 4), (2, 4)], [(2, 4)], {(2, 4)}),
+        ([], [(8, 4), (8, 2)], {(8, 4), (8, 2)}),
+        ([(32, 4)], [(8, 4), (8, 2)], {(8, 4), (8, 2)}),
+        ([(8, 4)], [(8, 4), (8, 2)], {(8, 4)}),
     ],
 )
 def test_a_divergence_counts_against_each_setting_that_it_spans_but_a_retreat(finite, bad, blamed):

@@ -52,9 +52,12 @@ class Hazards:
         memory, loss = self._memory, self._memory.trace.loss
         culprit = memory.first_skipped or memory.setting or (given and given.setting)
         if cause == "diverged" and culprit:
+            blocks = memory.trace.blocks
+            # A retreat to a harmless setting inherits bad weights, but only from one that updated.
+            before = knobs([culprit, blocks[-1].setting if blocks else self._spec.default])
             for each in memory.accomplices:
-                # A retreat to a harmless setting only inherits the bad weights.
-                if self._spec.needs_evidence(each) or (knobs([each]) > knobs([culprit])).any():
+                is_retreat = (knobs([each]) <= before).all()
+                if self._spec.needs_evidence(each) or not is_retreat:
                     self._fail(each, "diverged", loss)
             return self._fail(culprit, "diverged", loss)
         if cause == "lost-worker" and given and given.risky:
