@@ -161,6 +161,8 @@ class Generation:
             if self._streaming.heads and (settles or verdict.snapshot or verdict.orders.copy):
                 await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
+            if self.finished and not verdict.orders.last:
+                shards.insist()
             await shards.snapshot(generation, step, self._apart)
             if isinstance(self._trainer, HasOwnPart):
                 part = OwnPart(generation, step, rank, await self._trainer.own_part())

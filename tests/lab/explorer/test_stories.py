@@ -17,7 +17,7 @@ from cotune.history.events import (
 from cotune.storage.checkpoints import StoreRefused
 from cotune.worker.core.round_health import REPEAT_LIMIT
 from rigs.explorer.cluster import Restless, Store
-from rigs.explorer.network import CONTROLLER
+from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from rigs.toy import toy_spec
@@ -158,6 +158,24 @@ def test_a_job_that_could_not_save_its_end_fails_and_says_what_is_left(full_at, 
     world = calm(checkpoint_every=1.0)
     world.at(full_at, setattr, world.cluster, "store_is_full", True)
     assert all(f"step 30 is not saved, and {left}" in error for error in errors(world))
+
+
+def test_a_job_that_ends_while_the_store_is_full_waits_for_room():
+    world = calm(checkpoint_every=1.0)
+    world.at(4, setattr, world.cluster, "store_is_full", True)
+    world.at(30, setattr, world.cluster, "store_is_full", False)
+    finish(world)
+    assert entered(world) == [0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_new_rank_0_and_a_spare_that_pass_for_a_second_launch_never_fail(seed):
+    world = World(seed, [0, 1], 150)
+    world.network.latency, world.network.straggle = 0.002, 0
+    world.at(1, world.start, 1)
+    world.at(3, world.kill, 0, 3 + seed / 4)
+    cut_off(world, STORE, 5, 6)
+    finish(world)
 
 
 def test_a_job_stops_at_the_first_upload_that_is_refused_for_good(monkeypatch):

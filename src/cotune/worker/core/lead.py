@@ -88,7 +88,7 @@ class Acknowledged(Struct, frozen=True):
 
 
 class Dismissed(Struct, frozen=True):
-    """The job is over for this lead. Codes: finished, cancelled, fenced, refused."""
+    """The job is over for this lead. Codes: finished, too-late, cancelled, fenced, refused."""
 
     reason: Reason
 
@@ -211,7 +211,7 @@ class Lead:
         if token >> TOKEN_BITS != launch:
             return Reason("fenced", f"another lead has begun generation {generation} of this job")
         is_over = entry.ending and entry.ending.outcome != "failed"
-        return Reason("fenced", "the job has already finished") if is_over else None
+        return Reason("too-late", "the job has already finished") if is_over else None
 
     def _follow_ledger(self, now: float) -> list[Work]:
         request, entry = self._request, self._entry

@@ -262,6 +262,8 @@ class Stop(Message, frozen=True):
     """The job cannot go on. A rank tells the lead, and the lead tells all."""
 
     why: str
+    # It goes on under another lead, to which a process that has not yet trained may belong.
+    is_fenced: bool = False
 
 
 class Ping(Message, frozen=True):

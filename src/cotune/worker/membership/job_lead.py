@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Configuration, Grant, Setting
+from cotune.core.configuration import FULL_BITS, Configuration, Grant, Reason, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
@@ -161,6 +161,10 @@ class JobLead:
 
     def end_job(self, ending: Finished | Stop) -> None:
         self._gathering.post(self._roster.end_job(ending))
+
+    def _dismiss(self, reason: Reason) -> None:
+        well = reason.code == "finished" and self._roster.closed
+        self.end_job(Finished() if well else Stop(reason.text, reason.code == "fenced"))
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay
@@ -474,7 +478,7 @@ class JobLead:
             elif not roster.running and (
                 why_not := self._lead.superseded(*newest_of(roster.answers))
             ):
-                self.end_job(Stop(why_not.text))
+                self._dismiss(why_not)
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
@@ -517,7 +521,6 @@ class JobLead:
                         self._release(manifest.step)
                 case ledger_side.Dismissed(reason):
                     self._recorded.set()
-                    well = reason.code == "finished" and self._roster.closed
-                    self.end_job(Finished() if well else Stop(reason.text))
+                    self._dismiss(reason)
                 case ledger_side.Alarm(reason):
                     _log.error("refusing the controller's word: %s", reason.text)

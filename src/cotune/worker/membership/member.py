@@ -141,6 +141,11 @@ class Member:
                     if nap > self._naps_cleared:
                         self._naps_cleared = nap
                         self._cleared.set()
+                case Stop(is_fenced=True) if not (self._start or self._succession.lead):
+                    self._send(order)
+                    channel.close()
+                    await asyncio.sleep(_LOOK_AGAIN_S)
+                    return None
                 case Finished() | Stop():
                     return order
 

@@ -1,12 +1,14 @@
 """One worker's traffic with the checkpoint store, for one generation."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from functools import cached_property
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 from cotune.collective.core.plan import Plan
+from cotune.core.backoff import pauses
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
@@ -14,6 +16,10 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.trainer import HasOwnPart
+
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 30.0
+
+_log = logging.getLogger(__name__)
 
 
 class Weighted(NamedTuple):
@@ -55,6 +61,8 @@ class Shards:
         self._plan, self._store_pod = plan, access.pod if access else None
         self._weight = download_weight(plan, rank, self._store_pod)
         self._failed: tuple[int, int] | None = None
+        self._randomness, self._clock = context.randomness, asyncio.get_running_loop().time
+        self._retries_until = -inf
 
     @cached_property
     def _store(self) -> Store:
@@ -100,9 +108,24 @@ class Shards:
             last = {self._trainer.shards - 1: self._trainer.bundle(part.step, parts | self._absent)}
             self._uploading.append(self._tasks.start(self._upload(*newest, last)))
 
+    def insist(self) -> None:
+        """No snapshot follows the next, so that one waits for room in a full store."""
+        self._retries_until = self._clock() + self._placement.patience
+
     def cancel(self) -> None:
         while self._uploading:
             self._uploading.pop().cancel()
+
+    async def _put(self, generation: int, step: int, data: bytes) -> Shard:
+        waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._randomness)
+        while True:
+            try:
+                return await self._store.put(generation, step, data)
+            except StoreError as error:
+                if isinstance(error, StoreRefused) or self._clock() >= self._retries_until:
+                    raise
+                _log.warning("the last step is not saved yet: %s", error)
+            await asyncio.sleep(next(waits))
 
     async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
         if failed := self._failed:  # Other ranks may have added to it since it failed.
@@ -110,7 +133,7 @@ class Shards:
             await self._store.discard(failed)
         for index in list(shards):
             try:
-                shard = await self._store.put(generation, step, shards.pop(index))
+                shard = await self._put(generation, step, shards.pop(index))
             except StoreRefused as error:
                 raise StoreRefused(f"step {step} is not saved, nor can any be: {error}") from None
             except StoreError as error:
