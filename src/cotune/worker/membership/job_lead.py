@@ -7,9 +7,7 @@ import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from msgspec.structs import replace
-
-from cotune.core.configuration import FULL_BITS, Configuration, Grant, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
@@ -19,12 +17,8 @@ from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core import lead as ledger_side
 from cotune.worker.core.handover import Inventory
-from cotune.worker.core.measuring import measure
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
-from cotune.worker.core.parts import parts_of
-from cotune.worker.core.pod_choice import PodChoice
 from cotune.worker.core.pulse import TICK_S, Doubt
-from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
@@ -40,6 +34,7 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
+from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.vacancy import knock, landmarks
 from cotune.worker.streaming import SETTLING_BITS
@@ -67,7 +62,8 @@ class JobLead:
         self, context: Context, fingerprint: int, last: Start | None, doubt: Callable[[], Doubt]
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
-        self._placement, self._spec, self._holdings = place, context.spec, context.holdings
+        self._placement, self._holdings = place, context.holdings
+        self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
@@ -86,13 +82,11 @@ class JobLead:
         )
         self._gathering = Gathering(self._roster, place.rank, self._review, self._on_uploaded)
         self.attend = self._gathering.attend
-        self._health = Health(self._spec.default.accumulation)
+        self._health = Health(context.spec.default.accumulation)
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
         self._recorded = asyncio.Event()
-        # Of the last step, and the bytes a second at which its slowest gateway's pod sent.
-        self._step_s, self._spine_rate = math.inf, 0.0
         # When another launch asked to start, and the step that is being saved for it.
         self._evicted_at, self._handed_over = math.inf, 0
         self._enter(generation=0, restored_step=0, crew=())
@@ -113,8 +107,6 @@ class JobLead:
     ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._uploads = Uploads(generation, self._trainer.shards, since)
-        self._quotas = Quotas(self._placement.workers, crew, self._spec.keeps_batch, self._pods)
-        self._pod_choice = PodChoice(self._spec, [self._pods[rank] for rank in crew])
         self._vote: Ready | None = None
         self._setback = Setback(())
         self._cut: Cut | None = None
@@ -125,10 +117,6 @@ class JobLead:
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
-        # The step that is to be decided next is streamed.
-        self._streams = False
-        # The micro-batches of the first step, if some pod has already updated with them.
-        self._redone = 0
 
     @property
     def running(self) -> int:
@@ -205,7 +193,7 @@ class JobLead:
             is_undone = self._regroup and self._regroup[0] == "undone"
             if self._is_evicted and not (opening or is_undone):
                 return self._hand_over(step, sequel.configuration)
-            sequel = sequel._replace(orders=self._orders(now, sequel, opening))
+            sequel = self._order(now, sequel, opening)
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
@@ -223,29 +211,14 @@ class JobLead:
 
     def _can_settle(self, grant: Grant) -> bool:
         """If not, one pod's own weights are saved. Fewer bits would drop more than that does."""
-        others = len({self._pods[rank] for rank in self._crew}) - 1
-        to_send = others * self._spec.gradient_bytes * SETTLING_BITS / FULL_BITS
-        rate = min(grant.ceiling, self._spine_rate or grant.floor)
-        return to_send <= rate * SETTLING_SHARE * self._placement.grace
+        settling_s = self._steering.crossing_s(SETTLING_BITS, grant)
+        return settling_s <= SETTLING_SHARE * self._placement.grace
 
-    def _orders(self, now: float, sequel: Sequel, opening: bool) -> Orders:
-        setting = sequel.configuration.setting
-        streamed, self._streams = self._streams, setting.streams
-        if unites := streamed and not (setting.streams and self._spec.may_stream):
+    def _order(self, now: float, sequel: Sequel, opening: bool) -> Sequel:
+        if self._steering.unites(sequel.configuration.setting):
             self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
         self._stopping = bool(self._regroup) and not opening
-        orders = replace(
-            sequel.orders, last=self._stopping, plain=self._pod_choice.order(setting), settle=unites
-        )
-        if opening and self._redone:
-            quotas = self._quotas.of_redone(self._redone) if self._trainer.elastic else ()
-            accumulation = math.ceil(self._redone / self._placement.workers)
-            return replace(orders, quotas=quotas, accumulation=accumulation)
-        if not self._trainer.elastic:
-            return orders
-        quotas = self._quotas.of(setting.accumulation, setting.streams)
-        timed = self._spec.mode != "observe" and self._quotas.wants_timing(now)
-        return replace(orders, quotas=quotas, timed=timed)
+        return self._steering.order(now, sequel, opening, self._stopping)
 
     def applied(
         self,
@@ -258,19 +231,15 @@ class JobLead:
         """The lead has applied the step that was decided last. A streamed one brings a `vote`."""
         self._vote = vote or self._vote
         assert self._vote
+        now, steering = self._clock(), self._steering
         if applied.needs_one_model:
-            self._spec = self._spec.as_one_model()
+            steering.spec = steering.spec.as_one_model()
         self._trained, self._reached = applied.finished, applied.reached
-        parts = parts_of(self._vote, len(self._crew), step_s, update_s)
-        measurement = measure(self._spec.name, self._vote, setting, step_s, parts, applied.signals)
+        measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
         if isinstance(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
-        rates = (each.sent_bytes / each.busy_s for each in measurement.transfers if each.busy_s)
-        self._step_s, self._spine_rate = step_s, min(rates, default=self._spine_rate)
-        self._pod_choice.observe(setting, parts)
-        self._perform(self._lead.committed(self._clock(), measurement))
-        self._quotas.observe(self._clock(), self._vote.paces, step_s / setting.accumulation / 10)
+        self._perform(self._lead.committed(now, measurement))
         if not self._roster.running:
             return
         self._share_setback(measurement)
@@ -319,7 +288,8 @@ class JobLead:
             why = f"ranks {sorted(roster.leaving)} are being ended"
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
             can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
-            if self._streams and can_step and left_s > self._step_s * (2 - self._stopping):
+            needed_s = self._steering.step_s * (2 - self._stopping)
+            if self._steering.streams and can_step and left_s > needed_s:
                 self._regroup = self._regroup or ("pre-empted", why)
             elif not self._lead.weights_in_doubt:
                 self._end_generation("pre-empted", why)
@@ -348,9 +318,9 @@ class JobLead:
         own_shard = isinstance(trainer, HasOwnPart)
         personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
         held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
-        muster = self._muster = Muster(
-            place.rank, answers, held, self._pods, self._spec, self._launch, self._is_asked_to_save
-        )
+        spec, saving = self._steering.spec, self._is_asked_to_save
+        muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, saving)
+        self._muster = muster
         self._lead.inherit(muster.setbacks)
         cause = self._roster.cause
         if len(muster.setbacks) >= NON_FINITE_LIMIT:
@@ -382,7 +352,7 @@ class JobLead:
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving, since)
-        self._redone = muster.redone(begin)
+        self._steering.enter(muster.crew, muster.pods, muster.redone(begin))
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:
@@ -422,7 +392,7 @@ class JobLead:
                     return self._release(None)
         if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
-            ending = Ending(outcome_of(self._spec.target_loss, self._reached))
+            ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
             self._perform(self._lead.finish(self._clock(), ending))
 
     def _unsaved(self, step: int, why: str) -> str:

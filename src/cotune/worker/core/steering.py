@@ -1,0 +1,74 @@
+"""The lead's orders for each step, from what it has measured of the steps before."""
+
+import math
+
+from msgspec.structs import replace
+
+from cotune.core.configuration import FULL_BITS, Grant, Setting
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement, Signals
+from cotune.worker.core.measuring import measure
+from cotune.worker.core.parts import parts_of
+from cotune.worker.core.pod_choice import PodChoice
+from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.round import Sequel
+from cotune.worker.core.round_messages import Ready
+
+
+class Steering:
+    """Lasts as long as its worker leads. `enter` begins each generation."""
+
+    def __init__(self, spec: JobSpec, workers: int, elastic: bool) -> None:
+        self.spec, self._workers, self._elastic = spec, workers, elastic
+        # Of the last step, and the bytes a second at which its slowest gateway's pod sent.
+        self.step_s, self._spine_rate = math.inf, 0.0
+        # The step that is to be decided next is streamed.
+        self.streams = False
+
+    def enter(self, crew: tuple[int, ...], pods: tuple[int, ...], redone: int) -> None:
+        """`redone`: the micro-batches of the first step, if some pod has updated with them."""
+        self._crew_pods, self._redone, self.streams = [pods[rank] for rank in crew], redone, False
+        self._quotas = Quotas(self._workers, crew, self.spec.keeps_batch, pods)
+        self._pod_choice = PodChoice(self.spec, self._crew_pods)
+
+    def unites(self, following: Setting) -> bool:
+        """Whether the pods must go back to one model first."""
+        return self.streams and not (following.streams and self.spec.may_stream)
+
+    def order(self, now: float, sequel: Sequel, opening: bool, last: bool) -> Sequel:
+        setting = sequel.configuration.setting
+        plain, settle = self._pod_choice.order(setting), self.unites(setting)
+        orders = replace(sequel.orders, last=last, plain=plain, settle=settle)
+        self.streams = setting.streams
+        if opening and self._redone:
+            quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
+            accumulation = math.ceil(self._redone / self._workers)
+            orders = replace(orders, quotas=quotas, accumulation=accumulation)
+        elif self._elastic:
+            quotas = self._quotas.of(setting.accumulation, setting.streams)
+            timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
+            orders = replace(orders, quotas=quotas, timed=timed)
+        return sequel._replace(orders=orders)
+
+    def measure(
+        self,
+        now: float,
+        vote: Ready,
+        setting: Setting,
+        step_s: float,
+        update_s: float,
+        signals: Signals,
+    ) -> Measurement:
+        parts = parts_of(vote, len(self._crew_pods), step_s, update_s)
+        measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
+        rates = (each.sent_bytes / each.busy_s for each in measurement.transfers if each.busy_s)
+        self.step_s, self._spine_rate = step_s, min(rates, default=self._spine_rate)
+        self._pod_choice.observe(setting, parts)
+        self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
+        return measurement
+
+    def crossing_s(self, bits: float, grant: Grant) -> float:
+        """How long the pods would take to swap their weights at these bits."""
+        to_send = (len(set(self._crew_pods)) - 1) * self.spec.gradient_bytes * bits / FULL_BITS
+        rate = min(grant.ceiling, self._spine_rate or grant.floor)
+        return to_send / rate if rate else math.inf
