@@ -15,6 +15,8 @@ from cotune.worker.core.lead import PACKING_SPEED
 VALUE_BYTES = 4
 # Factoring makes three products with a matrix, and the last is twice as wide.
 FACTORING_FLOPS_PER_RANK = 8
+# `benchmarks/codec_speed.py` encodes and decodes bfloat16 this many times as fast as 8 bits.
+CAST_SPEED_UP = 3
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
@@ -24,9 +26,9 @@ class Hardware(Struct, frozen=True, kw_only=True):
     # Of fp32 values, at the rungs from 8 bits to 1.
     encoding: float = inf
     decoding: float = inf
-    # Read plus written. With none stated, a pass at 16 bits costs what one at 8 does.
+    # Read plus written. With none stated, a pass at 16 bits costs a third of one at 8.
     memory: float = inf
-    # Operations a second in matrix products. With none stated, so does a pass at low rank.
+    # Operations a second in matrix products. With none stated, low rank costs what 8 bits do.
     arithmetic: float = inf
     # Of low rank's factors as fp32, for all but those products.
     factoring: float = inf
@@ -88,6 +90,8 @@ def _passes_over(hardware: Hardware, shape: tuple[int, ...], bits: float) -> Pas
     encode_s, decode_s = size / hardware.encoding, size / hardware.decoding
     if bits >= 16 and pass_s:
         encode_s, decode_s = 1.5 * pass_s, 2.5 * pass_s
+    elif bits >= 16:
+        encode_s, decode_s = encode_s / CAST_SPEED_UP, decode_s / CAST_SPEED_UP
     elif hardware.arithmetic < inf and (layout := layout_for(bits, shape)):
         product_s = layout.rank * prod(shape) / hardware.arithmetic
         factors = VALUE_BYTES * layout.entries
