@@ -28,7 +28,11 @@ Low rungs and local steps change no count, so evidence may still allow them unti
 A budget counts the owner's batches, so a schedule that counts steps would be cut off. The job leaves a new float in each
 group after an update, and so sees a write of even the same value: a schedule shows itself in its flat phase. An `lr`
 function's bytecode tells whether it reads its argument. A script that first writes at a late milestone, which the larger
-batch never lets it reach, cannot be told from one with a constant rate.
+batch never lets it reach, cannot be told from one with a constant rate. Nor can one that steps its own `MultiStepLR`, which
+writes back the very object that it read. Both ended as `finished` before their schedule was through.
+
+So within a budget the batch now grows only if the job holds the schedule. A constant rate must say so, with a `ConstantLR`.
+Searching the script's code for `param_groups` would have spared it that, but is a guess: the write may be in any library.
 
 ## Knowing a function again
 

@@ -84,6 +84,12 @@ def test_a_fall_is_seen_at_once_and_a_count_of_steps_before_it(way, counts):
     assert not any(fallen + counted)
 
 
+@pytest.mark.parametrize("budget", [{"epochs": 1}, {"max_steps": 9}, {"max_samples": 99}])
+def test_a_script_that_keeps_its_rate_to_itself_may_write_it_at_a_late_milestone(budget):
+    _, counted = seen("not yet", lambda _: 0.1, max_accumulation=8, **budget)
+    assert all(counted)
+
+
 def test_a_restore_is_neither_a_fall_nor_a_rate_set_by_hand():
     model = classifier()
     optimizer = torch.optim.SGD(model.parameters(), 0.01)

@@ -10,6 +10,7 @@ from torch.nn.functional import cross_entropy
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.history.files import read_history
+from cotune.lab.workloads.optimizers import Lion
 from cotune.torch import Job
 from tests.pytorch.launching import Launcher, free_port
 from tests.pytorch.toys import classifier, points, weights
@@ -43,7 +44,13 @@ def pruning(how):
             super().step()
             mask()
 
-    optimizer = (Masking if how == "subclass" else torch.optim.SGD)(model.parameters(), 0.1)
+    class FromScratch(Lion):
+        def step(self):
+            super().step()
+            mask()
+
+    kind = {"subclass": Masking, "from scratch": FromScratch}.get(how, torch.optim.SGD)
+    optimizer = kind(model.parameters(), 0.1)
 
     def add_hook(step):
         if (how, step) in (("hook", 0), ("late hook", 4)):
@@ -108,16 +115,21 @@ def stepping_old_views():
     return fit(model, Viewing(model.parameters()))
 
 
+def lion():
+    model = classifier()
+    return fit(model, Lion(model.parameters(), 0.1))
+
+
 def rprop():
     model = classifier()
     return fit(model, torch.optim.Rprop(model.parameters()))
 
 
-PRUNINGS, DTYPES = ("hook", "late hook", "subclass"), ("float32", "bfloat16")
+PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_by_gradients, stepping_old_views
-CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop)}
+CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop, lion)}
 
 
 def run_all(ports, folder):
@@ -142,7 +154,7 @@ def ranks(folder):
     return Launcher(folder, "cotune", 3).run(run_all, [free_port() for _ in CASES], folder)
 
 
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize("name", [name for name in CASES if name != "lion"])
 def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     results = ranks[0][name]["results"]
     assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
@@ -160,6 +172,10 @@ def test_weights_that_are_masked_after_each_update_end_as_zeros(ranks, how):
 @pytest.mark.parametrize("dtype", DTYPES)
 def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
     assert ranks[0][dtype]["seen"] == [[step] for step in range(4, STEPS)]
+
+
+def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks):
+    assert [result.setting.streams for result in ranks[0]["lion"]["results"]] == [True] * STEPS
 
 
 def test_a_table_that_rewrites_the_rows_it_looks_up_is_refused(ranks):

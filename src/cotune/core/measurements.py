@@ -34,7 +34,7 @@ class Signals(Struct, frozen=True, array_like=True):
     own_steps: float | None = None
     # In this step or an earlier one, however the rate was set.
     rate_has_fallen: bool = False
-    # The script sets the rate by a count of its own, which another batch would put out of step
+    # The script may set the rate by a count of its own, which another batch would put out of step
     # with the job's budget.
     counts_steps: bool = False
     # As the script has reported it since the last step.

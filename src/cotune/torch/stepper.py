@@ -200,6 +200,7 @@ class Stepper(Generic[Batch]):
             self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters):
             self._spec = self._spec.as_one_model()
+        self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False
         self._running: Engine | None = None
         self._step: Step[Batch] | None = None

@@ -55,7 +55,8 @@ def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Re
     finer = held if held and (held.streams, held.bits) > (wanted.streams, wanted.bits) else wanted
     if wanted.accumulation != spec.default.accumulation and (spec.fixed_batch or job.counts_steps):
         own = replace(finer, accumulation=spec.default.accumulation)
-        cause = "its script counts steps" if job.counts_steps else "no max_accumulation was given"
+        may_count = "its script may count steps: give the job its scheduler"
+        cause = may_count if job.counts_steps else "no max_accumulation was given"
         return _safe(own, spec), Reason("batch", f"the job keeps its owner's batch, as {cause}")
     largest = job.spoilage.largest_accumulation(spec.default.accumulation)
     if wanted.accumulation > largest:

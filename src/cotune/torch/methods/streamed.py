@@ -6,7 +6,7 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import math
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from itertools import chain
@@ -14,8 +14,6 @@ from statistics import fmean
 from typing import Any, NamedTuple
 
 import numpy as np
-import torch
-from torch import Tensor
 
 from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
@@ -25,7 +23,6 @@ from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import moments
 from cotune.torch.methods.weights import PodWeights
-from cotune.torch.update.optimizers import may_stream
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
@@ -75,7 +72,7 @@ class Streamed:
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: _Update | None = None
         self._sample: Floats = np.empty(0, np.float32)
-        self._needs_one_model = self._optimizer_is_known = self.owes_settling = False
+        self._needs_one_model = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
 
@@ -216,21 +213,10 @@ class Streamed:
             match = self._match.rate(self._pod)
             result = learner.updater.update(learner.state.progress, tally, result, match)
             self._started().take_update()
-        if result.applied and not self._optimizer_is_known:
-            self._optimizer_is_known = True
-            self._needs_one_model |= self._optimizer_holds_weights()
-        self._needs_one_model |= not may_stream(learner.updater.schedule.optimizer)
+        self._needs_one_model |= learner.updater.needs_one_model
         self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
         return _Update(result.applied, result.grad_norm, result.lr, result.lr_factor, one_model)
-
-    def _optimizer_holds_weights(self) -> bool:
-        """One that steps from a copy of its own, such as fp32 masters, would undo each landing."""
-        learner = self._learner
-        weight = max((each.data for each in learner.gradients.parameters), key=_length).flatten()
-        held = _tensors_in(learner.updater.schedule.optimizer.state_dict())
-        alike = (each.flatten() for each in held if each.numel() == weight.numel())
-        return any(_length(each - weight) < _length(weight) / 2 for each in alike)
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
@@ -297,15 +283,3 @@ def _apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
         plain.append(piece._replace(payload=rest[length:]))
         riders.append(rest[:length])
     return plain, riders
-
-
-def _length(tensor: Tensor) -> float:
-    return float(torch.linalg.vector_norm(tensor, dtype=torch.float32))
-
-
-def _tensors_in(tree: object) -> Iterator[Tensor]:
-    if isinstance(tree, Tensor) and tree.layout == torch.strided and tree.is_floating_point():
-        yield tree
-    elif isinstance(tree, Mapping | list | tuple):
-        for branch in tree.values() if isinstance(tree, Mapping) else tree:
-            yield from _tensors_in(branch)

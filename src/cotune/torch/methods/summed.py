@@ -14,4 +14,6 @@ def apply_sum(
     result, signals = learner.apply(commit, setting)
     share = learner.updater.clipping.take_residual_share()
     digest = learner.state.digest()
-    return result, Applied(signals, digest, learner.has_ended, learner.reached_target, share)
+    ends = learner.has_ended, learner.reached_target
+    one_model = learner.updater.needs_one_model
+    return result, Applied(signals, digest, *ends, share, needs_one_model=one_model)

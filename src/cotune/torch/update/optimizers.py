@@ -1,9 +1,10 @@
 """What is known of an optimizer."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from torch import optim
+import torch
+from torch import Tensor, optim
 from torch.optim.optimizer import Optimizer, _global_optimizer_post_hooks
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
@@ -31,6 +32,14 @@ def _has_afterword(optimizer: Optimizer) -> bool:
     return not all(home.startswith(("torch.", "cotune.")) for home in homes)
 
 
+def holds_weights(optimizer: Optimizer, weights: Sequence[Tensor]) -> bool:
+    """After a step. One that steps from a copy, such as fp32 masters, would undo each landing."""
+    weight = max((each.data for each in weights), key=_length).flatten()
+    held = _tensors_in(optimizer.state_dict())
+    alike = (each.flatten() for each in held if each.numel() == weight.numel())
+    return any(_length(each - weight) < _length(weight) / 2 for each in alike)
+
+
 def ignores_scale(optimizer: Optimizer) -> bool:
     """Whether its step is the same for gradients that are all twice as large."""
     is_decoupled = isinstance(optimizer, optim.AdamW)
@@ -53,3 +62,15 @@ def longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) -> 
     if isinstance(optimizer, _NORMALISING) and "betas" in group:
         return {"betas": (group["betas"][0], longer(group["betas"][1]))}
     return {}
+
+
+def _length(tensor: Tensor) -> float:
+    return float(torch.linalg.vector_norm(tensor, dtype=torch.float32))
+
+
+def _tensors_in(tree: object) -> Iterator[Tensor]:
+    if isinstance(tree, Tensor) and tree.layout == torch.strided and tree.is_floating_point():
+        yield tree
+    elif isinstance(tree, Mapping | list | tuple):
+        for branch in tree.values() if isinstance(tree, Mapping) else tree:
+            yield from _tensors_in(branch)

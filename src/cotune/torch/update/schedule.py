@@ -74,8 +74,12 @@ class Schedule:
 
     @property
     def is_set_by_script(self) -> bool:
-        """Before an update: its rate comes from a count that the job does not keep."""
-        return self._lr_ignores_samples or any(
+        """Before an update: its rate may come from a count that the job does not keep.
+
+        A script that gives the job no schedule may yet write its first rate at any step.
+        """
+        is_given = self.scheduler is not None or not (self.lr is None or self._lr_ignores_samples)
+        return not is_given or any(
             group["lr"] is not left or float(left) != value
             for group, (left, value) in zip(self._groups, self._left, strict=False)
         )

@@ -11,9 +11,10 @@ from cotune.torch.saving.state import Progress
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.lookahead import Lookahead
-from cotune.torch.update.optimizers import ignores_scale
+from cotune.torch.update.optimizers import holds_weights, ignores_scale, is_stock, may_stream
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.tally import Tally
+from cotune.torch.update.watch import Watch, is_watched
 
 # The smoothed loss forgets over about 1 / (1 - LOSS_DECAY) micro-batches a worker.
 LOSS_DECAY = 0.98
@@ -63,8 +64,12 @@ class Updater:
     share: float = 1.0
     # Of that batch, the part that the schedule counts. The rest makes up for harm.
     counted: float = 1.0
+    # The job has a use for streaming; and its optimizer has done what streaming cannot serve.
+    could_stream: bool = False
+    needs_one_model: bool = False
     clipping: Clipping = field(init=False)
     lookahead: Lookahead = field(init=False)
+    _has_stepped: bool = False
 
     def __post_init__(self) -> None:
         self.reset()
@@ -101,7 +106,7 @@ class Updater:
         with self.schedule.applied(
             progress.samples_seen - progress.extra_seen, factor, match
         ) as lr:
-            self.lookahead.step(bits)
+            self._step(bits, skipped.step)
         progress.rate_has_fallen |= self.schedule.has_fallen
         self.gradients.take_back()
         return replace(
@@ -112,6 +117,19 @@ class Updater:
             lr=lr,
             lr_factor=factor,
         )
+
+    def _step(self, bits: float, step: int) -> None:
+        optimizer, weights = self.schedule.optimizer, self.gradients.parameters
+        if self.could_stream and is_watched(step) and not is_stock(optimizer):
+            with (watch := Watch(weights)).over_step():
+                self.lookahead.step(bits)
+            self.needs_one_model |= not watch.saw_only_moves
+        else:
+            self.lookahead.step(bits)
+        if self.could_stream and not self._has_stepped:
+            self._has_stepped = True
+            self.needs_one_model |= holds_weights(optimizer, weights)
+        self.needs_one_model |= self.could_stream and not may_stream(optimizer)
 
     def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""

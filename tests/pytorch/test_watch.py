@@ -1,0 +1,68 @@
+"""What an optimizer that is written from scratch does to the weights is seen from its step."""
+
+from functools import partial
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import softshrink
+
+from cotune.lab.workloads.optimizers import Lion, MuonWithAdamW
+from cotune.torch.update.watch import Watch
+
+
+def only_moves(make_step):
+    weights = [nn.Parameter(torch.randn(4, 4)) for _ in range(2)]
+    for weight in weights:
+        weight.grad = torch.ones(4, 4)
+    step = make_step(weights)
+    with (watch := Watch(weights)).over_step(), torch.no_grad():
+        step()
+    return watch.saw_only_moves
+
+
+WRITES = {
+    "clamp": lambda weight: weight.clamp_(-9, 9),
+    "clamp of data": lambda weight: torch.clamp(weight.data, -1, 1, out=weight.data),
+    "clamp of a list": lambda weight: torch._foreach_clamp_min_([weight], 0),
+    "mask": lambda weight: weight.mul_(torch.eye(4)),
+    "fill": lambda weight: weight.masked_fill_(weight < 0, 0),
+    "one row": lambda weight: weight[0].zero_(),
+    "index": lambda weight: weight.__setitem__(weight < 0, 0),
+    "shrink": lambda weight: weight.copy_(softshrink(weight)),
+    "new memory": lambda weight: setattr(weight, "data", weight.round()),
+    "norm": lambda weight: weight.div_(weight.norm()),
+    "norm as a number": lambda weight: weight.mul_(1 / weight.square().sum().item()),
+    "rows' norms": lambda weight: weight.renorm_(2, 0, 1.0),
+    "sum of others": lambda weight: torch.add(weight.grad, 1, out=weight),
+}
+MOVES = {
+    "descent": lambda weight: weight.data.sub_(weight.grad.clamp_(-1, 1), alpha=0.1),
+    "decay": lambda weight: weight.mul_(torch.tensor(0.9)).sub_(weight.grad + 0.1 * weight),
+    "trust ratio": lambda weight: weight.sub_(weight.grad * weight.norm()),
+    "sparse": lambda weight: weight.sub_(weight.grad.to_sparse()),
+}
+
+
+@pytest.mark.parametrize("name", WRITES | MOVES)
+def test_a_bound_is_told_from_a_move(name):
+    step = (WRITES | MOVES)[name]
+    assert only_moves(lambda weights: partial(step, weights[1])) == (name in MOVES)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        partial(Lion, weight_decay=0.1),
+        partial(MuonWithAdamW, hidden=slice(1)),
+        partial(torch.optim.AdamW, fused=True),
+        partial(torch.optim.AdamW, foreach=True),
+    ],
+)
+def test_the_labs_optimizers_and_those_that_one_may_wrap_only_move(kind):
+    assert only_moves(lambda weights: kind(weights).step)
+
+
+def test_a_compiled_step_is_seen_too():
+    clamp = torch.compile(WRITES["clamp"], fullgraph=True, backend="eager")
+    assert not only_moves(lambda weights: partial(clamp, weights[0]))
