@@ -268,6 +268,7 @@ class PodHost(Host):
             "MASTER_ADDR": self.plan.addresses[PODS[job.pods[0]]],
             "COTUNE_PORT": str(FIRST_LEAD_PORT + index + len(JOBS) * self._copy_of(job)),
             "COTUNE_POD": str(self._pod),
+            "COTUNE_STASH": str(self.folder / "stash"),
             "COTUNE_TICKET": str(self.folder / name),
         }
         arguments = job, rank, self.plan.at(job.ends), FIRST_GROUP + index, self.out, environment

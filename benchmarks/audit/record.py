@@ -190,7 +190,9 @@ class JobRecord:
             ]
             crews = (list(filter(None, choice)) for choice in product(*choices))
             sends = next((crew for crew in crews if _explain(crew, gots[0])), None)
-            rounds.append(Round(gots, sends, self.plan.pods))
+            # A script's own count of steps is part of its state, and must come back with the rest.
+            is_counted = all(sent["step"] == step for sent in sends or ())
+            rounds.append(Round(gots, sends if is_counted else None, self.plan.pods))
         return rounds
 
     @cached_property

@@ -1,11 +1,13 @@
-"""What a second signal does while the first is held back."""
+"""What happens while a signal is held back."""
 
 import signal
 import time
+from unittest import mock
 
 import pytest
 
 from cotune.torch.engines import preemption
+from cotune.torch.engines.tuned import Tuned
 
 
 @pytest.mark.parametrize(
@@ -33,3 +35,15 @@ def test_only_a_second_ctrl_c_cuts_the_wait_short(first, second, is_delivered, m
         held.disarm()
         for number, handler in before.items():
             signal.signal(number, handler)
+
+
+@pytest.mark.parametrize(("away_s", "is_saved"), [(0, False), (60, True)])
+def test_a_script_that_has_just_left_a_commit_is_not_saved_before_it_counts_the_step(
+    away_s, is_saved
+):
+    held = preemption.Preemption(25, int, int, int)
+    held._since = time.monotonic() - 10
+    engine = mock.Mock(inside=False, _over=False, _digest=None, _preemption=held)
+    engine._left_at = time.monotonic() - away_s
+    Tuned._interrupt(engine)
+    assert engine._save.called == is_saved

@@ -16,7 +16,7 @@ from typing import Any
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
-# A script that has not come back to the job by then is interrupted where it is.
+# A script that has stayed away from the job for this long is interrupted where it is.
 _PATIENCE_S = 3.0
 _REMIND_S = 0.5
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
@@ -105,6 +105,10 @@ class Preemption:
     @property
     def is_too_late(self) -> bool:
         return time.monotonic() - self._since >= self._grace_s
+
+    def is_overdue(self, away_since: float) -> bool:
+        """A script that still comes back is saved there, where its own state fits the step."""
+        return time.monotonic() - away_since >= min(_PATIENCE_S, self._grace_s)
 
     def _pass_on(self, number: int, frame: FrameType | None) -> None:
         handler = self._theirs[number]

@@ -220,6 +220,7 @@ class Tuned:
         self._digest: int | None = None
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = False
+        self._left_at = time.monotonic()
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
             lambda: run_worker(placement, spec, trainer, notice=notice),
@@ -331,7 +332,7 @@ class Tuned:
                 self._run_loop(until=lambda: True)
         finally:
             self._loop.hand_over()
-            self.inside = False
+            self._left_at, self.inside = time.monotonic(), False
 
     def _run_loop(self, until: Callable[[], bool]) -> None:
         """A handler of the script's could raise in the middle of the protocol, or hold it up."""
@@ -373,6 +374,8 @@ class Tuned:
             return
         if self._preemption.is_too_late:
             self._let_go()
+        elif not self._preemption.is_overdue(self._left_at):
+            return
         elif self._digest in (None, self._learner.state.digest()):
             self._save()
             self._let_go()
