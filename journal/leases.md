@@ -59,5 +59,28 @@ would otherwise dial addresses that jobs name. Addresses are numeric, as a name 
 Those are three runs each, with PyTorch already imported. The first version dropped doors that listen on all addresses,
 which are all those of rank 0's machine, and so still waited for the lease in the last case.
 
-What is left: if all four machines stay silent, the launch cannot be told from a second copy beside one that is cut off,
-and waits out the lease. A firewall that answers with a reset, where it could drop, passes for a vacant door.
+A firewall that answers with a reset, where it could drop, passes for a vacant door.
+
+## A silent door
+
+If the old machines stay silent, a power cut cannot be told from a launch that is cut off and training, so that still cost 120 s.
+The options were weighed by reasoning, and only the last was built.
+
+| option | cost |
+| --- | --- |
+| a lead that hears no controller stops | the third promise: an outage of the controllers stops every job |
+| it slows to its floor | the same, nearly |
+| the ledger gives the relaunch half the ceiling | the two together pass the job's ceiling, and a pending version cannot be lowered |
+| **each uses half of one ceiling** | half the rate while the controllers are silent, and for the relaunch until the old lease ends |
+
+- A lead halves after 4.5 s without a leader. It does not if every replica answers, or its host refuses the connection, as then none
+  can admit a relaunch. So killed controllers slow no job; paused, powered-off or cut-off ones do.
+- The controller waits 13.5 s from the last renewal: 5 s between keepalives, a control interval, one more heartbeat, those 4.5 s, and
+  1 s to tell the gateways.
+- It also needs a silent door. The first version did not, and the explorer showed two launches training where one could reach the
+  other. If all doors answer, the relaunch waits out the lease as before.
+- The job's ceiling cannot fall meanwhile, as the old launch would not hear of it. A lower one that is pending is dropped by ending the job first.
+- A second power cut halves the share again.
+
+An old launch that is whole, and cut off from both the controllers and the relaunch, computes on until it hears of that. Nothing
+that it does is saved. With the halving taken out, the explorer's story breaches the rate in four seeds of four.

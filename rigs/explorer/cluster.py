@@ -16,7 +16,7 @@ from cotune.controller.core.work import Collect, Send, StepDown, Work
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import Entry, Shard
 from cotune.core.jobs import FleetSpec, StartCause
-from cotune.core.messages import Report, Update
+from cotune.core.messages import CUT_OFF_S, Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import AnyEvent, EntrySaved
@@ -196,12 +196,22 @@ class Uplink:
         self._leader: Replica | None = None
         self._last_report: Report | None = None
         self._hung_up_on: Replica | None = None
+        self._heard_at = asyncio.get_running_loop().time()
 
     @property
     def connected(self) -> bool:
+        return self._leader is not None and self._leader.process.alive and self._is_open
+
+    @property
+    def is_cut_off(self) -> bool:
+        now = asyncio.get_running_loop().time()
+        self._heard_at = now if self._is_open else self._heard_at
+        return now - self._heard_at >= CUT_OFF_S
+
+    @property
+    def _is_open(self) -> bool:
         is_open, ends = self._cluster.network.is_open, (self._process.node, CONTROLLER)
-        is_up = self._leader is not None and self._leader.process.alive
-        return is_up and is_open(*ends) and is_open(*reversed(ends))
+        return is_open(*ends) and is_open(*reversed(ends))
 
     async def run(self) -> None:
         self._cluster.uplinks.append(self)

@@ -236,7 +236,7 @@ class World:
             "saving.opening.Relay": partial(Relay, self.network, []),
             "saving.stash.Folder": partial(Folder, self.network, self.disks),
             "membership.meeting.serve": self.network.serve,
-            "membership.job_lead.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
+            "membership.liaison.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "saving.shards.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,

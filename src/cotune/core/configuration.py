@@ -94,6 +94,11 @@ class Grant(Struct, frozen=True):
     # Jobs that send at once share the free capacity in proportion to this.
     priority: float = 1.0
 
+    def lowered(self, ceiling: float) -> "Grant":
+        if self.ceiling <= ceiling:
+            return self
+        return Grant(ceiling, min(self.floor, ceiling), self.priority)
+
 
 class Reason(Struct, frozen=True):
     """Why something was decided: a stable code for programs, and a sentence for people."""

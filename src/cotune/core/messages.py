@@ -4,6 +4,7 @@ Each message states where its sender stands, not what just happened. So losing, 
 reordering messages costs only time, and a new leader needs nothing but the ledger and one report.
 """
 
+from math import inf
 from typing import Literal
 
 import msgspec
@@ -34,6 +35,9 @@ KEEPER = "keeper:"
 # Each replica sends its `Presence` this often, and it is answered. Silence closes the channel.
 HEARTBEAT_S = 2.0
 SILENCE_S = 3 * HEARTBEAT_S
+# A lead that has heard no leader for this long, though there may be one, halves its rate. That
+# leaves the other half of its grant to a launch that takes its place. See journal/leases.md.
+CUT_OFF_S = 2.25 * HEARTBEAT_S
 
 
 class GenerationRequest(Struct, frozen=True):
@@ -82,6 +86,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     # For a controller that has lost entries: entry `witnessed`, and the job as last submitted.
     entry: Entry | None = None
     spec: JobSpec | None = None
+    # An earlier launch's generation, one of whose doors has been silent since the last report.
+    unanswered: int = 0
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -102,6 +108,10 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     refusal: Reason | None = None
     # Of the generation `evicted`. The lead that waits may find one of them vacant, and say so.
     doors: tuple[Address, ...] = ()
+    # Of the grant, that this launch may use. The rest is left to earlier ones that fell silent.
+    share: float = 1.0
+    # The capacity of the job's links. No two launches can pass a ceiling as high as that.
+    capacity: float = inf
 
 
 class Presence(Struct, frozen=True, tag=True):

@@ -7,15 +7,17 @@ failover waits for no timeout here, and sets off no stampede of new connections.
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 from typing import Self
 
 import msgspec
 
 from cotune.core import messages
 from cotune.core.backoff import pauses
-from cotune.core.messages import SILENCE_S, Presence, Reading, Report, Update
+from cotune.core.messages import CUT_OFF_S, SILENCE_S, Presence, Reading, Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.certificates import Key
 from cotune.transport.channel import Channel, connect
@@ -50,6 +52,9 @@ class Uplink:
         self._term: int | None = None
         self._refusals: dict[Address, Refused] = {}
         self._accepted = False
+        # When a leader was last heard; and each replica, or its host's word that it is not running.
+        self._led_at = time.monotonic()
+        self._heard_at = dict.fromkeys(replicas, self._led_at)
         # The global generator belongs to the user's training.
         self._random = random.Random()
 
@@ -63,6 +68,12 @@ class Uplink:
     @property
     def connected(self) -> bool:
         return self._leader is not None
+
+    @property
+    def is_cut_off(self) -> bool:
+        """No leader is heard, and one of the replicas that are silent might be leading."""
+        since = max(self._led_at, min(self._heard_at.values(), default=inf))
+        return time.monotonic() - since >= CUT_OFF_S
 
     def send(self, message: Report | Reading) -> None:
         """Never waits. With no leader, the message is dropped."""
@@ -91,11 +102,13 @@ class Uplink:
             except Refused as refusal:
                 self._note_refusal(address, refusal)
                 waits = pauses(_REFUSED_PAUSE_S, _LONGEST_PAUSE_S, self._random)
+            except ConnectionRefusedError:
+                self._heard_at[address] = time.monotonic()
             except OSError:
                 pass
             else:
                 self._accepted = True
-                await self._listen(channel)
+                await self._listen(channel, address)
                 waits = afresh()
             await asyncio.sleep(next(waits))
 
@@ -107,7 +120,7 @@ class Uplink:
         if is_new:
             _log.warning("%s", refusal)
 
-    async def _listen(self, channel: Channel) -> None:
+    async def _listen(self, channel: Channel, address: Address) -> None:
         try:
             while True:
                 async with asyncio.timeout(SILENCE_S):
@@ -120,6 +133,8 @@ class Uplink:
                 if isinstance(message, Presence):
                     channel.send(_HEARTBEAT)
                     self._follow(channel, message.term)
+                    self._heard_at[address] = now = time.monotonic()
+                    self._led_at = now if channel is self._leader else self._led_at
                 elif channel is self._leader:
                     self._on_update(message)
         except OSError:

@@ -93,6 +93,8 @@ class Rounds:
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
         self._closed = self._holds_back = False
+        # The share of each grant that is this launch's.
+        self.ration = 1.0
         # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
         self._bits: float | None = None
         self._final_tensors = 0
@@ -241,10 +243,14 @@ class Rounds:
         """The round cannot end, and a new generation may be using the grant."""
         if is_so != self._holds_back:
             self._holds_back = is_so
-            self._pace(self._round.obeyed.grant)
+            self.pace()
+
+    def pace(self) -> None:
+        self._pace(self._round.obeyed.grant)
 
     def _pace(self, grant: Grant) -> None:
-        trickle = min(grant.ceiling, _TRICKLE)
+        ceiling = grant.ceiling * self.ration
+        grant, trickle = grant.lowered(ceiling), min(ceiling, _TRICKLE)
         self.exchange.obey(Grant(trickle, trickle) if self._holds_back else grant)
 
     def _obey(self, obey: Obey) -> None:

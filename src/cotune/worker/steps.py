@@ -89,6 +89,11 @@ class Generation:
         if self.training:
             self._rounds.hold_back(is_so)
 
+    def ration(self, share: float) -> None:
+        self._rounds.ration = share
+        if self.training:
+            self._rounds.pace()
+
     def listen(self, door: Address) -> Ports:
         in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
         return Ports(self._rounds.exchange.address, self._opening.relay.listen(), door, in_pod)

@@ -189,6 +189,30 @@ def test_a_relaunch_waits_only_until_it_finds_a_door_of_the_first_vacant(world, 
     assert again.configuration.generation == 2
 
 
+def test_a_relaunch_leaves_half_of_the_grant_to_a_silent_launch_for_the_rest_of_its_lease(world):
+    first = world.start(doors=(Address("192.0.2.1", 1),))
+    cut_off(world, first)
+    again = world.submit()
+    for second in range(15):
+        assert second > 12 or not again.configuration
+        again.lead.unanswered(world.now, 1)
+        run(world, 1)
+    assert first.lead.share(is_cut_off=True) == again.lead.share(is_cut_off=False) == 0.5
+    world.wish(again, SAFE, Grant(CAP / 10, 1))
+    following = world.submit("next")
+    for _ in range(10):
+        run(world, 10)
+        world.elect()
+    assert (again.configuration.grant.ceiling, following.configuration) == (CAP, None)
+    run(world, 30)
+    assert again.lead.share(is_cut_off=False) == 1 and following.configuration
+    assert not check(world.history).violations
+
+
+def test_a_job_that_no_relaunch_would_wait_for_keeps_its_whole_rate_when_cut_off():
+    assert World(fleet_of(cap=None)).start().lead.share(is_cut_off=True) == 1
+
+
 def test_a_vacant_door_of_an_earlier_generation_frees_nothing(world):
     first = world.start()
     first.request("lost-worker", after=1)

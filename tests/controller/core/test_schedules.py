@@ -43,6 +43,8 @@ def act(world, rng, survivors):
         world.tick()
     elif 0.90 <= dice < 0.95:
         world.now += 1
+        if not survivors:  # Its machines are silent.
+            job.lead.unanswered(world.now, world.controller.record(world.now, job.name).generation)
         job.do(job.lead.tick(world.now))
     elif dice >= 0.95:
         disturb(world, rng, job, survivors)
@@ -94,7 +96,8 @@ def play(seed, survivors, actions=1500):
     world.wishes.clear()
     calm(world, 12)
     # Only a lead whose death no leader saw is waited for, until its lease ends.
-    if any(job.request and job.evicting for job in world.controller.jobs.values()):
+    jobs = world.controller.jobs.values()
+    if any((job.request and job.evicting) or job.silent_launch.generation for job in jobs):
         calm(world, int(LEASE_S))
     assert all(job.configuration for job in world.runners)
     calm(world, 1)  # One whose wait ended in the last second has yet to take a step.

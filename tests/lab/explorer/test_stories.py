@@ -295,6 +295,23 @@ def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypat
     assert 39 < max(first) < min(second) < 45
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_a_relaunch_beside_silent_machines_soon_trains_within_the_grant(seed, is_dead, monkeypatch):
+    ceilings = [1e7, 4e6, 1e6]
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(world.random.choice(ceilings), 1e5))
+    world = calm(steps=300, seed=seed)
+    world.at(5, world.network.cut, blocks := lambda a, b: (a in range(4)) != (b in range(4)))
+    for rank in range(4 * is_dead):
+        world.at(5.1, lambda rank=rank: world.workers[rank].process.kill())
+    world.at(50, world.network.heal, blocks)
+    world.at(5.2, Faults(world).relaunch)
+    finish(world)
+    rounds = world.of(RoundApplied)
+    assert min(e.at for e in rounds if e.stamp.generation == 2) < 5.2 + 16
+    assert is_dead or max(e.at for e in rounds if e.stamp.generation == 1) > 49
+
+
 @pytest.mark.parametrize("killed_after", [0.5, 5])
 def test_a_divergence_that_only_workers_saw_reaches_the_next_controller(monkeypatch, killed_after):
     seen = []

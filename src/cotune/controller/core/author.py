@@ -82,8 +82,12 @@ class Author:
         origin = origin_of(job, request)
         goes_on = origin.carried and origin.carried == request.live
         is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
-        if (is_unsure and not goes_on) or job.trains_on(now) or self._links.may_be_using_grant(job):
+        if (is_unsure and not goes_on) or job.trains_on(now):
             return None
+        if self._links.may_be_using_grant(job):
+            if not job.has_halved(now):
+                return None
+            job.launched_beside(now)
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
         step = origin.step + 1
@@ -93,8 +97,8 @@ class Author:
             decision = replace(decision, grant=unlimited)
         grant = self._links.bounded(now, decision.grant, job, spec)
         pending = job.pending
-        if pending and not job.holds_share and pending.grant.ceiling > self._links.room(job, spec):
-            # Others have taken the room that it names. Only the job's end lets it go unrun.
+        if pending and not self._links.lets_run(pending.grant, job, spec):
+            # Only the job's end lets it go unrun.
             if job.live:
                 return _appended(job, "finish", pending, ending=job.ending or _GIVEN_UP)
             pending = None

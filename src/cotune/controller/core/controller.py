@@ -7,6 +7,8 @@ All that is owed goes out in one transaction at a time, and no lead hears of it 
 from collections.abc import Collection, Iterator, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from cotune.controller.core import records
 from cotune.controller.core.admission import MAX_LIVE_JOBS, spec_fault
 from cotune.controller.core.author import Author, switches
@@ -104,14 +106,13 @@ class Controller:
         return work
 
     def _hear(self, now: float, job: Job, report: Report) -> list[Work]:
-        name = job.name
         if report.witnessed > job.number or job.behind:
             return self._hear_witness(job, report)
         if report.entry:  # A late copy: that entry has been adopted since.
             return []
         if report.follows is not None and report.follows > job.trace.position:
             job.lost_touch()
-            return [Send(name, job.update(resend=True))]
+            return [self._send(job, resend=True)]
         self.tuner.observe(now, job, report)
         if report.more:
             job.lost_touch()
@@ -120,13 +121,13 @@ class Controller:
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
         if refusal:
-            return [Send(name, job.update(refusal=refusal))]
+            return [self._send(job, refusal=refusal)]
         work: list[Work] = []
         saved = job.saved
         evicted = bool(job.request) and (job.trains_on(now) or self.links.may_be_using_grant(job))
-        job.waits_for_copy(evicted)
+        job.waits_for_copy(now, evicted, report.unanswered)
         if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
-            work.append(Send(name, job.update()))
+            work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
             work += self._write(now)
@@ -238,6 +239,10 @@ class Controller:
         self._writer.saved(now)
         return self._announce(now) + self._write(now)
 
+    def _send(self, job: Job, resend: bool = False, refusal: Reason | None = None) -> Send:
+        capacity = self.links.capacity(spec) if (spec := job.saved.spec) else inf
+        return Send(job.name, replace(job.update(resend, refusal), capacity=capacity))
+
     def _delete(self, now: float, name: str) -> None:
         job = self.find(now, name)
         # A repeat is harmless, and follows a failover that hid the first one's success.
@@ -272,11 +277,11 @@ class Controller:
         """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
         job.lost_touch()
         if why := self._retention.refusal(job):  # Its entry would name a deleted checkpoint.
-            return [Send(job.name, job.update(refusal=Reason("refused", why)))]
+            return [self._send(job, refusal=Reason("refused", why))]
         spec = report.spec
         usable = spec and not spec_fault(job.name, spec, self.links.specs)
         job.testimony.hear(report.witnessed, report.entry, spec if usable else None)
-        return [] if job.testimony.evidence else [Send(job.name, job.update())]
+        return [] if job.testimony.evidence else [self._send(job)]
 
     def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
         """Note a request for a generation, or return why the job may not run."""
@@ -344,7 +349,7 @@ class Controller:
         for job, position in batch.jobs.items():
             if job.written(position):
                 work.append(Collect(job.name, job.with_account(job.saved)))
-            work.append(Send(job.name, job.update()))
+            work.append(self._send(job))
             is_ending = job.finishing or (job.cancelled and job.live)
             if job.request or job.decision or is_ending or job.is_catching_up:
                 self._owing[job] = None

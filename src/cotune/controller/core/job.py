@@ -3,13 +3,19 @@
 Other modules read a job's fields, and change them only by telling it of an event.
 """
 
-from math import isfinite
+from math import inf, isfinite
 
 from msgspec.structs import replace
 
 from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.findings import Findings
-from cotune.controller.core.lease import SILENCE_SAVED_EVERY_S, Lease
+from cotune.controller.core.lease import (
+    ANSWER_S,
+    LEASE_S,
+    SILENCE_SAVED_EVERY_S,
+    Lease,
+    SilentLaunch,
+)
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.saved_trace import SavedTrace
@@ -61,6 +67,8 @@ class Job:
         self.cancelled = record.cancelled
         self.lapsed = record.lapsed
         self._silent_s = record.silent_s
+        self.silent_launch = record.silent_launch or SilentLaunch()
+        self._silent_launch_lapses_at = now + self.silent_launch.lease_s
         self.concluded = record.concluded
         self.seed: Manifest | None = None
 
@@ -84,8 +92,8 @@ class Job:
         # Owed to the ledger. `opening` is the policy's answer to `request`, and goes with it.
         self.request: GenerationRequest | None = None
         self.opening: Decision | None = None
-        # The request waits for another copy of the job to save, or to stop sending.
-        self.evicting = False
+        # Since when the request has waited for another copy of the job to save, or stop sending.
+        self._evicting_since, self._has_silent_door = inf, False
         self.decision: Decision | None = None
         # Of the newest generation, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
@@ -138,6 +146,10 @@ class Job:
         return not self.lapsed and self.live
 
     @property
+    def evicting(self) -> bool:
+        return self._evicting_since < inf
+
+    @property
     def behind(self) -> bool:
         """A lead has seen entries that this ledger lacks, so writing one would fork the log."""
         return self.testimony.number > self.number
@@ -169,10 +181,10 @@ class Job:
     @property
     def granted(self) -> float:
         """The highest ceiling that the job may be obeying, or be about to."""
-        newest, confirmed = self.newest, self.confirmed
+        newest, confirmed, least = self.newest, self.confirmed, self.silent_launch.ceiling
         if newest is None or not self.holds_share:
-            return 0.0
-        return max(newest.grant.ceiling, confirmed.grant.ceiling if confirmed else 0.0)
+            return least
+        return max(least, newest.grant.ceiling, confirmed.grant.ceiling if confirmed else 0.0)
 
     @property
     def step(self) -> int:
@@ -207,6 +219,11 @@ class Job:
         is_heard = self.lease.silence(now) < self.lease.silent_after_s / 2
         return bool(is_fresh and may_run and is_heard and self.latest.doors)
 
+    def has_halved(self, now: float) -> bool:
+        """The launch that another waits for is dead, or has left that one half of its share."""
+        is_unanswered = self._has_silent_door and now - self._evicting_since >= ANSWER_S
+        return is_unanswered and self.lease.silence(now) >= self.lease.halved_after_s
+
     def view(self, frozen: bool) -> JobView:
         spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
         assert spec and newest
@@ -232,6 +249,7 @@ class Job:
             self.generation if evicts else 0,
             CANCELLED if saved.cancelled else refusal,
             self.latest.doors if evicts else (),
+            saved.silent_launch.share_left if saved.silent_launch else 1.0,
         )
 
     # What its leads do.
@@ -300,8 +318,15 @@ class Job:
     def requested(self, request: GenerationRequest) -> None:
         self._ask(request)
 
-    def waits_for_copy(self, sending: bool) -> None:
-        self.evicting = sending
+    def waits_for_copy(self, now: float, sending: bool, unanswered: int) -> None:
+        self._evicting_since = min(now, self._evicting_since) if sending else inf
+        self._has_silent_door = unanswered == self.generation
+
+    def launched_beside(self, now: float) -> None:
+        if (earlier := self.silent_launch).generation < self.generation:
+            lease_s, share = LEASE_S - self.lease.silence(now), earlier.share_left / 2
+            self.silent_launch = SilentLaunch(self.generation, self.granted, share, lease_s)
+            self._silent_launch_lapses_at = now + lease_s
 
     def lost_touch(self) -> None:
         self.in_touch = False
@@ -319,9 +344,16 @@ class Job:
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False
             self.lease.hung_up(now)
+        silent = self.silent_launch
+        if (silent.generation, silent.share_left) == (last.generation, 0.5):  # The only such.
+            self._silent_launch_lapses_at = min(self._silent_launch_lapses_at, now + ANSWER_S)
 
     def tick(self, now: float) -> None:
         self.must_save |= self.saved_trace.is_due(now) and self.saved_trace.lags
+        left_s, silent = self._silent_launch_lapses_at - now, self.silent_launch
+        if silent.generation and left_s <= max(0, silent.lease_s - SILENCE_SAVED_EVERY_S):
+            self.silent_launch = replace(silent, lease_s=left_s) if left_s > 0 else SilentLaunch()
+            self.must_save = True
         if not self.live:
             return
         if self.lapsed != "exited" and (lapse := self.lease.lapse(now)) not in (None, self.lapsed):
@@ -433,6 +465,7 @@ class Job:
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             silent_s=self._silent_s,
+            silent_launch=self.silent_launch if self.silent_launch.generation else None,
             concluded=self.concluded,
             serial=serial,
         )
@@ -453,6 +486,7 @@ class Job:
 
     def _ask(self, request: GenerationRequest | None) -> None:
         self.request, self.opening = request, None
+        self._evicting_since = self._evicting_since if request else inf
 
     def _save_at_once(self) -> None:
         self.must_save = True

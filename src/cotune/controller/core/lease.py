@@ -7,7 +7,9 @@ is given far longer than a lead whose own host has closed its connection.
 from math import inf
 from typing import Literal
 
-from cotune.core.messages import KEEPALIVE_S
+from msgspec import Struct
+
+from cotune.core.messages import CUT_OFF_S, HEARTBEAT_S, KEEPALIVE_S
 
 Lapse = Literal["exited", "silent"]
 
@@ -17,15 +19,33 @@ EXIT_GRACE_S = 2.0
 # While a second launch waits, the first one's silence is saved this often.
 SILENCE_SAVED_EVERY_S = 2.0
 _MISSED_KEEPALIVES = 3
+# For a launch that is asked to give way to answer, or be found gone. It then leaves no half behind.
+ANSWER_S = 2.0
+# For a lead to tell its gateways.
+_TELLING_S = 1.0
+
+
+class SilentLaunch(Struct, frozen=True, omit_defaults=True):
+    """One that a relaunch has replaced. If it lives, it uses the part of the grant that it kept."""
+
+    generation: int = 0
+    ceiling: float = 0.0
+    # Of the grant, that is left to the newest launch.
+    share_left: float = 1.0
+    # What remained of its lease when this was saved.
+    lease_s: float = 0.0
 
 
 class Lease:
     """A new leader cannot know when it was last renewed, so counts only the saved silence."""
 
-    __slots__ = ("_exited_at", "_renewed_at", "silent_after_s")
+    __slots__ = ("_exited_at", "_renewed_at", "halved_after_s", "silent_after_s")
 
     def __init__(self, now: float, control_interval: float, silent_s: float) -> None:
         self.silent_after_s = _MISSED_KEEPALIVES * max(KEEPALIVE_S, control_interval)
+        # It may be cut off just before a renewal is due, and still hear one more heartbeat.
+        unnoticed_s = KEEPALIVE_S + control_interval + HEARTBEAT_S + CUT_OFF_S
+        self.halved_after_s = unnoticed_s + _TELLING_S
         self.renew(now - silent_s)
 
     def renew(self, now: float) -> None:

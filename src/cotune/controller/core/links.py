@@ -21,12 +21,6 @@ _STARTING_ROOM = 0.25
 _ROUNDING = 1e-9
 
 
-def lowered(grant: Grant, ceiling: float) -> Grant:
-    if grant.ceiling <= ceiling:
-        return grant
-    return replace(grant, ceiling=ceiling, floor=min(grant.floor, ceiling))
-
-
 @dataclass
 class _Use:
     """The jobs that use a capped link or wait to, as they were last counted."""
@@ -76,14 +70,15 @@ class Links:
 
     def bounded(self, now: float, grant: Grant, job: Job, spec: JobSpec) -> Grant:
         """As much of a grant as the monitors and caps allow."""
-        least = LOWEST_CEILING * self.capacity(spec)
+        # A silent launch cannot hear of a lower ceiling.
+        least = max(LOWEST_CEILING * self.capacity(spec), job.silent_launch.ceiling)
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
         if held and any(self.is_stale(now, pod) for pod in spec.pod_sizes):
-            grant = lowered(grant, held)
-        room, kept = self.room(job, spec), min(held, job.granted)
-        return lowered(grant, room if room > kept * (1 + _ROUNDING) else kept)
+            grant = grant.lowered(held)
+        room, kept = self.room(job, spec), max(min(held, job.granted), job.silent_launch.ceiling)
+        return grant.lowered(room if room > kept * (1 + _ROUNDING) else kept)
 
     def room(self, job: Job, spec: JobSpec) -> float:
         """The highest ceiling that the caps leave for a job."""
@@ -105,6 +100,11 @@ class Links:
         spec = job.latest.spec
         may_run = job.holds_share and job.ended_generation < job.generation
         return bool(spec and may_run and job.granted < self.capacity(spec))
+
+    def lets_run(self, pending: Grant, job: Job, spec: JobSpec) -> bool:
+        """Others may have taken the room that it names, or a silent launch never heard of it."""
+        has_room = job.holds_share or pending.ceiling <= self.room(job, spec)
+        return has_room and pending.ceiling >= job.silent_launch.ceiling
 
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
@@ -137,5 +137,5 @@ class Links:
 def is_on(pod: int, job: Job) -> bool:
     """Whether the job uses a pod's link, or waits to."""
     spec, request = job.latest.spec, job.request
-    uses = job.holds_share and spec and pod in spec.pod_sizes
+    uses = (job.holds_share or job.silent_launch.ceiling) and spec and pod in spec.pod_sizes
     return bool(uses or (request and pod in request.spec.pod_sizes))

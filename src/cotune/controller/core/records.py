@@ -23,7 +23,7 @@ from urllib.parse import quote, unquote
 import msgspec
 from msgspec import Struct
 
-from cotune.controller.core.lease import Lapse
+from cotune.controller.core.lease import Lapse, SilentLaunch
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import Ending, Entry, Manifest
@@ -93,6 +93,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     account: Account | None = None
     # How it ended before it was launched again, until it has trained another step.
     concluded: Ending | None = None
+    silent_launch: SilentLaunch | None = None
 
     @property
     def number(self) -> int:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cotune.controller.core.author import keeping, switches
 from cotune.controller.core.job import Job
-from cotune.controller.core.links import Links, lowered
+from cotune.controller.core.links import Links
 from cotune.controller.core.origins import origin_of
 from cotune.controller.core.records import FleetRecord, Memory
 from cotune.controller.core.rules import within_limits
@@ -122,7 +122,7 @@ class Tuner:
         for job, ceiling in self._links.cuts().items():
             assert job.newest
             decision = job.decision or keeping(job.newest, _CAPPED)
-            job.propose(replace(decision, grant=lowered(decision.grant, ceiling)))
+            job.propose(replace(decision, grant=decision.grant.lowered(ceiling)))
 
     def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
         self.policy.admit(now, spec, job.memory or None)

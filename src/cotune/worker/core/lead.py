@@ -73,7 +73,7 @@ class Cut(Struct, frozen=True):
 
 
 class Knock(Struct, frozen=True):
-    """Call `vacated` if nothing listens at this door of an earlier launch."""
+    """Call `vacated` if nothing listens at this door of an earlier launch, or `unanswered`."""
 
     generation: int
     door: Address
@@ -135,6 +135,7 @@ class Lead:
         self._committed_version = 0
         self._committed_setting: Setting | None = None
         self._cut_version = 0
+        self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._copied_at, self._lacks_copy, self._hurried = 0.0, False, False
         # A copy may hold the start of the divergence that led back to it, so is not copied again.
         self._trusted_from = 0
@@ -201,6 +202,12 @@ class Lead:
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
         self._request = GenerationRequest(after, token, spec, cause, *held, doors, stashed)
         return self._follow_ledger(now) or self._report(now)
+
+    def share(self, is_cut_off: bool) -> float:
+        """Of its grant, that the job may use. A launch may begin beside one that is cut off."""
+        versions = filter(None, (self._in_force, self._taken))
+        is_capped = any(each.grant.ceiling < self._capacity for each in versions)
+        return self._share / 2 if is_cut_off and is_capped else self._share
 
     def superseded(self, after: int, launch: int) -> Reason | None:
         """Why workers that were last in generation `after` of `launch` must not go on."""
@@ -350,6 +357,8 @@ class Lead:
         self._backlog.forget(update.saved)
         work: list[Work] = [Evicted()] * is_evicted
         entry, known = update.entry, self._entry
+        if entry and entry.number >= self._witnessed:
+            self._share, self._capacity = update.share, update.capacity
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update.token)
         if update.resend:
@@ -368,6 +377,11 @@ class Lead:
         """A worker of this generation is gone, so it is over."""
         is_news, self._vacated = generation > self._vacated, max(generation, self._vacated)
         return self._report(now) if is_news else []
+
+    def unanswered(self, now: float, generation: int) -> list[Work]:
+        """A door of this generation is silent. The request's next repeat says so."""
+        self._unanswered = generation
+        return []
 
     def _contradiction(self, update: Update) -> str | None:
         known, entry = self._entry, update.entry
@@ -492,8 +506,10 @@ class Lead:
                     more=more,
                     request=self._request,
                     checkpoint=self._snapshots.published,
+                    unanswered=self._unanswered,
                 )
             )
+        self._unanswered = 0
         return reports
 
 

@@ -341,4 +341,10 @@ class Released(Message, frozen=True):
     saved_step: int | None
 
 
-FromLead = RollCall | Setback | Start | Released | Finished | Stop | Ping | Pong
+class Ration(Message, frozen=True):
+    """Use only this share of each grant. It comes ahead of the generation's `Start`."""
+
+    share: float
+
+
+FromLead = RollCall | Setback | Ration | Start | Released | Finished | Stop | Ping | Pong

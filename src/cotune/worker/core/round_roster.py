@@ -15,6 +15,7 @@ from cotune.worker.core.round_messages import (
     FromLead,
     Hello,
     Present,
+    Ration,
     Released,
     RollCall,
     Setback,
@@ -65,6 +66,7 @@ class Roster:
         self._present: dict[int, Present] = {}
         # By rank of the crew, while a generation runs.
         self._starts: Mapping[int, Start] = {}
+        self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self.leaving: dict[int, float] = {}
         # Training is over and its state is stored, so a lost worker no longer matters.
@@ -159,7 +161,7 @@ class Roster:
         if rank in self._starts and not stays:
             did = "has come back" if before == hello.process else "was restarted"
             return self.end_generation("lost-worker", f"rank {rank} {did}")
-        return [(rank, self._starts[rank])] if stays else []
+        return [(rank, self._ration), (rank, self._starts[rank])] if stays else []
 
     def answer(self, rank: int, present: Present) -> None:
         if present.call != self.call or self._starts:
@@ -186,7 +188,11 @@ class Roster:
     def start(self, starts: Mapping[int, Start]) -> Mail:
         assert starts.keys() == self._present.keys(), "a generation needs all that have answered"
         self._starts = starts
-        return list(starts.items())
+        return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
+
+    def ration(self, share: float) -> Mail:
+        before, self._ration = self._ration, Ration(share)
+        return self.share(self._ration) if self._ration != before else []
 
     def end_generation(self, cause: StartCause, why: str) -> Mail:
         self.cause = cause
@@ -208,8 +214,8 @@ class Roster:
         late = self.joiners if isinstance(ending, Finished) else set()
         return [(rank, TOO_LATE if rank in late else ending) for rank in self._processes]
 
-    def share(self, setback: Setback) -> Mail:
-        return [(rank, setback) for rank in self._starts]
+    def share(self, news: Setback | Ration) -> Mail:
+        return [(rank, news) for rank in self._starts]
 
     def _is_in_crew(self, hello: Hello) -> bool:
         is_known = hello.rank in self._starts and self._processes[hello.rank] == hello.process

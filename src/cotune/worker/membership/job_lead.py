@@ -5,15 +5,13 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable, Iterable
-from functools import partial
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, Report, Update
+from cotune.core.messages import ORIGIN, Report
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
-from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core import lead as ledger_side
 from cotune.worker.core.handover import Inventory
@@ -36,9 +34,9 @@ from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
-from cotune.worker.membership.vacancy import knock, landmarks
+from cotune.worker.membership.liaison import Liaison
+from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.streaming import SETTLING_BITS
-from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import Applied, HasOwnPart, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
@@ -68,7 +66,7 @@ class JobLead:
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
-        self._uplink = Uplink.of_job(ticket, self._on_leader, self._on_update)
+        self._liaison = Liaison(context, self._lead, self._perform)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
         self._launch = 1 + self._randomness.getrandbits(30)
         self._roster = Roster(
@@ -91,11 +89,6 @@ class JobLead:
         self._evicted_at, self._handed_over = math.inf, 0
         self._enter(generation=0, restored_step=0, crew=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
-        # It outlasts the worker's own tasks, so that the ledger can hear why they stopped.
-        self._calls = Tasks()
-        self._calls.outcome.add_done_callback(lambda done: self._tasks.settle(done.exception()))
-        if ticket.controllers:
-            self._calls.start(self._uplink.run())
 
     def _enter(
         self,
@@ -145,7 +138,7 @@ class JobLead:
         finally:
             self._roster.ending = self._roster.ending or Stop("its lead has given way")
             self._gathering.close()
-            await self._calls.stop()
+            await self._liaison.close()
 
     def end_job(self, ending: Finished | Stop) -> None:
         self._gathering.post(self._roster.end_job(ending))
@@ -278,7 +271,7 @@ class JobLead:
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
         roster = self._roster
-        if roster.running and self._placement.ticket.controllers and not self._uplink.connected:
+        if roster.running and self._liaison.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
@@ -365,6 +358,7 @@ class JobLead:
         level = logging.INFO if roster.cause == "first" else logging.WARNING
         words = "generation %d resumes after step %d, with %d workers: %s"
         _log.log(level, words, generation, step, len(muster.crew), roster.why)
+        roster.ration(self._liaison.share())
         self._gathering.post(roster.start(muster.starts(roster.call, begin)))
 
     def _release(self, saved_step: int | None) -> None:
@@ -400,15 +394,6 @@ class JobLead:
         left = f"its newest checkpoint is of step {newest}" if newest else "it has no checkpoint"
         return f"step {step} is not saved, and {left}: {why}"
 
-    def _on_leader(self) -> None:
-        self._perform(self._lead.connected(self._clock()))
-
-    def _on_vacated(self, generation: int) -> None:
-        self._perform(self._lead.vacated(self._clock(), generation))
-
-    def _on_update(self, update: Update) -> None:
-        self._perform(self._lead.receive(self._clock(), update))
-
     async def _watch(self) -> None:
         roster = self._roster
         while True:
@@ -423,6 +408,7 @@ class JobLead:
             self._gathering.probe(
                 doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
             )
+            self._gathering.post(roster.ration(self._liaison.share()))
             self._review()
 
     async def _keep_time(self) -> None:
@@ -465,7 +451,7 @@ class JobLead:
         for item in work:
             match item:
                 case Report():
-                    self._uplink.send(item)
+                    self._liaison.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
                 case ledger_side.Regroup() if self._is_evicted:
@@ -478,9 +464,8 @@ class JobLead:
                     self._cut = Cut(version, grant)
                     if self._relay_cut and self._roster.running:
                         self._relay_cut(self._cut)
-                case ledger_side.Knock(generation, door):
-                    tell = partial(self._on_vacated, generation)
-                    self._calls.start(knock(self._placement.ticket, door, tell))
+                case ledger_side.Knock():
+                    self._liaison.knock(item)
                 case ledger_side.Evicted():
                     self._evicted_at = min(self._evicted_at, self._clock())
                 case ledger_side.Acknowledged(manifest):

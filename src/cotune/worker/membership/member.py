@@ -22,6 +22,7 @@ from cotune.worker.core.round_messages import (
     Ping,
     Pong,
     Present,
+    Ration,
     Released,
     RollCall,
     Setback,
@@ -127,6 +128,8 @@ class Member:
                     self._called.set()
                 case Start():
                     self._begin(order)
+                case Ration(share) if self._generation:
+                    self._generation.ration(share)
                 case Setback():
                     self._setback = order
                 case Released():

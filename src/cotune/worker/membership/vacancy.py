@@ -1,7 +1,8 @@
 """Evidence that an earlier launch has stopped, so that the next need not wait out its lease.
 
 A generation needs all its workers, and each keeps its door open for as long as it lives. So one
-door whose machine answers that nothing listens there shows that the generation is over.
+door whose machine answers that nothing listens there shows that the generation is over. Behind a
+silent one it may be cut off and training, at half its rate, so the next launch takes the rest.
 """
 
 import contextlib
@@ -34,10 +35,9 @@ def _numeric(host: str, controller: Address) -> str:
     return address_towards(controller) if address == EVERYWHERE else address
 
 
-async def knock(ticket: Ticket, door: Address, if_vacant: Callable[[], None]) -> None:
+async def knock(ticket: Ticket, door: Address, if_unanswered: Callable[[bool], None]) -> None:
+    """`if_unanswered` is told whether the door is vacant, or only silent."""
     try:
         await try_door(ticket, door)
-    except ConnectionRefusedError:
-        if_vacant()
-    except OSError:  # It may be cut off, and training.
-        pass
+    except OSError as error:
+        if_unanswered(isinstance(error, ConnectionRefusedError))

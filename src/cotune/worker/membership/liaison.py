@@ -1,0 +1,62 @@
+"""Joins the pure `Lead` to the controller's replicas."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from cotune.core.messages import Update
+from cotune.transport.uplink import Uplink
+from cotune.worker.context import Context
+from cotune.worker.core.lead import Knock, Lead, Work
+from cotune.worker.membership.vacancy import knock
+from cotune.worker.tasks import Tasks
+
+# A lead that was cut off is back for this long before it counts on not having been replaced.
+_HEARING_S = 2.0
+
+
+class Liaison:
+    """It outlasts the worker's own tasks, so that the ledger can hear why they stopped."""
+
+    def __init__(
+        self, context: Context, lead: Lead, perform: Callable[[Iterable[Work]], None]
+    ) -> None:
+        self._ticket, self._lead, self._perform = context.placement.ticket, lead, perform
+        self._clock = asyncio.get_running_loop().time
+        self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
+        self.send = self._uplink.send
+        self._cut_off_at = -math.inf
+        self._calls = Tasks()
+        self._calls.outcome.add_done_callback(lambda done: context.tasks.settle(done.exception()))
+        if self._ticket.controllers:
+            self._calls.start(self._uplink.run())
+
+    @property
+    def lacks_leader(self) -> bool:
+        return bool(self._ticket.controllers) and not self._uplink.connected
+
+    def share(self) -> float:
+        """Of its grant, that the job may use now. Call at each tick of a pulse."""
+        now = self._clock()
+        was_cut_off = now - self._cut_off_at < _HEARING_S
+        if self._uplink.is_cut_off or (was_cut_off and self.lacks_leader):
+            self._cut_off_at = now
+        return self._lead.share(is_cut_off=now - self._cut_off_at < _HEARING_S)
+
+    def knock(self, at: Knock) -> None:
+        tell = partial(self._on_unanswered, at.generation)
+        self._calls.start(knock(self._ticket, at.door, tell))
+
+    async def close(self) -> None:
+        await self._calls.stop()
+
+    def _on_leader(self) -> None:
+        self._perform(self._lead.connected(self._clock()))
+
+    def _on_unanswered(self, generation: int, is_vacant: bool) -> None:
+        tell = self._lead.vacated if is_vacant else self._lead.unanswered
+        self._perform(tell(self._clock(), generation))
+
+    def _on_update(self, update: Update) -> None:
+        self._perform(self._lead.receive(self._clock(), update))

@@ -1,0 +1,22 @@
+import asyncio
+import socket
+
+from cotune.core.tickets import Address
+from cotune.transport import uplink
+
+
+def test_a_lead_is_cut_off_from_a_silent_replica_but_not_from_one_that_is_down(monkeypatch):
+    monkeypatch.setattr(uplink, "CUT_OFF_S", 0.3)
+
+    async def run(*ends):
+        down, silent = (uplink.Uplink([Address(*e.getsockname())], "job:a", b"") for e in ends)
+        tasks = [asyncio.create_task(each.run()) for each in (down, silent)]
+        async with asyncio.timeout(30):
+            while down.is_cut_off or not silent.is_cut_off:
+                await asyncio.sleep(0.01)
+        for task in tasks:
+            task.cancel()
+
+    with socket.socket() as closed, socket.create_server(("127.0.0.1", 0)) as listener:
+        closed.bind(("127.0.0.1", 0))
+        asyncio.run(run(closed, listener))
