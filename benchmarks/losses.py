@@ -9,6 +9,7 @@ import os
 import random
 import re
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -20,8 +21,11 @@ from pathlib import Path
 from statistics import fmean, geometric_mean, median
 
 import numpy as np
+import psutil
 import typer
 
+from cotune.cluster import create_cluster
+from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.history.check import check
 from cotune.history.events import Fault, GenerationEntered, StepMeasured
 from cotune.history.files import read_history
@@ -29,6 +33,7 @@ from cotune.history.results import results
 from cotune.history.results.regroups import regroups
 
 WORKERS, WORKLOAD, MINUTE_S, NOBODY = 4, "deep-lm", 60, -1
+CAPPED = FleetSpec(tuple(LinkSpec(n, 1e9, fleet_cap=1e8, monitored=False) for n in (0, 1)))
 SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
 app = typer.Typer(help=__doc__)
 
@@ -99,8 +104,22 @@ class Launch:
         self._environment |= {"COTUNE_STASH": str(folder / "stash")}
         self._environment |= {"COTUNE_HISTORY": str(folder / "history")}
         self.processes: list[subprocess.Popen[bytes]] = []
-        for rank in range(1 if torchrun else WORKERS):
+        self.start_all()
+
+    def start_all(self) -> None:
+        """At a new address, as on other machines."""
+        with socket.create_server(("", 0)) as spare:
+            self._environment["COTUNE_PORT"] = str(spare.getsockname()[1])
+        for rank in range(1 if self._torchrun else WORKERS):
             self.start(rank)
+
+    def freeze(self) -> list[psutil.Process]:
+        """All its processes, which then answer nothing, like machines without power."""
+        roots = [psutil.Process(each.pid) for each in self.processes if each.poll() is None]
+        frozen = [each for root in roots for each in (root, *root.children(recursive=True))]
+        for each in frozen:
+            each.suspend()
+        return frozen
 
     def start(self, rank: int) -> None:
         command, place = self._command, {}
@@ -162,8 +181,11 @@ def training(
     slow: int = NOBODY,
     way: Way = Way.TUNED,
     idle: int = 0,
+    fleet: FleetSpec | None = None,
 ) -> Iterator[Launch]:
     with tempfile.TemporaryDirectory() as name:
+        if fleet:
+            create_cluster(Path(name) / "cluster", fleet)
         cotune(Path(name), "up", "--detach")
         try:
             launch = Launch(
@@ -217,6 +239,30 @@ def faults(torchrun: bool = False, way: Way = Way.TUNED, rounds: int = 4, seed: 
                 launch.next_step(since, whole=True)
         waits = {name: spread(values) for name, values in seconds.items()}
         print(json.dumps({"to_the_next_step_s": waits} | costs(launch.events())))
+
+
+@app.command()
+def relaunch(torchrun: bool = False, way: Way = Way.TUNED, rounds: int = 3, seed: int = 1) -> None:
+    """On a capped link, from a relaunch at once to the end of its first step.
+
+    The old workers are `silent`, or were lost in a `power_cut` with all the cluster's nodes.
+    """
+    seconds: dict[str, list[float]] = {"power_cut": [], "silent": []}
+    with training(torchrun, seed, way=way, fleet=CAPPED) as launch:
+        for case, waits in [*seconds.items()] * rounds:
+            time.sleep(1 + random.random())
+            with contextlib.ExitStack() as frozen:
+                for each in launch.freeze():
+                    frozen.callback(each.kill)
+                if case == "power_cut":
+                    cotune(launch.folder.parent, "down")
+                    frozen.close()
+                    cotune(launch.folder.parent, "up", "--detach")
+                since = time.time()
+                launch.start_all()
+                waits.append(launch.next_step(since))
+        figures = {case: spread(waits) for case, waits in seconds.items()}
+        print(json.dumps(figures | {"violations": costs(launch.events())["violations"]}))
 
 
 @app.command()
@@ -296,8 +342,13 @@ def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
 
 
 @app.command()
-def replay(out: Path, workers: int = 32, kills: bool = True, seed: int = 1) -> None:
-    """Forty replayed jobs on a full spine. Compare `geomean_s` with that of `--no-kills`."""
+def replay(
+    out: Path, workers: int = 32, kills: bool = True, do: str = "kill", seed: int = 1
+) -> None:
+    """Forty replayed jobs on a full spine. Compare `geomean_s` with that of `--no-kills`.
+
+    With `--do pause`, the workers fall silent instead.
+    """
     text, draw = SCENARIO.read_text().partition("[[faults]]")[0], random.Random(seed)
     text = text.replace("../recordings", str(SCENARIO.parents[1] / "recordings"))
     text = re.sub(r"workers = \d+", f"workers = {workers}", text)
@@ -307,7 +358,7 @@ def replay(out: Path, workers: int = 32, kills: bool = True, seed: int = 1) -> N
             ranks = draw.sample([0, workers // 2, workers - 1], 3)
             first = 3 * number + draw.randrange(10, 10 + MINUTE_S)
             for minute in range(12):
-                text += f'[[faults]]\nat = "{first + minute * MINUTE_S} s"\ndo = "kill"\n'
+                text += f'[[faults]]\nat = "{first + minute * MINUTE_S} s"\ndo = "{do}"\n'
                 text += f'target = "worker:{name}:{ranks[minute % 3]}"\nduration = "20 s"\n'
     out.mkdir(parents=True)
     (out / "scenario.toml").write_text(text)
@@ -322,10 +373,11 @@ def replay(out: Path, workers: int = 32, kills: bool = True, seed: int = 1) -> N
             wait = regroup.at + regroup.held_up_s - fault.at
             waits += [wait] if wait > 0 else []
     times = {job.name: job.time_to_loss_s for job in outcome.jobs}
-    steps = [event.measurement.step_s for event in events if isinstance(event, StepMeasured)]
+    steps = [event.measurement for event in events if isinstance(event, StepMeasured)]
     summary = {
         "geomean_s": geometric_mean(times.values()) if all(times.values()) else None,
-        "mean_step_s": round(fmean(steps), 2),
+        "mean_step_s": round(fmean(step.step_s for step in steps), 2),
+        "share_streamed": round(fmean(step.setting.streams for step in steps), 2),
         "to_the_next_steps_start_s": spread(waits) if waits else None,
         "notes": outcome.notes[:5],
         "times": times,
