@@ -14,6 +14,7 @@ import torch
 
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
+from cotune.torch.data.batches import Batches
 from cotune.torch.engines.plain import Alone
 from cotune.torch.stepper import Stepper
 from cotune.worker.core.quotas import Quotas
@@ -93,6 +94,24 @@ def uneven(folder, job, run):
     turns = cycle([(3, 1), (4, 0)])
     with on_cluster(folder, job), patch.object(Quotas, "of", lambda *_: next(turns)):
         return run(folder / job)
+
+
+def resized(folder, job, run):
+    """Rank 1 has a single sample in each micro-batch, and rank 0 the rest."""
+
+    def sizes(_, usual, *__):
+        return (2 * usual - 1, 1) if usual else ()
+
+    taken, take = set(), Batches.take
+
+    def note(batches):
+        batch, samples = take(batches)
+        taken.add(samples)
+        return batch, samples
+
+    ordered, noted = patch.object(Quotas, "sizes", sizes), patch.object(Batches, "take", note)
+    with on_cluster(folder, job), ordered, noted:
+        return run(folder / job) | {"sizes": taken}
 
 
 # Dropout would draw other numbers on another rank, or after a checkpoint with no random state.

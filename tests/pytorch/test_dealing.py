@@ -1,6 +1,7 @@
 """Each sample comes once, whatever the quotas and however often a step is dropped."""
 
 import random
+from itertools import chain
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +14,7 @@ from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.updater import Updater
 from tests.pytorch.toys import Line
 
-WORKERS, SAMPLES, SIZE = 4, 148, 3
+WORKERS, SAMPLES, SIZE, PODS = 4, 148, 3, (0, 1, 0, 1)
 
 
 def loader(kind, rank, drop_last):
@@ -22,10 +23,10 @@ def loader(kind, rank, drop_last):
     return DataLoader(data, SIZE, sampler=sampler, drop_last=drop_last, collate_fn=list)
 
 
-def step(ranks, position, quotas):
+def step(ranks, position, quotas, sizes=()):
     taken = []
     for batches, quota in zip(ranks, quotas, strict=True):
-        batches.assign(quotas)
+        batches.assign(quotas, PODS, sizes)
         batches.seek(0, position)
         taken += [batches.take()[0] for _ in range(quota) if batches.more]
     return taken
@@ -54,6 +55,23 @@ def test_an_epoch_has_the_samples_of_one_with_equal_shares(kind, drop_last, seed
     expected = [sample for r in own for batch in loader(kind, r, drop_last) for sample in batch]
     assert sorted(sample for batch in taken for sample in batch) == sorted(expected)
     assert not drop_last or {len(batch) for batch in taken} == {SIZE}
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+@pytest.mark.parametrize("kind", ["dealt", "strided"])
+def test_other_sizes_leave_each_pod_the_samples_that_it_had_in_each_step(kind, drop_last):
+    def epoch(choices):
+        ranks = [Batches(loader(kind, r, drop_last), r, WORKERS, 0, None) for r in range(WORKERS)]
+        draw, steps = random.Random(0), []
+        while not steps or any(batches.more for batches in ranks):
+            sizes = draw.choice(choices)
+            taken = step(ranks, len(steps) * ranks[0].span(1), [1] * WORKERS, sizes)
+            is_whole = sum(map(len, taken)) == WORKERS * SIZE
+            assert not (sizes and is_whole) or tuple(map(len, taken)) == sizes
+            steps.append([sorted(chain(*taken[pod::2])) for pod in (0, 1)])
+        return steps
+
+    assert epoch([(), (1, 3, 5, 3), (4, 2, 2, 4)]) == epoch([()])
 
 
 @pytest.mark.parametrize("smaller_steps", [1, 2, 3])

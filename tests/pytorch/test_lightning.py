@@ -120,6 +120,7 @@ def everything(folder):
 
     with hosting.no_dropout():
         runs["uneven"] = hosting.uneven(folder, "pl-uneven", fit)
+        runs["resized"] = hosting.resized(folder, "pl-resized", fit)
         runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
@@ -146,7 +147,7 @@ def assert_alike(ours, stock, tolerance=1e-5):
 def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
     jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
-    jobs += [f"pl-local-{case}" for case in LOCAL]
+    jobs += ["pl-resized", *(f"pl-local-{case}" for case in LOCAL)]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
@@ -191,6 +192,9 @@ def check_uneven_workers_give_the_stock_weights(ranks):
     assert ours["saved"] == stock["saved"]
     assert ours["heard"]["after_backward"] > ranks[1]["uneven"]["heard"]["after_backward"]
     assert ours["heard"]["validation_end"] == stock["heard"]["validation_end"]
+    assert_alike(resized := ranks[0]["resized"], stock)
+    assert resized["heard"] == stock["heard"]
+    assert max(resized["sizes"]) > max(ranks[1]["resized"]["sizes"])
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):

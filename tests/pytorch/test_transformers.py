@@ -182,6 +182,7 @@ def beside_stock(folder):
 def through_changes(folder):
     runs = {"stock": train(folder / "stock", stock=True, **LONG)}
     runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
+    runs["resized"] = hosting.resized(folder, "hf-resized", lambda output: train(output, "still"))
     for case in LOCAL:
         with on_cluster(folder, f"hf-local-{case}"):
             runs[f"local {case}"] = train(
@@ -257,7 +258,7 @@ def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
     """One test, as the launch is dear and another test process would repeat it."""
     jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
     jobs += [f"hf-local-{case}" for case in LOCAL]
-    jobs += [f"hf-{name}" for name in (*ODD, "refused-0", "refused-1")]
+    jobs += [f"hf-{name}" for name in (*ODD, "resized", "refused-0", "refused-1")]
     ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
     for case in (*CASES, *ODD):
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
@@ -308,6 +309,9 @@ def check_uneven_workers_give_the_stock_weights(ranks):
     assert ours["saved"] == stock["saved"]
     assert ours["heard"]["substep_end"] > ranks[1]["uneven"]["heard"]["substep_end"]
     assert ours["heard"]["evaluate"] == stock["heard"]["evaluate"]
+    assert_alike(resized := ranks[0]["resized"], stock)
+    assert resized["heard"] == stock["heard"]
+    assert max(resized["sizes"]) > max(ranks[1]["resized"]["sizes"])
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):

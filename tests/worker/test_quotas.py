@@ -21,6 +21,26 @@ def test_with_one_worker_at_half_speed_most_of_all_workers_speed_is_kept(workers
     assert sum(quotas) <= workers * accumulation
 
 
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("workers", [8, 10, 32, 256])
+@pytest.mark.parametrize("usual", [8, 12, 32, 100, 4096])
+def test_with_other_sizes_it_is_kept_at_the_same_batch(workers, usual, streams):
+    paces, pods = [1.0] * (workers - 1) + [2.0], [rank % 2 for rank in range(workers)]
+    sizes = timed(Quotas(workers, range(workers), True, pods), paces).sizes(usual, 1, streams)
+    step_s = max(pace * size for pace, size in zip(paces, sizes, strict=True))
+    assert sum(sizes) == workers * usual >= 0.85 * (workers - 0.5) * step_s
+    assert not streams or set(sizes[::2]) == {usual}
+
+
+def test_sizes_stay_within_bounds_and_yield_to_quotas_that_do_as_well():
+    assert timed(Quotas(2, range(2), True), [1, 3]).sizes(12, 1) == ()
+    assert timed(Quotas(2, range(2), True), [1, 2]).sizes(12, 1) == (16, 8)
+    assert timed(Quotas(8, range(8), True), [1] * 7 + [99]).sizes(12, 1) == ()
+    assert timed(Quotas(4, range(4), True), [1, 1, 1, 2]).sizes(12, 7) == ()
+    assert timed(Quotas(4, range(4), True), [1, 1, 1, 1]).sizes(12, 1) == ()
+    assert timed(Quotas(4, [0, 1, 2], True), [1, 1, 2]).sizes(12, 1) == ()
+
+
 def test_an_absent_ranks_share_is_done_by_the_others_unless_that_is_slow():
     assert Quotas(4, [0, 2, 3], False).of(3) == (4, 0, 4, 4)
     assert Quotas(4, [0, 2, 3], False).of(1) == (1, 0, 1, 1)

@@ -74,7 +74,7 @@ class Hosted(Stepper[Any]):
         assert self._step
         own, setting = self._learner.updater.own_accumulation, self._step.setting
         counts = {setting.accumulation, *self._learner.shift.quotas}
-        return counts == {own} and self._learner.updater.counted == 1
+        return counts == {own} and self._learner.updater.counted == 1 and not self._step.trial
 
 
 @contextmanager

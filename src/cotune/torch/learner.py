@@ -16,6 +16,7 @@ from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
+from cotune.torch.data.resizing import Resizer
 from cotune.torch.data.sameness import SAY_IF_SHARDED
 from cotune.torch.gauges import Gauges
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
@@ -57,6 +58,7 @@ class Learner(Generic[Batch]):
     workers: int
     rungs: Sequence[float]
     batches: Batches[Batch]
+    resizer: Resizer[Batch]
     gradients: Gradients
     buffers: Buffers
     loss_scale: LossScale
@@ -124,6 +126,7 @@ class Learner(Generic[Batch]):
     def forget(self) -> None:
         """Drops what no checkpoint holds, and so may differ between workers."""
         self.updater.reset()
+        self.resizer.forget()
         self._forget_statistics()
 
     def begin(self, setting: Setting) -> int:
@@ -136,6 +139,7 @@ class Learner(Generic[Batch]):
         extra = 0 if shift.quotas else self._extra_micro_batches(setting)
         self.updater.counted = accumulation / (accumulation + extra)
         self.updater.share = shift.share(accumulation) / self.updater.counted
+        self.resizer.begin(shift.sizes, self.state.progress.step)
         self.seek(shift)
         self.gradients.begin()
         self.buffers.begin()
@@ -161,7 +165,7 @@ class Learner(Generic[Batch]):
         setting: Setting,
     ) -> Contribution:
         more = self.batches.more
-        compute_s = time.perf_counter() - started
+        compute_s = self.resizer.compute_s = time.perf_counter() - started
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
         offer = Offer(changes, {} if more else self.batches.offer())
         self.gradients.end()
@@ -180,15 +184,15 @@ class Learner(Generic[Batch]):
             more=more,
             stop=self.stop_requested,
             reached=self.claims_target,
+            objections=self.resizer.objects,
             fingerprint=spread(mix(*alike)),
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),
             used=self.gradients.used,
         )
-        return Contribution(
-            tally.pack(), finite, compute_s, offer.pack() if micro_batches else None
-        )
+        offered = offer.pack() if micro_batches else None
+        return Contribution(tally.pack(), finite, compute_s, offered, load=self.resizer.load)
 
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
@@ -229,6 +233,7 @@ class Learner(Generic[Batch]):
             raise InputError(NO_BATCH)
         self._step_is_open = False
         self.batches.step_done()
+        self.resizer.conclude(tally.objections, epoch_ends=not tally.more)
         progress.step += 1
         if result.applied:
             self.buffers.adopt(offer.buffers)
@@ -295,7 +300,7 @@ class Learner(Generic[Batch]):
         self.seek()
 
     def seek(self, shift: Shift | None = None) -> None:
-        self.batches.assign((shift or self.shift).quotas, self.shift.pods)
+        self.batches.assign((shift or self.shift).quotas, self.shift.pods, self.resizer.sizes)
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 

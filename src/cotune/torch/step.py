@@ -9,7 +9,9 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError
+from cotune.torch.data import rehearsal
 from cotune.torch.data.batches import Batch
+from cotune.torch.data.resizing import Trial
 from cotune.torch.engines.engine import Engine
 from cotune.torch.learner import Learner
 from cotune.torch.update.updater import StepResult
@@ -30,9 +32,12 @@ class Step(Generic[Batch]):
         self._learner, self._engine, self._on_commit = learner, engine, on_commit
         self._started = time.perf_counter()
         self._taken = self._samples = 0
-        self._loaded: deque[Batch] = deque()
+        # Each with the weight of its loss and count.
+        self._loaded: deque[tuple[Batch, float]] = deque()
+        # Set in a copy of the process, which ends with it.
+        self.trial: Trial | None = None
         self._awaits_backward = self._has_begun = False
-        self._count = self._loss = 0.0
+        self._count = self._loss = self._weight = 0.0
         self._quota = learner.begin(setting)
 
     def __iter__(self) -> Iterator[Batch]:
@@ -40,16 +45,25 @@ class Step(Generic[Batch]):
             self.peek(1)
             self._begin()
             self._awaits_backward = True
-            yield self._loaded.popleft()
+            batch, self._weight = self._loaded.popleft()
+            yield batch
 
     def peek(self, most: int) -> list[Batch]:
         """The next micro-batches of this step, which the loop over it will still give."""
+        learner = self._learner
+        if not self._taken and self._can_load:
+            self.trial = learner.resizer.fork(
+                learner.gradients.parameters, learner.buffers.offer_changes
+            )
+            if self.trial:
+                self._loaded, self._quota = deque((each, 1.0) for each in self.trial.batches), 0
         while len(self._loaded) < most and self._can_load:
-            batch, samples = self._learner.batches.take()
-            self._loaded.append(batch)
+            weight = learner.resizer.weight(learner.batches.next_share)
+            batch, samples = learner.batches.take()
+            self._loaded.append((batch, weight))
             self._taken += 1
             self._samples += samples
-        return list(self._loaded)[:most]
+        return [batch for batch, _ in self._loaded][:most]
 
     def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
         """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
@@ -60,6 +74,10 @@ class Step(Generic[Batch]):
         if not float(count) >= 0:
             raise CotuneError(f"count must not be negative, but is {float(count)}")
         self._awaits_backward = False
+        if self.trial:
+            return self.trial.backward(loss, float(count))
+        if self._weight != 1:
+            loss, count = loss * self._weight, count * self._weight
         if count == 0:
             return  # All padding. Its loss may well be 0/0.
         self._count += float(count)
@@ -75,6 +93,8 @@ class Step(Generic[Batch]):
 
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""
+        if self.trial:  # The script has passed over one of its batches.
+            rehearsal.leave(rehearsal.FAILED)
         if self.committed:
             raise CotuneError("this step is already committed")
         if self.has_more:

@@ -29,6 +29,7 @@ from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import Generator
+from cotune.torch.data.resizing import Resizer
 from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
@@ -94,6 +95,7 @@ class Stepper(Generic[Batch]):
         # Data and checkpoints.
         seed: int | None = None,
         sharded: bool | None = None,
+        resize_batches: bool = True,
         state: Mapping[str, Stateful | Generator] | None = None,
         shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
@@ -149,11 +151,13 @@ class Stepper(Generic[Batch]):
         generators = {name: part for name, part in given if name not in extra}
         holders = generators, optimizer, *model.modules()
         recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
+        batches = Batches(loader, self.rank, self.workers, seed, sharded, holders)
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
             rungs=rungs if self._placement else (),
-            batches=Batches(loader, self.rank, self.workers, seed, sharded, holders),
+            batches=batches,
+            resizer=Resizer(batches, self.rank, resize_batches),
             gradients=gradients,
             buffers=Buffers(model),
             loss_scale=loss_scale,

@@ -238,7 +238,7 @@ class Generation:
         self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Shift:
-        self._shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of)
+        self._shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
         self._trainer.assign(self._shift)
         return self._shift
 

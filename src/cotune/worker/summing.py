@@ -43,7 +43,7 @@ async def contribute(
     own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
     quota = shift.quota(rank, configuration.setting.accumulation)
     hand_up_keepsake(context, rounds)
-    pace = own.compute_s / quota if orders.timed and quota else 0.0
+    pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())
 
 

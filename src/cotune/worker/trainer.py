@@ -29,6 +29,8 @@ class Contribution(Struct, frozen=True):
     pace: float = 0.0
     # It also fills in what a streaming gateway has sent since its last contribution.
     transfer: Transfer | None = None
+    # Its micro-batches' size, over the usual one.
+    load: float = 1.0
 
 
 class Shift(Struct, frozen=True):
@@ -40,6 +42,9 @@ class Shift(Struct, frozen=True):
     quotas: tuple[int, ...] = ()
     # By rank, where that is known.
     pods: tuple[int, ...] = ()
+    # In place of quotas: the samples in a micro-batch, by rank. Each pod has its usual sum, if it
+    # streams.
+    sizes: tuple[int, ...] = ()
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
@@ -179,6 +184,13 @@ class Streams(Protocol):
 
     async def pod_digest(self) -> int:
         """Of the weights in a `snapshot`."""
+
+
+@runtime_checkable
+class Resizes(Protocol):
+    @property
+    def resizable(self) -> int:
+        """The samples in a micro-batch, while a `Shift` may have other `sizes`; else 0."""
 
 
 @runtime_checkable

@@ -1,9 +1,11 @@
 """The script's loader, read as its own loop would read it, and made resumable."""
 
 import math
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
-from itertools import chain, islice
+from copy import deepcopy
+from itertools import chain, cycle, islice
 from typing import Any, Generic, TypeVar, cast
 
 from torch.utils.data import (
@@ -76,7 +78,10 @@ class Batches(Generic[Batch]):
         strided = self._indexed and dealing.is_strided(loader, rank, workers)
         # Any worker can load any batch.
         self.elastic = self._dealt or strided or workers == 1
-        self._rows = dealing.rows_of((), workers)
+        self._even = self._dealing = dealing.Deal(dealing.rows_of((), workers))
+        # The batch size, if any worker can also load any part of a batch; else 0.
+        by_sample = self.elastic and self._indexed and sys.platform == "linux"
+        self.resizable = (self._layout.batch_size or 0) if by_sample else 0
         # If set, `state_dict` gives the state before the step under way, until `step_done`.
         self.keeps_marks = False
         self._mark: Callable[[], bytes | None] | None = None
@@ -118,16 +123,33 @@ class Batches(Generic[Batch]):
             return batch, len(item)
         return batch, contents.rows(batch) or 1
 
+    @property
+    def next_share(self) -> float:
+        """The next micro-batch's size over the loader's, if it was resized; else 1."""
+        item = self._ahead[0]
+        return len(item) / self.resizable if isinstance(item, dealing.Resized) else 1.0
+
+    def whole_and_parts(self, whole: int, part: int) -> list[Batch]:
+        """Some of the next samples as one batch, and as two. Call it in a copy of the process."""
+        dataset, indices = self._loader.dataset, list(islice(cycle(self._ahead[0]), whole))
+        fetch = getattr(dataset, "__getitems__", None)
+        samples = fetch(indices) if fetch else [dataset[index] for index in indices]
+        cuts = samples, samples[:part], samples[part:]
+        return [self._loader.collate_fn(deepcopy(each)) for each in cuts]
+
     def span(self, accumulation: float) -> int:
         """How far a step moves the position."""
         return round(accumulation * self._workers) * (self._layout.batch_size or 1)
 
-    def assign(self, quotas: Sequence[int], pods: Sequence[int] = ()) -> None:
-        """Micro-batches a step, by rank; empty if all take as many. Call it before `seek`."""
+    def assign(
+        self, quotas: Sequence[int], pods: tuple[int, ...] = (), sizes: tuple[int, ...] = ()
+    ) -> None:
+        """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
         rows = dealing.rows_of(quotas, self._workers, pods)
-        if rows != self._rows and self._epoch is not None:
+        deal = dealing.Deal(rows, sizes, pods if sizes else ())
+        if deal != self._dealing and self._epoch is not None:
             self.rewind()
-        self._rows = rows
+        self._dealing = deal
 
     def rewind(self) -> None:
         """The next `seek` opens the loader again, as it was before the step under way."""
@@ -268,10 +290,10 @@ class Batches(Generic[Batch]):
         order.replaying = False
         if self._dealt:
             self._mine = self._deal(self._mine)
-        elif self._rows != dealing.rows_of((), self._workers) or self._is_out_of_step(position):
+        elif self._dealing != self._even or self._is_out_of_step(position):
             batching = self._loader.batch_sampler
-            self._mine = dealing.strides(batching, position, self._rows, self._rank)
-        if not any(self._rank in row for row in self._rows):
+            self._mine = dealing.strides(batching, position, self._dealing, self._rank)
+        if not any(self._rank in row for row in self._dealing.rows):
             self._mine = iter(())
         if self._indexed and self._loading:
             self._batches = self._loading.indexed(self._feed())
@@ -316,7 +338,8 @@ class Batches(Generic[Batch]):
         return iter(BatchSampler(rest, size, self._loader.batch_sampler.drop_last))
 
     def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
-        hands = dealing.hands(order, self._rows)
+        deal = self._dealing
+        hands = dealing.hands(order, deal.rows)
         row, first = next(hands, ((), []))
         if self._indexed:
             if self._guessed and self._data_digest is None:
@@ -326,8 +349,8 @@ class Batches(Generic[Batch]):
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
         elif self.compares_streams:
             self.fingerprint = mix(contents.digest(first))
-        dealt = (zip(*each, strict=False) for each in chain([(row, first)], hands))
-        return (item for rank, item in chain.from_iterable(dealt) if rank == self._rank)
+        rows = chain([(row, first)], hands)
+        return chain.from_iterable(deal.take(self._rank, *each) for each in rows)
 
     def _is_out_of_step(self, position: int) -> bool:
         """After uneven steps, each rank's own sampler would drop other samples at the end."""

@@ -3,23 +3,52 @@
 A step's micro-batches are dealt in rows, each with a place for every rank. Whatever the quotas, the
 steps done are a prefix of the order, so each sample comes once. A place that its rank cannot fill
 goes to another of the same pod if it can, so a streaming pod keeps its samples through a fault.
+So do the samples that a slow rank sheds from its micro-batch.
 """
 
 from collections.abc import Iterator, Sequence
 from copy import copy
-from itertools import cycle, islice
-from typing import Any, TypeAlias
+from itertools import chain, cycle, islice
+from typing import Any, NamedTuple, TypeAlias
 
 from torch.utils.data import BatchSampler, DistributedSampler
 
 Rows: TypeAlias = tuple[tuple[int, ...], ...]
 
 
+class Resized(list[Any]):
+    """The indices of a batch from a row whose samples were shared out anew."""
+
+
+class Deal(NamedTuple):
+    rows: Rows
+    # By rank, the samples in a micro-batch; empty if all have the loader's number.
+    sizes: tuple[int, ...] = ()
+    pods: tuple[int, ...] = ()
+
+    def take(self, rank: int, row: Sequence[int], batches: Sequence[Any]) -> list[Any]:
+        """This rank's batches of a row. An epoch's ragged end is left as it is."""
+        sizes = self.sizes
+        if not sizes or sum(map(len, batches)) != sum(sizes):
+            return [batch for taker, batch in zip(row, batches, strict=False) if taker == rank]
+        by_pod = _by_pod(len(sizes), self.pods)
+        shed = chain.from_iterable(batches[each][sizes[each] :] for each in by_pod)
+        *earlier, own = (
+            max(0, sizes[each] - len(batches[each])) for each in by_pod[: by_pod.index(rank) + 1]
+        )
+        taken = islice(shed, sum(earlier), sum(earlier) + own)
+        return [Resized([*batches[rank][: sizes[rank]], *taken])]
+
+
+def _by_pod(workers: int, pods: Sequence[int]) -> list[int]:
+    return sorted(range(workers), key=pods.__getitem__ if pods else None)
+
+
 def rows_of(quotas: Sequence[int], workers: int, pods: Sequence[int] = ()) -> Rows:
     if len(set(quotas)) <= 1:
         return (tuple(range(workers)),)
     depth = -(-sum(quotas) // workers)
-    by_pod = sorted(range(workers), key=pods.__getitem__ if pods else None)
+    by_pod = _by_pod(workers, pods)
     takers = {(row, rank): rank for rank in by_pod for row in range(min(quotas[rank], depth))}
     vacant = [(row, rank) for rank in by_pod for row in range(quotas[rank], depth)]
     spare = [rank for rank in by_pod for _ in range(depth, quotas[rank])]
@@ -48,17 +77,15 @@ def is_strided(loader: Any, rank: int, workers: int) -> bool:
     return is_stock and (sampler.rank, sampler.num_replicas) == (rank, workers)
 
 
-def strides(batching: Any, done: int, rows: Rows, rank: int) -> Iterator[list[Any]]:
+def strides(batching: Any, done: int, deal: Deal, rank: int) -> Iterator[list[Any]]:
     """This rank's batches of the whole order, after its first `done` samples."""
     own, size = batching.sampler, batching.batch_size
     whole = copy(own)
     whole.num_replicas, whole.rank, whole.num_samples = 1, 0, own.total_size
     end = own.num_samples // size * size * own.num_replicas if batching.drop_last else None
-    for row, hand in hands(islice(whole, done, end), rows, size):
-        for place in (place for place, taker in enumerate(row) if taker == rank):
-            if batching.drop_last and len(hand) < size * len(row):  # Fewer, and still whole.
-                batch = hand[place * size : (place + 1) * size]
-            else:
-                batch = hand[place :: len(row)]
-            if batch:
-                yield batch
+    for row, hand in hands(islice(whole, done, end), deal.rows, size):
+        if batching.drop_last and len(hand) < size * len(row):  # Fewer, and still whole.
+            batches = [hand[place * size : (place + 1) * size] for place in range(len(row))]
+        else:
+            batches = [hand[place :: len(row)] for place in range(len(row))]
+        yield from filter(None, deal.take(rank, row, batches))

@@ -92,6 +92,10 @@ class _Trainer:
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
 
+    @property
+    def resizable(self) -> int:
+        return self._learner.resizer.resizable
+
     def note_start(self) -> snapshots.Spilled:
         self._start = self._start or snapshots.Spilled(self._learner.state.pack())
         return self._start

@@ -10,7 +10,7 @@ from cotune.collective.core.shadow import sample_length
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 
-SCALARS = 7
+SCALARS = 8
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
@@ -28,6 +28,8 @@ class Tally:
     stop: float
     # How many say that the job has reached its target.
     reached: float
+    # How many cannot vouch for the sizes of micro-batches that the lead has ordered.
+    objections: float
     # From `spread`.
     fingerprint: Floats
     sketch: Floats
@@ -39,7 +41,7 @@ class Tally:
     def counts(self) -> Floats:
         """All that is not about the gradient."""
         sums = self.count, self.loss, self.micro_batches, self.samples
-        votes = self.more, self.stop, self.reached
+        votes = self.more, self.stop, self.reached, self.objections
         return np.concatenate([sums, votes, self.fingerprint], dtype=np.float32)
 
     def pack(self) -> Floats:

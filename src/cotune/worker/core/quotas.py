@@ -1,13 +1,14 @@
 """How many micro-batches each rank does, so that nobody waits for a slow or an absent one.
 
-The others take over its share, which leaves the batch as it was. Only where micro-batches are too
-few to share out well does the batch shrink instead.
+The others take over its share, which leaves the batch as it was. Where micro-batches are too few
+to share out well, their sizes change, if they can; or else the batch shrinks, if it may.
 """
 
 import heapq
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
-from math import inf
+from itertools import accumulate, pairwise
+from math import ceil, inf
 from statistics import median, median_low
 
 # Workers are timed in one step this often. One is slow if it was in all of the last few.
@@ -21,6 +22,8 @@ _BENCHED_S = 120.0
 _NOTABLE = 1.15
 # The batch is kept unless a smaller one is this much quicker.
 _WORTH_SHRINKING = 1.06
+# Sizes move by this share of a micro-batch, or by a sample. None grows by more, for memory's sake.
+_GRAINS, _MOST_GROWTH = 64, 4 / 3
 
 
 class Quotas:
@@ -37,12 +40,24 @@ class Quotas:
         self._timed_at: dict[int, float] = {}
         self._asked_at = -inf
         self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]] = {}
+        self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
 
     def of(self, accumulation: int, streams: bool = False) -> tuple[int, ...]:
         """By rank; empty if each does the setting's own accumulation."""
         if (key := (accumulation, streams)) not in self._by_accumulation:
             self._by_accumulation[key] = self._choose(*key)
         return self._by_accumulation[key]
+
+    def sizes(self, usual: int, accumulation: int, streams: bool = False) -> tuple[int, ...]:
+        """Samples in each rank's micro-batches; empty unless that is quicker than `of`."""
+        if not (usual and self.slowness and len(self._crew) == self._workers):
+            return ()
+        if (key := (usual, accumulation, streams)) not in self._sizes:
+            sizes = self._resize(usual, streams)
+            quotas = self.of(accumulation, streams) or [1] * self._workers
+            is_quicker = self._rate(sizes) > _WORTH_SHRINKING * self._rate(dict(enumerate(quotas)))
+            self._sizes[key] = tuple(sizes[rank] for rank in self._crew) if is_quicker else ()
+        return self._sizes[key]
 
     def of_redone(self, micro_batches: int) -> tuple[int, ...]:
         """For a streamed step that keeps the batch with which it was begun."""
@@ -73,14 +88,32 @@ class Quotas:
             elif has_moved or is_new:
                 slowness[rank] = seen
         if slowness != self.slowness:
-            self.slowness, self._by_accumulation = slowness, {}
+            self.slowness, self._by_accumulation, self._sizes = slowness, {}, {}
+
+    def _costs(self) -> dict[int, float]:
+        return {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
+
+    def _rate(self, work: Mapping[int, int]) -> float:
+        return sum(work.values()) / max(self.slowness.get(r, 1.0) * n for r, n in work.items())
+
+    def _resize(self, usual: int, streams: bool) -> dict[int, int]:
+        """Every rank keeps a sample, so it has as many micro-batches, and can still be timed."""
+        grains = min(usual, _GRAINS)
+        sizes: dict[int, int] = {}
+        for costs in self._by_pod(self._costs()).values() if streams else [self._costs()]:
+            shares = share_out(grains * len(costs), costs, 1, ceil(grains * _MOST_GROWTH))
+            edges = (edge * usual // grains for edge in accumulate(shares.values(), initial=0))
+            sizes |= dict(zip(costs, (end - start for start, end in pairwise(edges)), strict=True))
+        return sizes
+
+    def _by_pod(self, costs: Mapping[int, float]) -> dict[int, dict[int, float]]:
+        pods: dict[int, dict[int, float]] = defaultdict(dict)
+        for rank, cost in costs.items():
+            pods[self._pods[rank]][rank] = cost
+        return pods
 
     def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
-        costs = {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
-
-        def rate(quotas: Mapping[int, int]) -> float:
-            return sum(quotas.values()) / max(costs[r] * count for r, count in quotas.items())
-
+        costs, rate = self._costs(), self._rate
         chosen = self._whole(accumulation * self._workers, costs, streams)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
@@ -96,18 +129,19 @@ class Quotas:
         chosen, (each, rest) = share_out(batch, costs), divmod(batch, self._workers)
         if streams and not rest and {self._pods[rank] for rank in costs} == set(self._pods):
             # Each pod keeps its share of the batch, on which its matched rate rests.
-            for pod, size in Counter(self._pods).items():
-                there = {rank: cost for rank, cost in costs.items() if self._pods[rank] == pod}
-                chosen |= share_out(each * size, there)
+            for pod, there in self._by_pod(costs).items():
+                chosen |= share_out(each * self._pods.count(pod), there)
         return chosen
 
 
-def share_out(micro_batches: int, costs: Mapping[int, float]) -> dict[int, int]:
+def share_out(
+    pieces: int, costs: Mapping[int, float], least: int = 0, most: float = inf
+) -> dict[int, int]:
     """Each goes to the rank that would be done with it first."""
-    quotas = dict.fromkeys(costs, 0)
-    ends = sorted((cost, rank) for rank, cost in costs.items())
-    for _ in range(micro_batches):
+    quotas = dict.fromkeys(costs, least)
+    ends = sorted((cost * (least + 1), rank) for rank, cost in costs.items())
+    for _ in range(pieces - least * len(costs)):
         end, rank = ends[0]
         quotas[rank] += 1
-        heapq.heapreplace(ends, (end + costs[rank], rank))
+        heapq.heapreplace(ends, (end + costs[rank] if quotas[rank] < most else inf, rank))
     return quotas

@@ -65,6 +65,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     settle: bool = False
     # Of the next step, in place of the setting's: some pod has updated with this one already.
     accumulation: int = 0
+    # In place of quotas: the samples in a micro-batch, by rank.
+    sizes: tuple[int, ...] = ()
 
 
 class Committed(Message, frozen=True):

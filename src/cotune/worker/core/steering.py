@@ -35,7 +35,10 @@ class Steering:
         """Whether the pods must go back to one model first."""
         return self.streams and not (following.streams and self.spec.may_stream)
 
-    def order(self, now: float, sequel: Sequel, opening: bool, last: bool) -> Sequel:
+    def order(
+        self, now: float, sequel: Sequel, opening: bool, last: bool, resizable: int = 0
+    ) -> Sequel:
+        """`resizable`: the samples in a micro-batch, if workers can be given other numbers."""
         setting = sequel.configuration.setting
         plain, settle = self._pod_choice.order(setting), self.unites(setting)
         orders = replace(sequel.orders, last=last, plain=plain, settle=settle)
@@ -45,9 +48,10 @@ class Steering:
             accumulation = math.ceil(self._redone / self._workers)
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
         elif self._elastic:
-            quotas = self._quotas.of(setting.accumulation, setting.streams)
+            sizes = self._quotas.sizes(resizable, setting.accumulation, setting.streams)
+            quotas = () if sizes else self._quotas.of(setting.accumulation, setting.streams)
             timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
-            orders = replace(orders, quotas=quotas, timed=timed)
+            orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
         return sequel._replace(orders=orders)
 
     def measure(

@@ -37,7 +37,7 @@ from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.streaming import SETTLING_BITS
-from cotune.worker.trainer import Applied, HasOwnPart, ShowsSteps
+from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
@@ -62,6 +62,7 @@ class JobLead:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
         self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
+        self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
@@ -211,7 +212,8 @@ class JobLead:
         if self._steering.unites(sequel.configuration.setting):
             self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
         self._stopping = bool(self._regroup) and not opening
-        return self._steering.order(now, sequel, opening, self._stopping)
+        resizable = self._resizes.resizable if self._resizes else 0
+        return self._steering.order(now, sequel, opening, self._stopping, resizable)
 
     def applied(
         self,
