@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from enum import IntEnum
 from math import isclose
-from typing import Any, Generic
+from typing import Any, Generic, TypeAlias
 
 import torch
 from torch import Tensor
@@ -26,6 +26,9 @@ LOSS_ROUNDING, GRADIENT_ROUNDING = 1e-5, 2e-3
 FAINT = 1e-3
 # A trial is given up after this many seconds, and this many times a step's compute.
 _PATIENCE_S, _PATIENCE = 10.0, 30
+
+# Sizes by rank, and the number of the period for which they are vouched.
+_Order: TypeAlias = tuple[tuple[int, ...], int]
 
 _log = logging.getLogger(__name__)
 
@@ -55,9 +58,8 @@ class Resizer(Generic[Batch]):
         self.resizable = self._usual
         # By rank, in the step under way. Empty if all have the loader's.
         self.sizes: tuple[int, ...] = ()
-        # Each with its period of `STEPS_VOUCHED_FOR`.
-        self._proven: tuple[tuple[int, ...], int] = (), 0
-        self._ordered = self._proven
+        self._proven: _Order = (), 0
+        self._ordered: _Order = (), 0
 
     def begin(self, ordered: tuple[int, ...], step: int) -> None:
         """New sizes are tried in one step, and used from the next."""
