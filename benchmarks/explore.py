@@ -28,6 +28,11 @@ MODELS = [
     (RoundModel, {"parents": [None, 0, 1], "steps": 2, "faults": 2}),
     (RoundModel, {"parents": [None, 0, 0], "steps": 2, "faults": 2}),
     (RoundModel, {"parents": [None, 0, 0, 2], "steps": 2, "faults": 1}),
+    *(
+        (RoundModel, {"parents": tree, "steps": 2, "faults": n, "heads": heads, "one_trip": steps})
+        for tree, heads, n in (([None, 0, 1], [0, 1], 2), ([None, 0, 0, 2], [0, 2], 1))
+        for steps in ([1, 2], [1], [2])
+    ),
     (SwitchModel, {"steps": 5, "versions": 3, "failovers": 0, "crashes": 0}),
     (SwitchModel, {"steps": 4, "versions": 2, "failovers": 1, "crashes": 0}),
     (SwitchModel, {"steps": 2, "versions": 2, "failovers": 1, "crashes": 1}),

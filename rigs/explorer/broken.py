@@ -18,7 +18,7 @@ from cotune.controller.core.work import Send, Work
 from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Kind, Label
-from cotune.worker.core import handover
+from cotune.worker.core import ballots, handover
 from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.lead import Acknowledged, Lead
 from cotune.worker.core.lead import Work as LeadWork
@@ -26,17 +26,17 @@ from cotune.worker.core.muster import Muster
 from cotune.worker.core.pulse import Naps
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
-from cotune.worker.core.round_messages import Committed, TreeMessage
+from cotune.worker.core.round_messages import Ballot, Committed, Ready, TreeMessage
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.parcels import Parcels
-from cotune.worker.rounds import Rounds
+from cotune.worker.rounds import NOTHING_SENT, Rounds
 from cotune.worker.saving import landing, shards
 from cotune.worker.saving.stash import Stash
 from cotune.worker.streaming import Streaming
 from cotune.worker.trainer import Arrivals
-from rigs.explorer.exchange import Exchange
+from rigs.explorer.exchange import Attempt, Exchange
 from rigs.explorer.model import StreamingModel
 
 Build = AbstractContextManager[object]
@@ -66,6 +66,19 @@ class NoResend(Round):
     def relink(self, peer: int) -> RoundWork:
         # The first connection still gets the opening vote, or no round would run at all.
         return super().relink(peer) if peer in self._parent else []
+
+
+class DeafToEarlyWords(Round):
+    """What a child says of the step after one that it has committed first is dropped."""
+
+    def _is_early(self, peer: int, message: TreeMessage) -> bool:
+        return False
+
+
+class DeafToEarlyAborts(Round):
+    def take(self, commit: Committed) -> RoundWork:
+        self._abort = None
+        return super().take(commit)
 
 
 class Hasty(Lead):
@@ -100,8 +113,29 @@ def _ruling(wrong: Callable[..., Ruling]) -> Iterator[None]:
         yield
 
 
+def _blind_parcels() -> Build:
+    """Their versions go unread."""
+    add, wait_for, get = Parcels.add, Parcels.wait_for, Crossing.get
+    stack = contextlib.ExitStack()
+    for owner, name, blind in (
+        (Parcels, "add", lambda self, it: add(self, it._replace(stamp=_unversioned(it.stamp)))),
+        (
+            Parcels,
+            "wait_for",
+            lambda self, stamp, label: wait_for(self, _unversioned(stamp), label),
+        ),
+        (Crossing, "get", lambda self, stamp, label: get(self, _unversioned(stamp), label)),
+    ):
+        stack.enter_context(mock.patch.object(owner, name, blind))
+    return stack
+
+
+def _unversioned(stamp: Stamp) -> Stamp:
+    return replace(stamp, version=0)
+
+
 def late_switch() -> Build:
-    return mock.patch("cotune.worker.rounds.Round", LateSwitch)
+    return mock.patch("cotune.worker.core.round_pair.Round", LateSwitch)
 
 
 @contextlib.contextmanager
@@ -118,9 +152,10 @@ def mixed_rounds() -> Iterator[None]:
         return Spine(seat, FULL_BITS, before, plain)
 
     with (
-        mock.patch("cotune.worker.rounds.Round", BlindLateSwitch),
+        mock.patch("cotune.worker.core.round_pair.Round", BlindLateSwitch),
         mock.patch("cotune.collective.exchange.Spine", exact),
         _ruling(blind),
+        _blind_parcels(),
     ):
         yield
 
@@ -140,7 +175,7 @@ def early_frames_dropped() -> Build:
 
 
 def verdict_not_resent() -> Build:
-    return mock.patch("cotune.worker.rounds.Round", NoResend)
+    return mock.patch("cotune.worker.core.round_pair.Round", NoResend)
 
 
 def told_before_saved() -> Build:
@@ -170,20 +205,16 @@ def published_at_once() -> Build:
 
 def pods_switch_apart() -> Build:
     """Pods without the lead miss a streamed step's switch, and parcels' versions go unread."""
-    take, get = Rounds.take, Crossing.get
+    take = Rounds.take
 
     def deaf(rounds: Rounds, commit: Committed) -> None:
         plan = rounds.parcels._plan
         leads = rounds._placement.pod == plan.pod_of[plan.lead]
         take(rounds, commit if leads else replace(commit, switch_to=None))
 
-    def blind(crossing: Crossing, stamp: Stamp, label: Label) -> Parcel | None:
-        stamps = (its for its, _ in crossing._held if its.step == stamp.step)
-        return next(filter(None, (get(crossing, its, label) for its in stamps)), None)
-
     stack = contextlib.ExitStack()
     stack.enter_context(mock.patch.object(Rounds, "take", deaf))
-    stack.enter_context(mock.patch.object(Crossing, "get", blind))
+    stack.enter_context(_blind_parcels())
     return stack
 
 
@@ -222,7 +253,45 @@ def parcels_forgotten_at_the_commit() -> Build:
 
 
 def early_votes_dropped() -> Build:
-    return mock.patch.object(Round, "take", Round._move_past)
+    return mock.patch("cotune.worker.core.round_pair.Round", DeafToEarlyWords)
+
+
+def payloads_forgotten_at_the_commit() -> Build:
+    """A pod that has committed a summed step takes it that all have."""
+    note = Crossing._note_step
+
+    def hasty(crossing: Crossing, _: int, step: int) -> None:
+        for pod in crossing._plan.pods:
+            note(crossing, pod, step)
+
+    return mock.patch.object(Crossing, "_note_step", hasty)
+
+
+def voted_without_the_result() -> Build:
+    """A pod commits on the ballots alone."""
+    return mock.patch.object(Attempt, "finished", mock.AsyncMock(return_value=NOTHING_SENT))
+
+
+def counted_its_own_ballot_alone() -> Build:
+    count = ballots.count
+
+    def partly(cast: list[Ballot]) -> tuple[Committed, Ready]:
+        return count([ballot for ballot in cast if ballot.sequel])
+
+    return mock.patch.object(ballots, "count", partly)
+
+
+def payloads_of_any_step_merged() -> Build:
+    def lax(crossing: Crossing, stamp: Stamp, label: Label) -> Parcel | None:
+        return get(crossing, stamp, label) or seen.get((crossing, label))
+
+    def note(crossing: Crossing, parcel: Parcel) -> list[tuple[int, Parcel]]:
+        if parcel.label.kind is Kind.POD_SUM:
+            seen[crossing, parcel.label] = parcel
+        return add(crossing, parcel)
+
+    get, add, seen = Crossing.get, Crossing.add, {}
+    return mock.patch.multiple(Crossing, get=lax, add=note)
 
 
 def updated_again() -> Build:
@@ -390,6 +459,10 @@ BUILDS = [
     (parcels_not_resent, "liveness", ("reset",)),
     (parcels_forgotten_at_the_commit, "liveness", ("reset",)),
     (early_votes_dropped, "liveness", ("pause",)),
+    (payloads_forgotten_at_the_commit, "liveness", ("reset",)),
+    (voted_without_the_result, "result", ("pause",)),
+    (counted_its_own_ballot_alone, "result", ("pause",)),
+    (payloads_of_any_step_merged, "result", ("pause",)),
     (updated_again, "result", ("kill",)),
     (redone_with_another_batch, "result", ("kill",)),
     (never_settled, "result", ("pause",)),

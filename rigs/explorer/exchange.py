@@ -6,6 +6,7 @@ Its links are worse than TCP: they repeat and reorder frames, as well as lose th
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from collections.abc import Mapping
 from functools import reduce
 from typing import Any
@@ -14,7 +15,7 @@ import numpy as np
 
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Events, Report
+from cotune.collective.interface import Buffers, Courier, Events, Report
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
@@ -114,6 +115,7 @@ class Exchange:
         self.grant: Grant | None = None
         self._attempt: Attempt | None = None
         self.closed = self._has_posted = False
+        self.seen: Counter[str] = Counter()
         self._silent: set[int] = set()
         self._links: dict[int, Link] = {}
         # Peers that may have missed some of this attempt's frames.
@@ -155,8 +157,18 @@ class Exchange:
     async def drained(self) -> None:
         pass
 
-    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> Attempt:
-        self._attempt = Attempt(self, stamp, bits)
+    def can_keep(self, bits: float) -> bool:
+        assert self.plan
+        return self.plan.can_keep(bits)
+
+    def begin(
+        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
+    ) -> Attempt:
+        self.abort()
+        self._attempt = Attempt(self, stamp, bits, courier)
+        if self.plan and len(self.plan.pods) > 1:
+            self.seen[f"attempts: in {'one trip' if courier else 'two trips'}"] += 1
+            self.seen["attempts: redone by one pod"] += bool(courier and stamp.attempt)
         self._unsent = {}
         for frame in self.inbox.begin(stamp):
             self.receive(*frame)
@@ -164,6 +176,8 @@ class Exchange:
 
     def commit(self) -> None:
         self.inbox.end()
+        if self._attempt and self._attempt.swapping:
+            self._attempt.swapping.cancel()
         self._attempt = None
 
     abort = commit
@@ -225,8 +239,18 @@ class Exchange:
 
 
 class Attempt:
-    def __init__(self, exchange: Exchange, stamp: Stamp, bits: float) -> None:
-        self._exchange, self.stamp, self._bits = exchange, stamp, bits
+    """With a courier, the tree ends at each pod's head, and the heads swap their sums."""
+
+    def __init__(
+        self, exchange: Exchange, stamp: Stamp, bits: float, courier: Courier | None
+    ) -> None:
+        self._exchange, self.stamp, self._bits, self._courier = exchange, stamp, bits, courier
+        assert exchange.plan
+        self._far = exchange.plan.counterparts(exchange.rank) if courier else ()
+        self._parent = None if exchange.parent in self._far else exchange.parent
+        self._children = [child for child in exchange.children if child not in self._far]
+        self._far = self._far if self._parent is None else ()
+        self.swapping: asyncio.Task[None] | None = None
         self._parts: dict[int, Floats] = {}
         self._foreign: list[Stamp] = []
         self._done = asyncio.get_running_loop().create_future()
@@ -251,20 +275,35 @@ class Attempt:
             codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
         )
 
+    async def departed(self) -> None:
+        for head in self._far:
+            await self._courier.receive(Label(Kind.POD_SUM, self._exchange.rank, head))
+
+    async def _swap(self, own: Floats) -> None:
+        rank, courier, total = self._exchange.rank, self._courier, np.zeros_like(own)
+        for head in self._far:
+            sent = courier.send(Label(Kind.POD_SUM, rank, head), own.tobytes())
+        for head in sorted((rank, *self._far)):
+            got = sent if head == rank else await courier.receive(Label(Kind.POD_SUM, head, rank))
+            total += np.frombuffer(got, np.float32)
+        self._spread(np.divide(total, self._bits, dtype=np.float32))
+
     def _add(self, origin: int, values: Floats) -> None:
         exchange = self._exchange
         self._parts[origin] = values
-        if len(self._parts) <= len(exchange.children):
+        if len(self._parts) <= len(self._children):
             return
         total = reduce(np.add, self._parts.values())
-        if exchange.parent is None:
+        if self._far:
+            self.swapping = asyncio.create_task(self._swap(total))
+        elif self._parent is None:
             self._spread(np.divide(total, self._bits, dtype=np.float32))
         else:
-            exchange.transmit(exchange.parent, self.stamp, Kind.PARTIAL, total)
+            exchange.transmit(self._parent, self.stamp, Kind.PARTIAL, total)
 
     def _spread(self, total: Floats) -> None:
         self._exchange.buffers.result[:] = total
-        for child in self._exchange.children:
+        for child in self._children:
             self._exchange.transmit(child, self.stamp, Kind.RESULT, total)
         if not self._done.done():
             self._done.set_result(None)

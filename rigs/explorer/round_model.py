@@ -4,10 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Grant, Reason, Setting, Stamp
-from cotune.worker.core.round import Round, Send, Sequel, Work
+from cotune.worker.core.round import Round, Send, Sequel, Work, commit_of
 from cotune.worker.core.round_messages import Committed, Cut, Ready, TreeMessage
+from cotune.worker.core.round_pair import RoundPair
 from rigs.explorer.exhaustive import Catalogue
 
 
@@ -21,34 +25,60 @@ def switch_every_step(vote: Ready) -> Sequel:
     return Sequel(version(vote.stamp.step + 1), snapshot=False)
 
 
+def conclude(held: Ready) -> Committed:
+    """Its offer tells which attempt the pod committed."""
+    return replace(commit_of(held, switch_every_step(held)), offer=bytes([held.stamp.attempt]))
+
+
 class Voter:
-    def __init__(self, kind: type[Round], rank: int, parents: Sequence[int | None]) -> None:
+    def __init__(
+        self,
+        kind: type[Round],
+        rank: int,
+        parents: Sequence[int | None],
+        heads: Sequence[int],
+        one_trip: Sequence[int],
+    ) -> None:
         children = [child for child, parent in enumerate(parents) if parent == rank]
-        self.rank = rank
-        self.round = kind(version(1), parents[rank], children, None if rank else switch_every_step)
+        self.rank, self._one_trip = rank, one_trip
+        far, decide = heads if rank in heads else (), None if rank else switch_every_step
+        with mock.patch("cotune.worker.core.round_pair.Round", kind):
+            self.pair = RoundPair(version(1), parents[rank], children, far, decide, conclude)
+        self.round = self.pair.whole
         self.voted: Stamp | None = None
-        # For each step: the stamp that it held a result of, and the stamp that was committed.
-        self.applied: list[tuple[Stamp | None, Stamp]] = []
+        self.applied: list[Stamp] = []
+        self.held_another = False
+
+    @property
+    def in_pod(self) -> bool:
+        return self.round.stamp.step in self._one_trip
+
+    @property
+    def stamp(self) -> Stamp:
+        return self.pair.stamp(self.in_pod)
 
     def vote(self) -> list[Letter]:
-        self.voted = self.round.stamp
-        return self._perform(self.round.ready(Ready(self.voted, digest=0)))
+        self.voted = self.stamp
+        return self._perform(self.pair.ready(Ready(self.voted, digest=0), self.in_pod))
 
     def object(self) -> list[Letter]:
-        return self._perform(self.round.object_to(self.round.stamp, "trouble"))
+        return self._perform(self.pair.object_to(self.stamp, "trouble", self.in_pod))
 
     def cut(self) -> list[Letter]:
         following = version(self.round.stamp.version + 1)
         return self._perform(self.round.cut(Cut(following.version, following.grant)))
 
     def receive(self, letter: Letter) -> list[Letter]:
-        return self._perform(self.round.receive(letter.sender, letter.message))
+        return self._perform(self.pair.receive(letter.sender, letter.message))
 
     def relink(self, peer: int) -> list[Letter]:
-        return self._perform(self.round.relink(peer))
+        return self._perform(self.pair.relink(peer))
 
     def _perform(self, work: Work) -> list[Letter]:
-        self.applied += [(self.voted, each.stamp) for each in work if isinstance(each, Committed)]
+        for commit in (each for each in work if isinstance(each, Committed)):
+            self.applied.append(stamp := commit.stamp)
+            made = replace(stamp, attempt=commit.offer[0]) if commit.offer else stamp
+            self.held_another |= made != self.voted
         sends = [each for each in work if isinstance(each, Send)]
         return [Letter(self.rank, peer, send.message) for send in sends for peer in send.peers]
 
@@ -68,16 +98,27 @@ class State(NamedTuple):
 
 
 class RoundModel:
-    """`parents` gives the vote tree. A fault is an objection, a repeated message or a reset."""
+    """`parents` gives the vote tree. A fault is an objection, a repeated message or a reset.
+
+    In the steps of `one_trip`, the pod under each of `heads` votes by itself. Parcels are taken to
+    arrive, so a worker holds such a step's result once all have begun that step.
+    """
 
     def __init__(
-        self, parents: Sequence[int | None], steps: int, faults: int, kind: type[Round] = Round
+        self,
+        parents: Sequence[int | None],
+        steps: int,
+        faults: int,
+        kind: type[Round] = Round,
+        heads: Sequence[int] = (),
+        one_trip: Sequence[int] = (),
     ) -> None:
         self._parents, self._steps = parents, steps
         self._catalogue = Catalogue()
         self._values = self._catalogue.values
         ranks = range(len(parents))
-        voters = tuple(self._catalogue.machine(Voter, kind, rank, parents) for rank in ranks)
+        layout = parents, heads, one_trip
+        voters = tuple(self._catalogue.machine(Voter, kind, rank, *layout) for rank in ranks)
         self.initial = State(voters, frozenset(), frozenset(), faults)
 
     def moves(self, state: State) -> Iterator[tuple[str, State]]:
@@ -92,7 +133,7 @@ class RoundModel:
             stamp = voter.round.stamp
             if voter.applied != longest[: len(voter.applied)]:
                 return f"rank {voter.rank} applied other rounds than its peers"
-            if any(held != committed for held, committed in voter.applied):
+            if voter.held_another:
                 return f"rank {voter.rank} applied a result of another attempt"
             if stamp.version != max(stamp.step, 1):
                 return f"rank {voter.rank} runs step {stamp.step} under version {stamp.version}"
@@ -104,9 +145,11 @@ class RoundModel:
         return None
 
     def _progress(self, state: State, cuts: bool = True) -> Iterator[tuple[str, State]]:
-        for rank, number in enumerate(state.voters):
-            stamp = self._values[number].round.stamp
-            if stamp.step <= self._steps and self._values[number].voted != stamp:
+        voters = [self._values[number] for number in state.voters]
+        slowest = min(voter.stamp.step for voter in voters)
+        for rank, voter in enumerate(voters):
+            last = min(self._steps, slowest) if voter.in_pod else self._steps
+            if voter.stamp.step <= last and voter.voted != voter.stamp:
                 yield f"{rank} votes", self._call(state, rank, "vote")
         if cuts:
             yield "the lead hears of a cut", self._call(state, 0, "cut")

@@ -164,7 +164,9 @@ def explore(
         world.first_weights = lambda rank: rank + 1
     world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
     world.streams = seed % 2 == 1
-    world.values = [8, 5_000_000, 50_000_000][seed // 2 % 3] if world.streams else 8
+    # At the last, a summed step makes two trips at 32 bits, or at 16 too, unless pods are large.
+    sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
+    world.values = sizes[seed // 2 % 3]
     injector = Faults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
@@ -286,5 +288,6 @@ def _seen(world: World) -> Counter[str]:
     seen["generations: from a stash"] = sum(
         e.carried in world.cluster.from_stashes for e in world.cluster.entries
     )
+    seen += sum((each.seen for each in world.exchanges.values()), Counter())
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
     return seen + world.cluster.seen

@@ -47,3 +47,10 @@ def test_only_the_latest_early_attempt_is_held(inbox):
 def test_an_attempt_cannot_begin_twice(inbox):
     with pytest.raises(ValueError, match="cannot begin"):
         inbox.begin(Stamp(2, 5, 1, 4))
+
+
+def test_another_pods_next_step_drops_no_early_attempt_of_this_one(inbox):
+    redone, following = Stamp(2, 5, 2, 3), Stamp(2, 6, 0, 4)
+    for stamp in redone, following:
+        inbox.offer(stamp, LABEL, b"")
+    assert [stamp for stamp, *_ in inbox.begin(redone)] == [redone, following]

@@ -84,3 +84,15 @@ def test_no_flipped_bit_and_no_other_job_gets_a_frame_delivered():
         assert not sink.frames and not sink.messages
     with pytest.raises(BadFrame):
         read(stream, seed=SEED + 1)
+
+
+@pytest.mark.parametrize("taken", [0, 200, 700])
+def test_the_end_of_an_attempt_leaves_parcels_whole(taken):
+    outbox = Outbox(SEED)
+    for chunk, kind in enumerate([Kind.POD_SUM, Kind.RESULT, Kind.VOTE]):
+        outbox.add_frame(Frame(STAMP, Label(kind, 1, 0, chunk), memoryview(bytes(500)), SEED))
+    stream = b"".join(outbox.take(taken))
+    outbox.drop_frames()
+    stream += b"".join(outbox.take(2000))
+    assert read(stream).frames == [(STAMP, 0, bytes(500)), (STAMP, 2, bytes(500))]
+    assert outbox.frame_bytes == 0

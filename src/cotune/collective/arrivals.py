@@ -51,7 +51,7 @@ class Arrivals:
             raise BadFrame(f"a frame has {size} bytes; the limit is {largest}")
         if not self._is_planned(label):
             raise BadFrame(f"{label} is not in this job's plan")
-        if label.kind.is_streamed:
+        if label.kind.is_parcel:
             return self.memory.take(size)
         ruling = self._inbox.rule(stamp, label)
         if ruling is Ruling.DROP:
@@ -68,17 +68,19 @@ class Arrivals:
         rank, plan = self._seat.rank, self._seat.plan
         if label.kind.is_streamed:
             return label.origin in plan.pods and label.chunk < plan.shards
+        if label.kind is Kind.VOTE:
+            return label.target == rank and label.origin in self._seat.mesh.links
         if label.kind is not Kind.FILLER and label.chunk not in self._numbers:
             return False
         if label.kind is Kind.RESULT:
             return label.target < MOST_PAYLOADS
         if label.target == rank:
             return True
-        in_job = label.target < len(plan.pod_of)
+        in_job = max(label.origin, label.target) < len(plan.pod_of)
         return in_job and plan.next_hop(rank, label.target, label.chunk) in self._seat.mesh.links
 
     def on_frame(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
-        if label.kind.is_streamed:
+        if label.kind.is_parcel:
             return self._events.on_parcel(stamp, label, payload)
         ruling = self._inbox.offer(stamp, label, (peer, payload))
         if ruling is Ruling.ACCEPT and self.attempt is not None:

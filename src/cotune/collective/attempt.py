@@ -9,13 +9,14 @@ import numpy as np
 from cotune.codecs.interface import Payload
 from cotune.codecs.stages import Stages, is_in_place
 from cotune.collective.core.duties import Duty
-from cotune.collective.interface import Report
+from cotune.collective.interface import Courier, Report
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
 from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
+from cotune.core.measurements import Transfer
 
 
 class TreeAttempt:
@@ -24,9 +25,9 @@ class TreeAttempt:
     Each chunk has a task of its own, so chunks pass through the stages independently.
     """
 
-    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine) -> None:
+    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, courier: Courier | None) -> None:
         work = Work(spine.is_floating, seat.buffers.gradient.nbytes)
-        self.stamp, self.post = stamp, Post(seat, stamp, work)
+        self.stamp, self.post = stamp, Post(seat, stamp, work, courier)
         self._seat, self._spine = seat, spine
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result
         self.is_plain = spine.is_plain
@@ -45,12 +46,24 @@ class TreeAttempt:
         if self._seat.duties:
             await self._done
         with self.post.work.waiting("spine"):
-            for link in self._seat.mesh.links.values():
-                if link.pacer:
-                    await link.drained.wait()
+            await self._drain_spine()
         foreign_stamps = tuple(sorted(self.post.foreign_stamps))
         codec_s, spine_s = self.post.work.waited_s.values()
         return Report(codec_s, self._seat.transfer(), foreign_stamps, self._finite, spine_s)
+
+    async def departed(self) -> Transfer | None:
+        seat, courier = self._seat, self.post.courier
+        assert courier
+        for duty in seat.duties if seat.pacer else ():
+            for ends in seat.plan.crossings(seat.rank, duty.number):
+                await courier.receive(Label(Kind.POD_SUM, *ends, duty.number))
+        await self._drain_spine()
+        return seat.transfer()
+
+    async def _drain_spine(self) -> None:
+        for link in self._seat.mesh.links.values():
+            if link.pacer:
+                await link.drained.wait()
 
     def end(self) -> None:
         self._ended = True

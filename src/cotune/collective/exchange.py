@@ -10,7 +10,7 @@ from cotune.collective.arrivals import Arrivals
 from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Events
+from cotune.collective.interface import Buffers, Courier, Events
 from cotune.collective.post import Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Grant, Stamp
@@ -43,6 +43,7 @@ class TreeExchange:
         self.pacer: Pacer | None = None
         self._spine: Spine | None = None
         self._plain = False
+        self._courier: Courier | None = None
         self._expected = RoundBytes(0)
 
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
@@ -90,7 +91,12 @@ class TreeExchange:
         for link in self._mesh.links.values():
             await link.drained.wait()
 
-    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> TreeAttempt:
+    def can_keep(self, bits: float) -> bool:
+        return self._seat.plan.can_keep(bits)
+
+    def begin(
+        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
+    ) -> TreeAttempt:
         self.abort()
         if self._spine is None or (bits, plain) != (self._spine.bits, self._plain):
             self._plain, self._seat = plain, self._seats[bits >= FLOAT_BITS]
@@ -98,9 +104,10 @@ class TreeExchange:
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0
             self._expected = RoundBytes(int(self._spine.payload_bytes * share))
-        if self.pacer:
+        if self.pacer and not (courier and courier is self._courier):  # Its crossing goes on.
             self.pacer.begin(self._expected)
-        attempt = TreeAttempt(self._seat, stamp, self._spine)
+        self._courier = courier
+        attempt = TreeAttempt(self._seat, stamp, self._spine, courier)
         self._arrivals.begin(attempt)
         return attempt
 

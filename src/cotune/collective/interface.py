@@ -5,6 +5,7 @@ from typing import Protocol, TypeAlias
 
 from msgspec import Struct
 
+from cotune.codecs.interface import Payload
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import Floats, Shapes
@@ -69,12 +70,28 @@ class Events(Protocol):
         """The attempt may never finish, here or elsewhere, and should be aborted."""
 
 
+class Courier(Protocol):
+    """Carries one step's payloads between pods, and keeps them for as long as any may be lost."""
+
+    def send(self, label: Label, payload: Payload) -> Payload:
+        """It must never change. Returns the first that was sent under this label, which stands."""
+
+    async def receive(self, label: Label) -> Payload:
+        """As often as it is asked for. A worker also has those that it relays."""
+
+
 class Attempt(Protocol):
     def ready(self, tensors: int) -> None:
         """Say, from any thread, that the gradient's first `tensors` tensors are final."""
 
     async def finished(self) -> Report:
         """Returns once this worker holds the whole result. The end of the attempt cancels it."""
+
+    async def departed(self) -> Transfer | None:
+        """With a courier: returns once all that this worker sends over the spine has left.
+
+        That may be in a later attempt.
+        """
 
 
 class Exchange(Protocol):
@@ -98,7 +115,7 @@ class Exchange(Protocol):
         """Send a small message ahead of all data. It is dropped if the link is down."""
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
-        """Between attempts: send a streamed frame. It is dropped if the link is down."""
+        """Send a parcel, which no abort drops. It is dropped if the link is down."""
 
     def take_transfer(self) -> Transfer | None:
         """On a gateway, what was posted since the last call."""
@@ -106,10 +123,16 @@ class Exchange(Protocol):
     async def drained(self) -> None:
         """Returns once all that was posted has left."""
 
-    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> Attempt:
+    def can_keep(self, bits: float) -> bool:
+        """Whether a step at this rung can have a courier. All workers say the same."""
+
+    def begin(
+        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
+    ) -> Attempt:
         """Call it before the gradient is ready, as this worker may have to relay.
 
         `plain`, which all workers must say together, has pods move fp32 whatever the rung.
+        With a `courier`, the attempt is this pod's alone.
         """
 
     def commit(self) -> None:

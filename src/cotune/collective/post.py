@@ -4,12 +4,13 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
+import numpy as np
 from msgspec import Struct
 
 from cotune.codecs.interface import Payload
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers
+from cotune.collective.interface import Buffers, Courier
 from cotune.collective.memory import Pool
 from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
@@ -41,8 +42,8 @@ class Seat(Struct, frozen=True):
 
 
 class Post:
-    def __init__(self, seat: Seat, stamp: Stamp, work: Work) -> None:
-        self.seat, self.stamp, self.work = seat, stamp, work
+    def __init__(self, seat: Seat, stamp: Stamp, work: Work, courier: Courier | None) -> None:
+        self.seat, self.stamp, self.work, self.courier = seat, stamp, work, courier
         # The stamps, other than the attempt's, on any data that was merged.
         self.foreign_stamps: set[Stamp] = set()
         self._arrivals: dict[Label, asyncio.Future[memoryview]] = defaultdict(asyncio.Future)
@@ -62,6 +63,26 @@ class Post:
     async def receive(self, label: Label) -> memoryview:
         payload = await self._arrivals[label]
         del self._arrivals[label]
+        return payload
+
+    async def receive_across(self, origin: int, chunk: int) -> Payload:
+        if self.courier:
+            return await self.courier.receive(Label(Kind.POD_SUM, origin, self.seat.rank, chunk))
+        return await self.receive(Label(Kind.ENCODED, origin, self.seat.rank, chunk))
+
+    def send_across(self, targets: Iterable[int], chunk: int, payload: Payload) -> Payload:
+        """To the chunk's owners in other pods. Returns what they get."""
+        rank, courier, buffers = self.seat.rank, self.courier, self.seat.buffers
+        lent = buffers.gradient, buffers.result
+        if courier and any(np.may_share_memory(memoryview(payload), each) for each in lent):
+            source = memoryview(payload).cast("B")
+            payload = self.seat.memory.take(len(source))
+            payload[:] = source
+        for target in targets:
+            if courier:
+                payload = courier.send(Label(Kind.POD_SUM, rank, target, chunk), payload)
+            else:
+                self.send(Label(Kind.ENCODED, rank, target, chunk), payload)
         return payload
 
     def _frame(self, label: Label, payload: Payload) -> Frame:

@@ -10,7 +10,6 @@ from cotune.collective.core.plan import spine_bytes
 from cotune.collective.post import Post, Seat
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
-from cotune.core.labels import Kind, Label
 
 
 class Spine:
@@ -68,24 +67,15 @@ class Spine:
         rank, chunk = post.seat.rank, duty.number
         owners = post.seat.plan.owners(chunk)
 
-        def label(origin: int, target: int) -> Label:
-            return Label(Kind.ENCODED, origin, target, chunk)
-
-        async def gather() -> list[Payload]:
-            return [
-                payload if owner == rank else await post.receive(label(owner, rank))
-                for owner in owners
-            ]
+        async def gather(own: Payload) -> list[Payload]:
+            return [own if it == rank else await post.receive_across(it, chunk) for it in owners]
 
         others = [owner for owner in owners if owner != rank]
         if len(others) == 1:
-            post.send(label(rank, others[0]), payload)
-            return await gather()
+            return await gather(post.send_across(others, chunk, payload))
         merger = post.seat.plan.merger(chunk)
         if rank != merger:
-            post.send(label(rank, merger), payload)
-            return [await post.receive(label(merger, rank))]
-        merged = await post.work.code(duty.chunk, self.coders[chunk].merge, await gather())
-        for other in others:
-            post.send(label(rank, other), merged)
-        return [merged]
+            post.send_across([merger], chunk, payload)
+            return [await post.receive_across(merger, chunk)]
+        merged = await post.work.code(duty.chunk, self.coders[chunk].merge, await gather(payload))
+        return [post.send_across(others, chunk, merged)]

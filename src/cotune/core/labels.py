@@ -19,10 +19,18 @@ class Kind(IntEnum):
     ON_TIME = 7
     LATE = 8
     SETTLING = 9
+    # In a summed step of one trip, from one worker to another: as `ENCODED`, and a vote.
+    POD_SUM = 10
+    VOTE = 11
+
+    @property
+    def is_parcel(self) -> bool:
+        """It is of a step, and outlasts any attempt."""
+        return self >= Kind.BALLOT
 
     @property
     def is_streamed(self) -> bool:
-        return self >= Kind.BALLOT
+        return Kind.BALLOT <= self <= Kind.SETTLING
 
 
 class Label(NamedTuple):

@@ -97,8 +97,13 @@ class Outbox:
         self.frame_bytes += _FRAME_OVERHEAD + len(frame.payload)
 
     def drop_frames(self) -> None:
-        self._frames.clear()
-        self._offset, self.frame_bytes = None, 0
+        """All but parcels."""
+        if self._frames and not self._frames[0].label.kind.is_parcel:
+            self._offset = None
+        self._frames = deque(frame for frame in self._frames if frame.label.kind.is_parcel)
+        self.frame_bytes = sum(_FRAME_OVERHEAD + len(frame.payload) for frame in self._frames)
+        if self._offset is not None:
+            self.frame_bytes -= _FRAME_OVERHEAD - _PREFIX.size + self._offset
 
     def take(self, limit: int) -> list[bytes | memoryview]:
         """The next pieces of the stream: at most `limit` bytes, or else a single header."""
@@ -175,8 +180,9 @@ class Reader:
         self._sink.on_frame(stamp, label, payload)
 
     def abandon(self, stamp: Stamp) -> None:
-        """Write no more of a frame with this stamp: its memory is wanted back."""
-        if self._arriving is not None and self._arriving.stamp == stamp:
+        """Write no more of this attempt's frame: its memory is wanted back."""
+        arriving = self._arriving
+        if arriving is not None and arriving.stamp == stamp and not arriving.label.kind.is_parcel:
             self._arriving = None
 
     def feed(self, data: memoryview) -> None:

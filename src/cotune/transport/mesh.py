@@ -108,7 +108,8 @@ class Link:
     def forget(self, stamp: Stamp) -> None:
         """End an attempt: touch its memory no more."""
         self._outbox.drop_frames()
-        self.drained.set()
+        if not self._outbox.frame_bytes:
+            self.drained.set()
         if self.connection:
             self.connection.release_memory()
             self.connection.reader.abandon(stamp)

@@ -16,7 +16,7 @@ class Parcels:
     def __init__(self, exchange: Exchange, plan: Plan, rank: int, step: int) -> None:
         self._exchange, self._plan, self._pod = exchange, plan, plan.pod_of[rank]
         self._crossing = Crossing(plan, rank, step)
-        self._awaited: tuple[Stamp, Label, asyncio.Future[None]] | None = None
+        self._awaited: dict[tuple[Stamp, Label], list[asyncio.Future[Parcel]]] = {}
         # Some step of this generation has waited for parcels.
         self.in_use = False
         self._clock = asyncio.get_running_loop().time
@@ -28,12 +28,19 @@ class Parcels:
         for kind, shard, payload in parts:
             self.add(Parcel(stamp, Label(kind, self._pod, 0, shard), payload))
 
+    def send(self, parcel: Parcel) -> Payload:
+        """Returns the payload that stands under its label."""
+        self.add(parcel)
+        return (self._crossing.get(parcel.stamp, parcel.label) or parcel).payload
+
     def add(self, parcel: Parcel) -> None:
-        key, now = (parcel.stamp.step, parcel.label.origin), self._clock()
-        self._arrivals[key] = Arrival(self._arrivals.get(key, (now,))[0], now)
+        if parcel.label.kind.is_streamed:
+            key, now = (parcel.stamp.step, parcel.label.origin), self._clock()
+            self._arrivals[key] = Arrival(self._arrivals.get(key, (now,))[0], now)
         self._send(self._crossing.add(parcel))
-        if self._awaited and self._awaited[:2] == parcel[:2] and not self._awaited[2].done():
-            self._awaited[2].set_result(None)
+        for waiter in self._awaited.pop(parcel[:2], ()):
+            if not waiter.done():
+                waiter.set_result(parcel)
 
     def move_to(self, step: int) -> None:
         self._arrivals = {key: its for key, its in self._arrivals.items() if key[0] >= step - 1}
@@ -52,14 +59,17 @@ class Parcels:
         return came if is_over else {n: Arrival(it.first, self._clock()) for n, it in came.items()}
 
     async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
-        """Waits for all of these pods' parcels of a kind. One under another stamp never counts."""
-        self.in_use, parcels = True, []
-        for label in self._labels(kind, pods):
-            while not (parcel := self._crossing.get(stamp, label)):
-                self._awaited = stamp, label, asyncio.get_running_loop().create_future()
-                await self._awaited[2]
-            parcels.append(parcel)
-        return parcels
+        """Waits for all of these pods' streamed parcels of a kind."""
+        return [await self.wait_for(stamp, label) for label in self._labels(kind, pods)]
+
+    async def wait_for(self, stamp: Stamp, label: Label) -> Parcel:
+        """One under another stamp never counts."""
+        self.in_use = True
+        if parcel := self._crossing.get(stamp, label):
+            return parcel
+        waiter = asyncio.Future[Parcel]()
+        self._awaited.setdefault((stamp, label), []).append(waiter)
+        return await waiter
 
     def _labels(self, kind: Kind, pods: Iterable[int]) -> list[Label]:
         shards = range(1 if kind is Kind.BALLOT else self._plan.shards)

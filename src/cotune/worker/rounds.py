@@ -16,7 +16,7 @@ from cotune.history.events import GrantHeard, RoundAborted
 from cotune.worker.context import Context
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.own_parts import OwnParts
-from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Round, Send, Work
+from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Send, Work
 from cotune.worker.core.round_messages import (
     Aborted,
     Committed,
@@ -27,12 +27,15 @@ from cotune.worker.core.round_messages import (
     TreeMessage,
     Worry,
 )
+from cotune.worker.core.round_pair import RoundPair
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
+from cotune.worker.trip import Trip
 
 # Bytes a second; enough for heartbeats.
 _TRICKLE = 4000.0
 
+NOTHING_SENT = Report(0.0, None, (), True)
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(TreeMessage).decode
 _log = logging.getLogger(__name__)
@@ -41,6 +44,8 @@ _log = logging.getLogger(__name__)
 class Settled(NamedTuple):
     commit: Committed
     foreign_stamps: tuple[Stamp, ...]
+    # On a pod's head, after a step of one trip: the vote of all workers.
+    vote: Ready | None
 
 
 def as_commit(verdict: Committed, ranks: Iterable[int]) -> Commit:
@@ -100,14 +105,22 @@ class Rounds:
         self._final_tensors = 0
         self._ballot: tuple[Contribution, int] | None = None
         self._voter: asyncio.Task[None] | None = None
+        # If the round is to make one trip, its attempts are this pod's own.
+        self.trip: Trip | None = None
+        self._caster: asyncio.Task[None] | None = None
         self._foreign_stamps: tuple[Stamp, ...] = ()
         self._verdict: asyncio.Future[Committed | None] | None = None
 
     def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         rank = self._placement.rank
         self._share, self._leads = plan.share(rank), rank == plan.lead
+        self._is_head = rank == plan.pod(rank).head
         parent, children = plan.vote_parent(rank), plan.vote_children(rank)
-        self._round = Round(start.configuration, parent, children, decide)
+        self._plan, self._decide, self._far = plan, decide, plan.counterparts(rank)
+        self._pair = RoundPair(
+            start.configuration, parent, children, self._far, decide, self._conclude
+        )
+        self._round = self._pair.whole
         self._parts = OwnParts(rank, parent, children)
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
         self._neighbours = children if parent is None else (parent, *children)
@@ -129,12 +142,15 @@ class Rounds:
         vote = Ready(
             self.stamp, digest, offer=None if offer is None else (self._placement.rank, offer)
         )
-        self._perform(self._round.ready(vote))
+        self._perform(self._pair.ready(vote))
         return await self._verdict
 
-    def begin(self, bits: float, plain: bool = False) -> None:
+    def begin(self, bits: float, plain: bool = False, in_one_trip: bool = False) -> None:
+        """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
         self._bits, self._plain, self._final_tensors = bits, plain, 0
-        self._attempt = self.exchange.begin(self.stamp, bits, plain)
+        if in_one_trip and self.exchange.can_keep(bits):
+            self.trip = Trip(self.parcels, self._plan, self._placement.rank, self.stamp)
+        self._begin_attempt(bits)
 
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
@@ -146,14 +162,17 @@ class Rounds:
         verdict = self._verdict = self._loop.create_future()
         self._ballot = contribution, digest
         self.ready(self._tensors)
+        if trip := self.trip:
+            vote = vote_of(self.stamp, self._placement.rank, contribution, digest, NOTHING_SENT)
+            self._caster = self._tasks.start(trip.cast(vote, self._attempt, self._decide))
         self._start_voter()
         commit = await verdict
         assert commit
-        return Settled(commit, self._foreign_stamps)
+        return Settled(commit, self._foreign_stamps, trip.vote if trip else None)
 
     def take(self, commit: Committed) -> None:
         """The commit of a streamed step, which needs neither `begin` nor `settle`."""
-        self._perform(self._round.take(commit))
+        self._perform(self._pair.take(commit))
 
     def hand_up(self, part: OwnPart, sender: int) -> None:
         self._on_part(part)
@@ -165,6 +184,8 @@ class Rounds:
     def close(self) -> None:
         self._closed = True
         self._stop_voter()
+        if self._caster:
+            self._caster.cancel()
         self.exchange.close()
 
     def on_message(self, peer: int, message: bytes) -> None:
@@ -175,7 +196,7 @@ class Rounds:
                 case Worry():
                     self.worry()
                 case _:
-                    self._perform(self._round.receive(peer, decoded))
+                    self._perform(self._pair.receive(peer, decoded))
         except Exception as error:  # The event loop would only log it, and the job would hang.
             self._tasks.settle(error)
 
@@ -191,14 +212,16 @@ class Rounds:
     def on_link(self, peer: int) -> None:
         self._broken.discard(peer)
         self.parcels.relink(peer)
-        self._perform([*self._parts.relink(peer), *self._round.relink(peer)])
+        self._perform([*self._parts.relink(peer), *self._pair.relink(peer)])
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
         why = f"rank {self._placement.rank} was {phase} and had trouble with rank {peer}: {why}"
-        if not self._closed:
-            self.worry()
-            self._perform(self._round.object_to(stamp, why))
+        if self._closed:
+            return
+        self.worry()
+        if not (self.trip and peer in self._far):  # Or else its parcels are sent again.
+            self._perform(self._pair.object_to(stamp, why, in_pod=bool(self.trip)))
 
     def worry(self) -> None:
         if not self.troubled:
@@ -206,9 +229,14 @@ class Rounds:
             self._send(self._neighbours, Worry())
             self._on_worry()
 
+    def _begin_attempt(self, bits: float) -> None:
+        stamp = self._pair.stamp(in_pod=bool(self.trip))
+        self._attempt = self.exchange.begin(stamp, bits, self._plain, self.trip)
+
     def _start_voter(self) -> None:
         assert self._ballot
-        self._voter = self._tasks.start(self._vote(self.stamp, *self._ballot))
+        stamp = self._pair.stamp(in_pod=bool(self.trip))
+        self._voter = self._tasks.start(self._vote(stamp, *self._ballot))
 
     def _stop_voter(self) -> None:
         if self._voter:
@@ -217,10 +245,21 @@ class Rounds:
 
     async def _vote(self, stamp: Stamp, contribution: Contribution, digest: int) -> None:
         report = await self._attempt.finished()
+        if self.trip:
+            assert self._caster
+            if not self._caster.done():
+                await asyncio.wait([self._caster])
+            if self._is_head and not self.trip.vote:  # The generation has ended.
+                return
+            contribution = Contribution(contribution.tally[:0], True, contribution.compute_s)
         self._voter = None
         self._foreign_stamps = report.foreign_stamps
         vote = vote_of(stamp, self._placement.rank, contribution, digest, report)
-        self._perform(self._round.ready(vote))
+        self._perform(self._pair.ready(vote, in_pod=bool(self.trip)))
+
+    def _conclude(self, held: Ready) -> Committed:
+        assert self.trip
+        return self.trip.conclude(held, self.troubled)
 
     def _perform(self, work: Work) -> None:
         for item in work:
@@ -266,7 +305,7 @@ class Rounds:
             self.exchange.commit()
         else:  # A skipped step must leave the codecs' residuals as they were.
             self.exchange.abort()
-        self._bits = self._ballot = None
+        self._bits = self._ballot = self.trip = None
         self.troubled = False
         self.parcels.move_to(commit.stamp.step + 1)
         if self._broken and self.parcels.in_use:
@@ -279,11 +318,11 @@ class Rounds:
             self._announce(None)
             return
         self.worry()
-        if self._leads:
+        if self._leads or (self.trip and self._is_head):
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()
-        self._attempt = self.exchange.begin(self.stamp, self._bits, self._plain)
+        self._begin_attempt(self._bits)
         self._attempt.ready(self._final_tensors)
         if self._ballot:
             self._start_voter()

@@ -130,6 +130,8 @@ class Generation:
             is_due = rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         else:
             is_due = bool(live and live.position == (generation, committed[1] - 1) < committed)
+            # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
+            is_due &= not (rounds.trip and rounds.troubled)
         if is_due:
             self._applied.clear()
             await self._applied.wait()
@@ -290,6 +292,6 @@ class Generation:
         await trainer.offer_weights()
         self._rounds.begin(FULL_BITS)
         contribution = Contribution(np.empty(0, TALLY_TYPE), True, 0.0, offer)
-        verdict, _ = await self._rounds.settle(contribution, digest=0)
+        verdict, *_ = await self._rounds.settle(contribution, digest=0)
         await trainer.adopt_weights()
         return verdict

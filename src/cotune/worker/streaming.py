@@ -9,24 +9,23 @@ import struct
 from collections.abc import Iterable
 from functools import partial
 
-import msgspec
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
 from cotune.codecs.streaming import Piece
-from cotune.collective import Report
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import IN_POD_BITS, Stamp
 from cotune.core.errors import CotuneError
 from cotune.core.labels import Kind
 from cotune.worker.context import Context
+from cotune.worker.core.ballots import count, pack, unpack
 from cotune.worker.core.bit_rate import BitRate
 from cotune.worker.core.crossing import Parcel
-from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel, combine, commit_of
+from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Start
 from cotune.worker.recorder import Recorder
-from cotune.worker.rounds import Rounds, as_commit, vote_of
+from cotune.worker.rounds import NOTHING_SENT, Rounds, as_commit, vote_of
 from cotune.worker.saving.holdings import Unlanded
 from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
@@ -34,10 +33,6 @@ from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift
 
 # This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
-
-_NOTHING_SENT = Report(0.0, None, (), True)
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Ballot).decode
 
 
 class Streaming:
@@ -87,7 +82,7 @@ class Streaming:
         holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):
-            parts.insert(0, (Kind.BALLOT, 0, _encode(ballot)))
+            parts.insert(0, (Kind.BALLOT, 0, ballot))
         posted = clock()
         rounds.parcels.post(stamp, parts)
 
@@ -136,10 +131,10 @@ class Streaming:
             self._context, rounds, shift, orders, ready, rounds.exchange.take_transfer
         )
         if is_alone:
-            self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, _NOTHING_SENT)
+            self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, NOTHING_SENT)
             return Commit(own.tally, vote.non_finite_ranks, own.offer or b""), (), own.compute_s
         contributed = rounds.clock()
-        verdict, foreign_stamps = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
+        verdict, foreign_stamps, _ = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
 
@@ -168,8 +163,7 @@ class Streaming:
 
     def _ballot(
         self, stamp: Stamp, commit: Commit, news: Contribution, digest: int
-    ) -> Ballot | None:
-        """The lead's also says what follows the step. It gives none if the generation has ended."""
+    ) -> bytes | None:
         vote = replace(
             self._pod_vote,
             stamp=stamp,
@@ -179,12 +173,7 @@ class Streaming:
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
-        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
-        if not self._decide:
-            return ballot
-        if isinstance(sequel := self._decide(vote), Sequel):
-            return replace(ballot, sequel=commit_of(Ready(stamp, 0), sequel))
-        return None
+        return pack(Ballot(vote, self._rounds.clock(), self._rate.strain), self._decide)
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool
@@ -196,25 +185,16 @@ class Streaming:
         leaving = await self._pieces(late, Kind.LATE, [self._pod])
         parcels = await self._rounds.parcels.gather(stamp, Kind.BALLOT, pods)
         self._late = late
-        return {it.label.origin: _decode(it.payload) for it in parcels}, due, leaving
+        return {it.label.origin: unpack(it.payload) for it in parcels}, due, leaving
 
     async def _pieces(self, stamp: Stamp | None, kind: Kind, pods: Iterable[int]) -> list[Piece]:
         parcels = await self._rounds.parcels.gather(stamp, kind, pods) if stamp else ()
         return list(map(_piece, parcels))
 
     def _count(self, ballots: Iterable[Ballot], waited_s: float) -> tuple[Committed, Ready]:
-        (sequel,) = (ballot.sequel for ballot in ballots if ballot.sequel)
-        vote = combine([replace(ballot.vote, tally=b"") for ballot in ballots])
-        if vote.digest is None:
-            raise CotuneError(f"the workers' weights differ after step {vote.stamp.step - 1}")
-        offer = vote.offer[1] if vote.offer else b""
+        commit, vote = count([replace(it, vote=replace(it.vote, tally=b"")) for it in ballots])
         return (
-            replace(
-                sequel,
-                stamp=self._rounds.stamp,
-                non_finite_ranks=vote.non_finite_ranks,
-                offer=offer,
-            ),
+            replace(commit, stamp=self._rounds.stamp),
             replace(vote, compute_and_spine_s=self._pod_vote.compute_s + waited_s),
         )
 

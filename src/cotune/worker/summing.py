@@ -1,6 +1,7 @@
 """A step of workers that hold one model: all their gradients are summed, and the lead commits."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -56,11 +57,10 @@ def hand_up_keepsake(context: Context, rounds: Rounds) -> None:
 async def summed_step(
     context: Context, rounds: Rounds, plan: Plan, shift: Shift, orders: Orders, digest: int
 ) -> Decided:
-    rounds.begin(rounds.configuration.setting.bits, orders.plain)
+    rounds.begin(rounds.configuration.setting.bits, orders.plain, in_one_trip=True)
     own = await contribute(context, rounds, shift, orders, rounds.ready)
     contributed = rounds.clock()
-    verdict, foreign_stamps = await rounds.settle(own, digest)
+    verdict, foreign_stamps, vote = await rounds.settle(own, digest)
     commit, busy_s = as_commit(verdict, sorted(plan.ranks)), rounds.clock() - contributed
-    return Decided(
-        verdict, foreign_stamps, lambda: context.trainer.apply(commit), own.compute_s + busy_s
-    )
+    apply = partial(context.trainer.apply, commit)
+    return Decided(verdict, foreign_stamps, apply, own.compute_s + busy_s, vote)

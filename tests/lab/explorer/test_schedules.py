@@ -18,6 +18,8 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(
         seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "streamed steps")
     )
+    ways = "in one trip", "in two trips", "redone by one pod"
+    assert all(seen[f"attempts: {way}"] >= 10 for way in ways)
     causes = "lost-worker", "rejoined", "pre-empted", "undone", "short of workers", "from a copy"
     assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
 
@@ -56,6 +58,17 @@ def test_rounds_are_whole_in_every_order(tree, faults):
 def test_the_round_model_finds_a_broken_round(kind, fault):
     with pytest.raises(Counterexample, match=fault):
         visit(RoundModel([None, 0], steps=2, faults=1, kind=kind))
+
+
+@pytest.mark.parametrize("one_trip", [(1, 2), (1,), (2,)])
+def test_pods_that_commit_by_themselves_agree_in_every_order(one_trip):
+    assert visit(RoundModel([None, 0, 1], 2, faults=1, heads=(0, 1), one_trip=one_trip)) > 5000
+
+
+@pytest.mark.parametrize("kind", [broken.DeafToEarlyWords, broken.DeafToEarlyAborts])
+def test_the_round_model_finds_a_pod_that_is_deaf_to_one_ahead(kind):
+    with pytest.raises(Counterexample, match="hangs"):
+        visit(RoundModel([None, 0], 2, faults=1, kind=kind, heads=(0, 1), one_trip=(1,)))
 
 
 @pytest.mark.parametrize(("steps", "failovers"), [(4, 0), (2, 1)])

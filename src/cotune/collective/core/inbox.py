@@ -60,10 +60,12 @@ class Inbox(Generic[Body]):
 
     def _hold(self, stamp: Stamp, label: Label, body: Body) -> None:
         # A later attempt proves that earlier ones are over, so only the latest takes memory.
-        held = next((_attempt(its) for its, _ in self._early), _attempt(stamp))
-        if _attempt(stamp) > held:
-            self._early.clear()
-        if _attempt(stamp) >= held:
+        # A later step does not: it may be of a pod that has committed ahead of this one.
+        rivals = (its.attempt for its, _ in self._early if its.step == stamp.step)
+        held = next(rivals, stamp.attempt)
+        if stamp.attempt > held:
+            self._early = {key: it for key, it in self._early.items() if key[0].step != stamp.step}
+        if stamp.attempt >= held:
             self._early[stamp, label] = body
 
 

@@ -15,7 +15,7 @@ from cotune.collective.arrivals import SPARE_FRAME_BYTES
 from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Events
+from cotune.collective.interface import Buffers, Courier, Events
 from cotune.collective.post import Post, Seat
 from cotune.collective.spine import Spine
 from cotune.core.configuration import FULL_BITS, Stamp
@@ -59,7 +59,13 @@ class StandInExchange(TreeExchange):
             payload = acted(acted_text(payload), size).ljust(size * crosses)
         super().post(peer, stamp, label, payload)
 
-    def begin(self, stamp: Stamp, bits: float, plain: bool = False) -> TreeAttempt:
+    def can_keep(self, bits: float) -> bool:
+        """The filler is of an attempt, so a summed step makes two trips."""
+        return False
+
+    def begin(
+        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
+    ) -> TreeAttempt:
         """The model knows if a plain pod is faster."""
         attempt = super().begin(stamp, bits)
         assert isinstance(self._spine, _ActedSpine)

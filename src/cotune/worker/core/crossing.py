@@ -1,4 +1,4 @@
-"""Takes what each streaming pod says of a step to every worker of the job, in one trip.
+"""Takes what each pod says of a step to the workers that need it, in one trip.
 
 A parcel never changes, and each worker keeps it until all must have it. So one that a link has lost
 is sent again, nothing is ever aborted, and every worker that holds a step's parcels derives the
@@ -16,7 +16,7 @@ Payload = bytes | memoryview
 
 class Parcel(NamedTuple):
     stamp: Stamp
-    # Its origin is a pod, and its chunk a shard.
+    # If it is streamed, it is for all workers: its origin is a pod, and its chunk a shard.
     label: Label
     payload: Payload
 
@@ -38,12 +38,16 @@ class Crossing:
         self._held: dict[tuple[Stamp, Label], Parcel] = {}
         # Those that are held, and must not go to these peers yet.
         self._delayed: Post = []
+        # By pod, the step that it is known to have reached, and this worker too.
+        self._reached: dict[int, int] = {}
 
     def add(self, parcel: Parcel) -> Post:
         key = parcel.stamp, parcel.label
         if key in self._held or parcel.due < self._step:
             return []
         self._held[key] = parcel
+        if not parcel.label.kind.is_streamed:
+            self._note_step(self._plan.pod_of[parcel.label.origin], parcel.stamp.step)
         self._delayed += ((peer, parcel) for peer in self._takers(parcel))
         return self._release()
 
@@ -51,6 +55,7 @@ class Crossing:
         """The step before has committed. That took all workers' votes, so none is further back."""
         self._step = step
         self._held = {key: held for key, held in self._held.items() if held.due >= step - 1}
+        self._note_step(self._pod, step)
         return self._release()
 
     def relink(self, peer: int) -> Post:
@@ -62,7 +67,21 @@ class Crossing:
         return self._held.get((stamp, label))
 
     def _takers(self, parcel: Parcel) -> tuple[int, ...]:
-        return self._plan.takers(self._rank, parcel.label.origin, parcel.label.chunk)
+        kind, origin, target, chunk = parcel.label
+        if kind.is_streamed:
+            return self._plan.takers(self._rank, origin, chunk)
+        return () if target == self._rank else (self._plan.next_hop(self._rank, target, chunk),)
+
+    def _note_step(self, pod: int, step: int) -> None:
+        """A pod that has committed a summed step needs none of its parcels again."""
+        step, pod_of = min(step, self._step), self._plan.pod_of
+        if step > self._reached.get(pod, 0):
+            self._reached[pod] = step
+            self._held = {
+                (stamp, label): held
+                for (stamp, label), held in self._held.items()
+                if label.kind.is_streamed or stamp.step >= step or pod_of[label.target] != pod
+            }
 
     def _release(self) -> Post:
         post: Post = []
@@ -72,7 +91,7 @@ class Crossing:
         return sorted(post, key=lambda each: (each[1].stamp, each[1].label.kind))
 
     def _must_wait(self, peer: int, parcel: Parcel) -> bool:
-        """The end of an exact round drops the frames that wait. Late bits go behind the others."""
+        """A step's parcels go behind those of the step before, and late bits behind the others."""
         if parcel.stamp.step != self._step:
             return parcel.stamp.step > self._step
         if parcel.label.kind is not Kind.LATE or self._plan.pod_of[peer] == self._pod:

@@ -8,7 +8,7 @@ Links may lose, repeat and reorder messages, provided that `relink` is called af
 is never ahead of its parent, through which it hears every verdict, and never more than one commit
 behind, as the next needs its vote. So the newest commit and abort are all that it can lack.
 
-A streamed step has no such vote: each worker derives its commit from `crossing`, and tells `take`.
+A step of one trip has no such vote: its commit is derived from `crossing`, and told to `take`.
 Only after one can a child be ahead.
 """
 
@@ -54,7 +54,7 @@ class Sequel(NamedTuple):
 
 
 # None gives no verdict, as the generation has ended.
-Decide = Callable[[Ready], Sequel | Objection | None]
+Decide = Callable[[Ready], Sequel | Committed | Objection | None]
 
 
 # In order. A verdict by itself is for this worker to carry out.
@@ -83,7 +83,8 @@ class Round:
         # For `stamp` only: the votes by child (None is our own), and what we told the parent.
         self._votes: dict[int | None, Ready] = {}
         self._told: Ready | Objection | None = None
-        self._early: dict[int | None, Ready] = {}
+        # By child, the last that it said of a later step.
+        self._early: dict[int, Ready | Objection] = {}
         # The newest of each, for children that reconnect.
         self._commit: Committed | None = None
         self._abort: Aborted | None = None
@@ -94,12 +95,10 @@ class Round:
         return self._count(None, vote)
 
     def take(self, commit: Committed) -> Work:
-        """This worker has derived the commit of a streamed step."""
-        work = self._move_past(commit)
-        self._votes = {
-            child: vote for child, vote in self._early.items() if vote.stamp == self.stamp
-        }
-        return work
+        """The step has committed without this round."""
+        work = self._move_past(commit) + self._carry_out_abort()
+        early, self._early = self._early, {}
+        return work + [item for said in early.items() for item in self.receive(*said)]
 
     def object_to(self, stamp: Stamp, why: str) -> Work:
         if stamp != self.stamp or isinstance(self._told, Objection):
@@ -110,6 +109,9 @@ class Round:
 
     def receive(self, peer: int, message: TreeMessage) -> Work:
         match message:
+            case Ready() | Objection() if self._is_early(peer, message):
+                if not isinstance(self._early.get(peer), Objection):
+                    self._early[peer] = message
             case Ready() if peer in self._children:
                 return self._count(peer, message)
             case Objection() if peer in self._children:
@@ -138,9 +140,10 @@ class Round:
         self._cut = cut
         return [Send(self._children, cut), *self._obey(cut.version, cut.grant)]
 
+    def _is_early(self, peer: int, message: Ready | Objection) -> bool:
+        return peer in self._children and message.stamp.step > self.stamp.step
+
     def _count(self, voter: int | None, vote: Ready) -> Work:
-        if vote.stamp.step > self.stamp.step:
-            self._early[voter] = vote
         if vote.stamp != self.stamp or self._told:
             return []
         self._votes[voter] = vote
@@ -154,7 +157,9 @@ class Round:
             return []
         if isinstance(decision, Objection):
             return self.object_to(decision.stamp, decision.why)
-        return self._on_commit(commit_of(total, decision))
+        if isinstance(decision, Sequel):
+            decision = commit_of(total, decision)
+        return self._on_commit(decision)
 
     def _tell(self, message: Ready | Objection) -> Work:
         self._told = message

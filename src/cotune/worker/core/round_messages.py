@@ -83,12 +83,12 @@ class Committed(Message, frozen=True):
 
 
 class Ballot(Struct, frozen=True, array_like=True):
-    """From a streaming pod to every worker: it has taken this step, and its pieces follow."""
+    """A pod's vote, which crosses the spine with its payloads or its streamed pieces."""
 
     vote: Ready
-    # By the clock of the pod's head; and as in its `BitRate`.
-    sent_at: float
-    strain: float
+    # If it streams: by the clock of the pod's head; and as in its `BitRate`.
+    sent_at: float = 0.0
+    strain: float = 0.0
     # From the lead's pod: the commit, but for what the other pods' votes add to it.
     sequel: Committed | None = None
 
@@ -98,6 +98,12 @@ class Aborted(Message, frozen=True):
 
     stamp: Stamp
     why: str
+
+
+class InPod(Message, frozen=True):
+    """Of a pod's own attempts at a summed step."""
+
+    message: Ready | Objection | Committed | Aborted
 
 
 class Cut(Message, frozen=True):
@@ -124,7 +130,7 @@ class OwnPart(Message, frozen=True):
     keepsake: bool = False
 
 
-TreeMessage = Ready | Objection | Committed | Aborted | Cut | Worry | OwnPart
+TreeMessage = Ready | Objection | Committed | Aborted | InPod | Cut | Worry | OwnPart
 
 
 # At a worker's door.
