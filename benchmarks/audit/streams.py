@@ -58,7 +58,11 @@ def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
     start = sum(each.shares[pod] * corner_in(sends[0], "own") for pod, sends in tries.items())
     yield start - mean_corner(each.samples)
     absent = set(job.plan.pods) - set(each.by_pod)
-    if any(job.attempts(each.step, each.sends[0]["before"], pod) for pod in absent):
+    before = each.sends[0]["before"]
+    # It may have been lost before it began the step, though after the others had.
+    earlier = (it for it in job.rounds_at[each.step - 1] if it.got["after"] == before)
+    was_there = any(absent & it.by_pod.keys() for it in earlier)
+    if was_there or any(job.attempts(each.step, before, pod) for pod in absent):
         for counted in product(*(_batches(job, sends) for sends in tries.values())):
             samples = [sample for batch in counted for sample in batch]
             if len(set(samples)) == len(samples) and set(samples) <= set(each.samples):
