@@ -96,6 +96,8 @@ class StreamingModel(Model):
         # Those that were redone with another batch than its pod had updated with.
         self.rebatched: list[int] = []
         self._updated_for, self._may_land = 0, False
+        # Of the pods, in the last step for which this process updated.
+        self._shares: dict[int, float] = {}
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
 
@@ -113,7 +115,7 @@ class StreamingModel(Model):
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
             state.own = _mixed(await self.pod_digest(), state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
-        self._may_land = True
+        self._may_land, self._shares = True, self.shift.by_pod()
         pieces = self._pieces(sending, False, self._name)
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         return Contribution(commit.tally, True, 0.0), pieces
@@ -125,6 +127,8 @@ class StreamingModel(Model):
         await asyncio.sleep(self._world.network.delay())
         state, crew = self.state, self.shift.crew
         if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
+            self.wrong.append(self._step)
+        if not math.isclose(sum(arrivals.shares.values()), 1):
             self.wrong.append(self._step)
         self._take(arrivals, self._name)
         self._flying = self._name if self.configuration.setting.parts()[1] else ""
@@ -139,7 +143,9 @@ class StreamingModel(Model):
     async def settle(self, arrivals: Arrivals) -> int:
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
-        self.state.own = self.state.weights
+        if self._shares and arrivals.shares.get(self.state.pod) != self._shares[self.state.pod]:
+            self.wrong.append(self.state.step + 1)
+        self.state.own, self.state.updated, self._updated_for = self.state.weights, 0, 0
         return self.state.weights
 
     async def apply(self, commit: Commit) -> Applied:
@@ -163,7 +169,7 @@ class StreamingModel(Model):
 
     async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
         before, digest = self.state, await super().restore(fetch, shards)
-        self._flying, self._updated_for, self._may_land = "", 0, False
+        self._flying, self._updated_for, self._may_land, self._shares = "", 0, False, {}
         if self.state.own is not None and before.own is not None and self.state.pod != before.pod:
             behind = self.state.step - before.step
             self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")
@@ -185,7 +191,7 @@ class StreamingModel(Model):
         pods = {self._world.pods[rank] for rank in self.shift.crew}
         right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
         due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)
-        if due != sorted(right) or not math.isclose(sum(arrivals.shares.values()), 1):
+        if due != sorted(right):
             self.wrong.append(state.step + 1)
         state.pod = self._world.pods[self.rank]
         state.own = _mixed(state.weights if state.own is None else state.own, due)

@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader
 from cotune.cluster import find_cluster
 from cotune.cluster.jobs import operator
 from cotune.controller.requests import FindCheckpoint
+from cotune.core.configuration import LANDINGS
 from cotune.core.entries import Manifest
 from cotune.core.tickets import read_ticket
 from cotune.history.check import check
@@ -264,37 +265,44 @@ def await_checkpoint(folder, after):
         time.sleep(0.1)
 
 
-def test_each_sample_counts_once_through_streaming_switches_and_lost_workers(cotune, tmp_path):
-    four = launcher(cotune, tmp_path, "local", workers=4)
+@pytest.mark.parametrize("landing", LANDINGS)
+def test_each_sample_counts_once_through_switches_and_lost_workers(cotune, tmp_path, landing):
+    four = launcher(cotune, tmp_path, job := f"counted-{landing}", workers=4)
     workers = [four.start(rank, count_samples, tmp_path) for rank in range(4)]
 
     def run_at(landing):
         options = ["--landing", landing] if landing else []
-        cotune("pin", "local", "--bits", 32, "--accumulation", 1, *options)
+        cotune("pin", job, "--bits", 32, "--accumulation", 1, *options)
         since = max(m.step for m in measurements(tmp_path))
         await_steps(tmp_path, lambda m: m.step > since and m.setting.landing == landing)
 
-    def lose(*ranks):
+    def lose(*ranks, signalled=()):
         generation = max(m.generation for m in measurements(tmp_path))
         for rank in ranks:
             workers[rank].kill()
-        if len(ranks) == 1:  # The others share out its micro-batches meanwhile.
+        if signalled:  # As torchrun does, once the other pod has updated for a step in vain.
+            time.sleep(0.2)
+            for rank in signalled:
+                workers[rank].process.terminate()
+            for rank in signalled:
+                workers[rank].process.join()
+        elif len(ranks) == 1:  # The others share out its micro-batches meanwhile.
             steps = await_steps(tmp_path, lambda m: m.generation > generation)
             generation = max(m.generation for m in steps)
-        for rank in ranks:
+        for rank in (*ranks, *signalled):
             workers[rank] = four.start(rank, count_samples, tmp_path)
         await_steps(tmp_path, lambda m: m.generation > generation)
 
     try:
         await_steps(tmp_path, lambda m: True)
-        run_at("split")
-        lose(3)
-        run_at("")
-        run_at("late")
-        run_at("on-time")  # A checkpoint, and a pod that lost its gateway, keep what has landed.
+        if landing == "split":
+            run_at(landing)
+            lose(3)
+            run_at("")
+        run_at(landing)
         lose(0)
-        since = max(m.step for m in measurements(tmp_path))
-        await_checkpoint(tmp_path, since)
+        lose(3, signalled=(0, 1, 2))
+        await_checkpoint(tmp_path, max(m.step for m in measurements(tmp_path)))
         last_whole = max(m.generation for m in measurements(tmp_path))
         lose(0, 1, 2, 3)
         run_at("")

@@ -16,6 +16,7 @@ from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
+from cotune.torch.data.places import Places
 from cotune.torch.data.resizing import Resizer
 from cotune.torch.data.sameness import SAY_IF_SHARDED
 from cotune.torch.gauges import Gauges
@@ -77,6 +78,8 @@ class Learner(Generic[Batch]):
     counts_skipped: bool = False
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
+    # Of the step that began last.
+    places: Places = field(init=False)
     _step_is_open: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     meter: SlowdownMeter = field(init=False)
@@ -141,6 +144,8 @@ class Learner(Generic[Batch]):
         self.updater.share = shift.share(accumulation) / self.updater.counted
         self.resizer.begin(shift.sizes, self.state.progress.step)
         self.seek(shift)
+        whole = shift.micro_batches(accumulation) + extra * self.workers
+        self.places = self.batches.places(self.state.progress.position, whole)
         self.gradients.begin()
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
@@ -148,6 +153,12 @@ class Learner(Generic[Batch]):
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
         return shift.quota(self.rank, accumulation) + extra
+
+    def spent_micro_batches(self) -> set[int]:
+        """Of this worker's in the step under way, by number: those that must add no gradient."""
+        spent = self.state.progress.spent
+        own = enumerate(self.places.spans([self.rank]) if spent else ())
+        return {n for n, (at, _) in own if any(start <= at < stop for start, stop in spent)}
 
     def _extra_micro_batches(self, setting: Setting) -> int:
         """Spread evenly over the steps by their numbers, so that a restart changes nothing."""

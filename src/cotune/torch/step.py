@@ -39,6 +39,7 @@ class Step(Generic[Batch]):
         self._awaits_backward = self._has_begun = False
         self._count = self._loss = self._weight = 0.0
         self._quota = learner.begin(setting)
+        self._spent = learner.spent_micro_batches()
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
@@ -82,6 +83,8 @@ class Step(Generic[Batch]):
             return  # All padding. Its loss may well be 0/0.
         self._count += float(count)
         self._loss += loss.item()
+        if self._taken - len(self._loaded) - 1 in self._spent:
+            return
         self._engine.backward(self._learner.loss_scale.scale(loss), last=not self.has_more)
 
     def forget(self) -> None:

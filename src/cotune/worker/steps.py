@@ -149,22 +149,22 @@ class Generation:
     async def _train(self, start: Start, shards: Shards) -> None:
         verdict = await self._open(start, shards)
         await self._obey(verdict, shards)
-        self._stepping, only_saves = True, verdict.orders.last
+        self._stepping = True
         while not (self.finished or verdict.orders.last):
             verdict = await self._step(verdict.orders)
             await self._obey(replace(verdict, snapshot=verdict.snapshot or self.finished), shards)
         self._stepping = False
         self._on_doubt()
-        if not only_saves:
+        if not start.saving:
             await self._rounds.compare(self._digest)
 
     async def _obey(self, verdict: Committed, shards: Shards) -> None:
         generation, step, rank = verdict.stamp.generation, verdict.stamp.step, self._placement.rank
         if self._apart:
-            assert self._streaming
+            assert self._streaming and self._holdings.live
             settles = self.finished or verdict.orders.settle
-            if settles:
-                self._digest = await self._streaming.settle(self._shift)
+            if settles and (spread := self._holdings.live.spread):
+                self._digest = await self._streaming.settle(spread)
             if self._streaming.heads and (settles or verdict.snapshot or verdict.orders.copy):
                 await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
@@ -211,7 +211,9 @@ class Generation:
         foreign_stamps: tuple[Stamp, ...] = (),
     ) -> None:
         position, streams = (stamp.generation, stamp.step), configuration.setting.streams
-        self._holdings.live = Held(position, streams, None, applied.finished, applied.reached)
+        spread = self._holdings.live.spread if self._holdings.live else None
+        ending = applied.finished, applied.reached
+        self._holdings.live = Held(position, streams, None, *ending, spread=spread)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams
@@ -240,9 +242,9 @@ class Generation:
         self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Shift:
-        self._shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
-        self._trainer.assign(self._shift)
-        return self._shift
+        shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
+        self._trainer.assign(shift)
+        return shift
 
     def _on_part(self, part: OwnPart) -> None:
         if part.keepsake:

@@ -23,16 +23,14 @@ from cotune.worker.core.ballots import count, pack, unpack
 from cotune.worker.core.bit_rate import BitRate
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
-from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Start
+from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Spread, Start
+from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.recorder import Recorder
 from cotune.worker.rounds import NOTHING_SENT, Rounds, as_commit, vote_of
 from cotune.worker.saving.holdings import Unlanded
 from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift, Streams
-
-# This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
-SETTLING_BITS = 4.0
 
 
 class Streaming:
@@ -52,7 +50,7 @@ class Streaming:
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
-        self._rate, self._settling_bits = BitRate(), SETTLING_BITS
+        self._rate = BitRate()
         # The other pods', in the last step.
         self._ballots: dict[int, Ballot] = {}
         # The last step's time without its wait for the spine, and when it ended.
@@ -73,12 +71,12 @@ class Streaming:
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
 
         bits = self._choose_bits(stamp)
-        self._settling_bits = max(SETTLING_BITS, setting.step_bits)
         async with self._changing:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
         batch = shift.micro_batches(orders.accumulation or setting.accumulation)
-        holdings.live = replace(holdings.live, apart=True, updated=batch)
+        spread = Spread(shift.by_pod(), max(SETTLING_BITS, setting.step_bits))
+        holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):
@@ -94,7 +92,7 @@ class Streaming:
         rounds.take(verdict)
         arrivals = Arrivals(
             due,
-            self._shares(shift),
+            spread.shares,
             leaving,
             {pod: np.frombuffer(each.vote.tally, TALLY_TYPE) for pod, each in ballots.items()},
             verdict.non_finite_ranks,
@@ -103,16 +101,21 @@ class Streaming:
         landing = partial(land, self._trainer, holdings, arrivals)
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
-    async def settle(self, shift: Shift) -> int:
-        """Gives all pods the mean of their weights, and returns its digest."""
+    async def settle(self, spread: Spread) -> int:
+        """Gives all pods the mean of their weights, and returns its digest.
+
+        A lost pod's share goes to no other, whose samples would then count twice.
+        """
         rounds, holdings, stamp = self._rounds, self._context.holdings, self._rounds.stamp
-        rest = await self._trainer.send_rest(self._sending(self._settling_bits, 0.0))
+        rest = await self._trainer.send_rest(self._sending(spread.bits, 0.0))
         rounds.parcels.post(stamp, [(Kind.SETTLING, it.shard, it.payload) for it in rest])
         due = await self._pieces(stamp, Kind.SETTLING, self._plan.pods)
+        shares = {pod: spread.shares.get(pod, 0.0) for pod in self._plan.pods}
         async with self._changing:
-            digest = await self._trainer.settle(Arrivals(due, self._shares(shift)))
+            digest = await self._trainer.settle(Arrivals(due, shares))
         assert holdings.live
-        holdings.live, self._late = replace(holdings.live, revised=stamp.generation), None
+        holdings.live = replace(holdings.live, revised=stamp.generation, updated=0, spread=None)
+        self._late = None
         return digest
 
     async def _sum_in_pod(
@@ -197,9 +200,6 @@ class Streaming:
             replace(commit, stamp=self._rounds.stamp),
             replace(vote, compute_and_spine_s=self._pod_vote.compute_s + waited_s),
         )
-
-    def _shares(self, shift: Shift) -> dict[int, float]:
-        return {n: shift.part_of(pod.ranks) for n, pod in self._plan.pods.items()}
 
 
 def _piece(parcel: Parcel) -> Piece:

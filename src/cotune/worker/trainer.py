@@ -1,6 +1,7 @@
 """What the step loop asks of whatever trains."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -52,9 +53,12 @@ class Shift(Struct, frozen=True):
     def micro_batches(self, accumulation: int) -> int:
         return sum(self.quota(rank, accumulation) for rank in self.crew)
 
-    def part_of(self, ranks: Iterable[int]) -> float:
-        """These ranks' share of a step's micro-batches, which is the same at any accumulation."""
-        return sum(self.quota(rank, 1) for rank in ranks) / self.micro_batches(1)
+    def by_pod(self) -> dict[int, float]:
+        """Each one's share of a step's micro-batches, which is the same at any accumulation."""
+        counts: Counter[int] = Counter()
+        for rank in self.crew:
+            counts[self.pods[rank]] += self.quota(rank, 1)
+        return {pod: count / counts.total() for pod, count in sorted(counts.items())}
 
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""
@@ -162,7 +166,8 @@ class Streams(Protocol):
     """A trainer that can run a streaming setting, whose step is `accumulate`, `update` and `land`.
 
     From its first `update` on, the pods are *apart*: each has its own weights and optimizer.
-    Digests are then of the agreed weights, and snapshots of the pod's own. Restoring one ends that.
+    Digests are then of the agreed weights, and snapshots of the pod's own. Restoring one ends that,
+    and any update that it holds of an aborted step stands for that whole step.
     """
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
@@ -177,7 +182,10 @@ class Streams(Protocol):
         """Code all of the pod's distance. The late pieces in flight will never land."""
 
     async def settle(self, arrivals: Arrivals) -> int:
-        """Land those, and take the agreed weights for the pod's own; return the digest."""
+        """Land those, and take the agreed weights for the pod's own; return the digest.
+
+        They then hold any update of an aborted step, whose micro-batches must not count again.
+        """
 
     async def pod_snapshot(self, shard: int) -> bytes:
         """As `snapshot`, with all that a worker needs to stream on in this one's place."""

@@ -28,7 +28,7 @@ from cotune.torch.methods.streamed import Streamed
 from cotune.torch.methods.summed import apply_sum
 from cotune.torch.step import Step
 from cotune.torch.update.updater import StepResult
-from cotune.worker.streaming import SETTLING_BITS
+from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 PODS = 2

@@ -25,6 +25,7 @@ from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_
 from cotune.torch.data.generators import Generators, States, mix, parts_of
 from cotune.torch.data.loading import Loading, Processes
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Order
+from cotune.torch.data.places import Places
 from cotune.torch.data.sameness import digest_dataset
 
 Batch = TypeVar("Batch")
@@ -150,6 +151,10 @@ class Batches(Generic[Batch]):
         if deal != self._dealing and self._epoch is not None:
             self.rewind()
         self._dealing = deal
+
+    def places(self, position: int, micro_batches: int) -> Places:
+        """Of the step that begins there."""
+        return Places(self._dealing.rows, position, self._layout.batch_size or 1, micro_batches)
 
     def rewind(self) -> None:
         """The next `seek` opens the loader again, as it was before the step under way."""

@@ -6,13 +6,14 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import math
 import struct
-from collections.abc import Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from itertools import chain
 from statistics import fmean
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from cotune.codecs.streaming import Match, Piece, Stream
@@ -20,6 +21,7 @@ from cotune.collective import cores
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
+from cotune.torch.data.places import Places, Span
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import moments
 from cotune.torch.methods.weights import PodWeights
@@ -28,8 +30,9 @@ from cotune.torch.update.tally import COUNTS, Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
-# A piece begins with the length of the second moments that ride with it.
+# A piece begins with the length of what rides with it: second moments, or else spent spans.
 _RIDER = struct.Struct("<I")
+_decode_spans = msgspec.msgpack.Decoder(list[Span]).decode
 
 
 class _Update(NamedTuple):
@@ -71,6 +74,8 @@ class Streamed:
         self._match = Match(len(self._learner.gradients.local))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: _Update | None = None
+        # If that was applied: the step's micro-batches, and the ranks that took the pod's.
+        self._spent: tuple[Places, tuple[int, ...]] | None = None
         self._sample: Floats = np.empty(0, np.float32)
         self._needs_one_model = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
@@ -95,6 +100,8 @@ class Streamed:
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
         if not update.applied:
             offer.buffers = {}
+        elif not is_redone:
+            self._spent = learner.places, sending.ranks
         has_gradient = update.applied and not is_redone
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
         sketch = tally.sketch if streams_sketch(step) else ()
@@ -123,7 +130,7 @@ class Streamed:
         if len(tally.sketch) and tally.count and not arrivals.non_finite_ranks:
             learner.estimate_noise(tally)
         result, signals = learner.conclude(result, tally, offer)
-        self._update, self._digest = None, learner.state.digest()
+        self._update, self._spent, self._digest = None, None, learner.state.digest()
         self.owes_settling = learner.has_ended
         return result, Applied(
             signals,
@@ -137,12 +144,18 @@ class Streamed:
     def send_rest(self, sending: Sending) -> list[Piece]:
         self._started()
         self._stream.recall()
-        return self._code(sending, None, -self._learner.state.progress.step)
+        spent = msgspec.msgpack.encode(self._spent[0].spans(self._spent[1]) if self._spent else [])
+        pieces, _ = _apart(self._code(sending, None, -self._learner.state.progress.step))
+        return [_with_rider(piece, b"" if piece.shard else spent) for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
         weights = self._started()
         if not self._take_writes():  # What the script wrote is newer than the pieces.
-            self._land(arrivals)
+            due, riders = _apart(arrivals.due)
+            self._stream.land(due, (), arrivals.shares, cores.each)
+            spans = chain.from_iterable(map(_decode_spans, filter(None, riders)))
+            self._learner.state.progress.spend(spans)
+        self._update = self._spent = None
         self._stream.adopt_agreed()
         weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
@@ -155,18 +168,26 @@ class Streamed:
             if self._weights.holds_own:
                 self._weights.show_agreed()
 
-    def pod_weights(self) -> AbstractContextManager[None]:
-        """In here the model holds its pod's own weights, or what the script has written since."""
-        return (
-            self._weights.holding_own() if self._weights and not self._is_written else nullcontext()
-        )
+    @contextmanager
+    def pod_weights(self) -> Iterator[None]:
+        """In here the model holds its pod's own weights, or what the script has written since.
+
+        They stand for all pods', so an update of an aborted step counts as that whole step.
+        """
+        with ExitStack() as stack:
+            if self._weights and not self._is_written:
+                stack.enter_context(self._weights.holding_own())
+                progress = self._learner.state.progress
+                stack.callback(setattr, progress, "spent", progress.spent)
+                progress.spend(self._spent[0].spans() if self._spent else ())
+            yield
 
     def state(self) -> dict[str, Any] | None:
         """Beside the agreed weights, all that a worker needs to stream on in this one's place."""
         if not self._weights:
             return None
         self._take_writes()
-        update = self._update and (tuple(self._update), self._sample)
+        update = self._update and (tuple(self._update), self._sample, self._spent)
         weights, match = self._weights.hidden(), self._match.state()
         return {"pod": self._pod, "weights": weights, "match": match, "update": update}
 
@@ -178,7 +199,8 @@ class Streamed:
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
         elif state["update"]:
-            self._update, self._sample = _Update(*state["update"][0]), state["update"][1]
+            update, self._sample, spent = state["update"]
+            self._update, self._spent = _Update(*update), spent and (Places(*spent[0]), spent[1])
 
     @property
     def _compared_digest(self) -> int:

@@ -59,17 +59,24 @@ class Progress(msgspec.Struct):
     counts_steps: bool = False
     # The part of `samples_seen` that made up for harm, which the schedule does not count.
     extra_seen: int = 0
+    # Spans of this epoch's order, past `position`, whose gradients the weights hold already: a
+    # streaming pod had updated for a step that was then aborted.
+    spent: tuple[tuple[int, int], ...] = ()
 
     @property
     def own_steps(self) -> int:
         """The updates that the owner's own loop would have made on the same data."""
         return int(round(self.batches_seen, 4))
 
+    def spend(self, spans: Iterable[tuple[int, int]]) -> None:
+        self.spent = tuple(sorted({*self.spent, *spans}))
+
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
             self.epoch, self.position = self.epoch + 1, 0
         else:
             self.position += span
+        self.spent = () if epoch_ends else tuple(it for it in self.spent if it[1] > self.position)
 
 
 class TrainingState:

@@ -39,7 +39,9 @@ class Inventory:
         self.landing: set[int] = set()
         if last and self.landed:
             self.landing = {r for r, its in answers.items() if its.unlanded == last.position}
-            self._live |= dict.fromkeys(self.landing, replace(last, updated=0))
+            spread = next((its.spread for r in self.landing if (its := answers[r].live)), None)
+            once_landed = replace(last, updated=0, revised=0, spread=spread)
+            self._live |= dict.fromkeys(self.landing, once_landed)
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
             self._live = {}
@@ -60,7 +62,8 @@ class Inventory:
 
     @property
     def live(self) -> Held | None:
-        return max(self._live.values(), key=lambda held: (held.revised, held.apart), default=None)
+        held = self._live.values()
+        return max(held, key=lambda it: (it.revised, it.apart, it.updated), default=None)
 
     @property
     def copy(self) -> Held | None:
@@ -95,16 +98,10 @@ class Inventory:
             assert self.copy
             return self.copy
         if not (stay_apart and live.apart):
-            return replace(
-                live, apart=False, updated=0, revised=generation if live.apart else live.revised
-            )
+            revised = generation if live.apart else live.revised
+            return replace(live, apart=False, updated=0, revised=revised, spread=None)
         there = (rank for rank in self._donors(True) if self._answers[rank].pod == pod)
         return replace(live, updated=max((self._live[r].updated for r in there), default=0))
-
-    @property
-    def updated(self) -> int:
-        """As in `Held`, for any pod that streams on."""
-        return max(self._live[rank].updated for rank in self._donors(True))
 
     def _donors(self, stay_apart: bool) -> set[int]:
         assert self.live

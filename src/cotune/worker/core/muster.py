@@ -58,13 +58,14 @@ class Muster:
 
     def redone(self, begin: Begin) -> int:
         """The micro-batches that the first step must have, as no pod can take its update back."""
-        streams_on = self._inventory.is_live(begin.carried) and begin.configuration.setting.streams
-        return self._inventory.updated if streams_on else 0
+        live, streams = self._inventory.live, begin.configuration.setting.streams
+        return live.updated if live and live.position == begin.carried and streams else 0
 
     def _may_stay_apart(self, begin: Begin) -> bool:
-        """Uniting pods sends a whole state over the spine, so only a summed step calls for it."""
+        """Only a summed step calls for uniting pods, and they first settle in a generation."""
         live = self._inventory.live
-        return begin.configuration.setting.streams or self.saving or bool(live and live.finished)
+        waits = live and (live.finished or (live.spread and self.spec.may_stream))
+        return begin.configuration.setting.streams or self.saving or bool(waits)
 
     def starts(self, call: int, begin: Begin) -> dict[int, Start]:
         answers, plan = self.answers, Plan(self.pods, self.spec.gradient_bytes, self.crew)

@@ -176,6 +176,13 @@ class Ports(Struct, frozen=True, array_like=True):
     in_pod: Address | None = None
 
 
+class Spread(Struct, frozen=True, array_like=True):
+    """How streaming pods would settle: at the shares of their last step, and at so many bits."""
+
+    shares: dict[int, float]
+    bits: float
+
+
 class Held(Struct, frozen=True, array_like=True):
     """A state of the job in one worker's memory."""
 
@@ -196,6 +203,8 @@ class Held(Struct, frozen=True, array_like=True):
     since: int = 0
     # It is on a machine's disk.
     stashed: bool = False
+    # None unless some pod has updated since they last settled.
+    spread: Spread | None = None
 
     @property
     def progress(self) -> Position:

@@ -36,17 +36,14 @@ from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
 from cotune.worker.membership.vacancy import landmarks
-from cotune.worker.streaming import SETTLING_BITS
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
 # How long a job that has failed waits for the ledger to record that.
 LAST_WORD_S = 2.0
-# Before a save, streaming pods get this long to end at a commit, where none has updated twice.
+# Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
 LAST_STEPS_S = 2.0
-# The share of a signal's grace that settling may be expected to take.
-SETTLING_SHARE = 0.2
 # How long a second launch is kept waiting for this one to save.
 HANDOVER_S = 120.0
 
@@ -61,7 +58,9 @@ class JobLead:
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
-        self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
+        self._steering = Steering(
+            context.spec, place.workers, self._trainer.elastic, place.checkpoint_every
+        )
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
@@ -204,14 +203,12 @@ class JobLead:
         self._perform(self._lead.give_way(self._clock()))
 
     def _can_settle(self, grant: Grant) -> bool:
-        """If not, one pod's own weights are saved. Fewer bits would drop more than that does."""
-        settling_s = self._steering.crossing_s(SETTLING_BITS, grant)
-        return settling_s <= SETTLING_SHARE * self._placement.grace
+        return self._steering.settles_for_signal(grant, self._placement.grace)
 
     def _order(self, now: float, sequel: Sequel, opening: bool) -> Sequel:
-        if self._steering.unites(sequel.configuration.setting):
+        if unites := self._steering.unites(sequel.configuration.setting):
             self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
-        self._stopping = bool(self._regroup) and not opening
+        self._stopping = unites or (bool(self._regroup) and not opening)
         resizable = self._resizes.resizable if self._resizes else 0
         return self._steering.order(now, sequel, opening, self._stopping, resizable)
 
@@ -347,7 +344,9 @@ class JobLead:
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving, since)
-        self._steering.enter(muster.crew, muster.pods, muster.redone(begin))
+        self._steering.enter(
+            muster.crew, muster.pods, muster.redone(begin), carried.spread if carried else None
+        )
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:
