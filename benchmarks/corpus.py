@@ -105,7 +105,7 @@ class Model:
 
     def __init__(self, name: str, work: Path, out: Path) -> None:
         self.name, self.work, self.budget = name, work, WORKLOADS[name].budget
-        holders = (each for each in (out, out / "set-aside") if name in read_index(each))
+        holders = (each for each in (out, *out.glob("*")) if name in read_index(each))
         self.folder = next(holders, out / "unseen" if name in SET_ASIDE else out)
         self.path = self.folder / f"{name}.csv"
         self.runs = read_recording(self.path).by_setting if self.path.exists() else {}

@@ -4,7 +4,8 @@ from pkgutil import resolve_name
 
 from cotune.core.errors import InputError
 from cotune.lab.workloads import attention, convolutional, dense, hub, recurrent, tables
-from cotune.lab.workloads.unseen import charges, deliveries, experts, towers, translator, unet
+from cotune.lab.workloads.assorted import charges, deliveries, experts, towers, translator, unet
+from cotune.lab.workloads.unseen import audio, clouds, policy, sessions, speech, strokes
 from cotune.lab.workloads.workload import Workload
 
 # The corpus's seen models, by kind.
@@ -16,15 +17,23 @@ KINDS = {
     "pretrained": (hub.MINILM_LINES, hub.T5_NAMES, hub.RESNET18_TUNE),
     "adapters": (hub.GPT2_LORA, hub.SMOL_LORA, hub.DINO_LORA),
     "dense": (dense.STUDENT,),
+    "assorted": (
+        charges.CHARGES,
+        towers.TOWERS,
+        experts.MIXTURE,
+        translator.TRANSLATOR,
+        unet.UNET,
+        deliveries.DELIVERIES,
+    ),
 }
 # For final figures only: until then, run nothing but their exact recipes.
 UNSEEN = (
-    charges.CHARGES,
-    towers.TOWERS,
-    experts.MIXTURE,
-    translator.TRANSLATOR,
-    unet.UNET,
-    deliveries.DELIVERIES,
+    audio.AUDIO,
+    policy.POLICY,
+    speech.SPEECH,
+    clouds.CLOUDS,
+    strokes.DRAWINGS,
+    sessions.NEXT_ITEM,
 )
 SET_ASIDE = frozenset(workload.name for workload in UNSEEN)
 CORPUS = {workload.name: workload for kind in (*KINDS.values(), UNSEEN) for workload in kind}

@@ -30,3 +30,17 @@ def one_cycle(spent: float) -> float:
 def two_drops(spent: float) -> float:
     """PyTorch's `MultiStepLR`, with a tenfold drop at 60% and at 85%."""
     return 0.1 ** ((spent >= 0.6) + (spent >= 0.85))
+
+
+def cosine_to_a_tenth(spent: float) -> float:
+    return 0.1 + 0.9 * cosine(spent)
+
+
+def quadratic(spent: float) -> float:
+    """PyTorch's `PolynomialLR`, with a power of 2."""
+    return (1 - spent) ** 2
+
+
+def hold_then_exponential(spent: float) -> float:
+    """Flat for the first half, and then falling to a hundredth."""
+    return float(0.01 ** max(0.0, 2 * spent - 1))
