@@ -301,7 +301,11 @@ def pins_are_obeyed(job: JobRecord):
 def every_job_finishes(job: JobRecord):
     """All end alike, with that step saved. The only errors are those that the docs name."""
     states = [each["state"] for each in job.of("state")]
-    yield unless(states == [job.plan.outcome], f"it reads {states}, not {job.plan.outcome}")
+    # A job that is revoked before the ledger has heard of it is never listed.
+    is_unknown = job.name == REVOKED and not (states or job.entries or job.of("got"))
+    yield unless(
+        is_unknown or states == [job.plan.outcome], f"it reads {states}, not {job.plan.outcome}"
+    )
     if job.name != REVOKED:
         ends = job.of("finish")
         last = {(end["weights"], end["outcome"]) for end in ends}
