@@ -102,9 +102,7 @@ FINITE = [
 @pytest.mark.parametrize("schedule", FINITE, ids=lambda options: next(iter(options)))
 def test_a_finite_schedule_keeps_its_batch_and_streams_harmlessly(schedule, target):
     run = Run(declared(accumulation=2, target_loss=target, **schedule), CONGESTED_S)
-    settings = run.train(40)
-    assert settings[0] == Setting(32, 2) and settings[-1] == Setting(0.35, 2, landing="split")
-    assert set(settings) == {settings[0], settings[-1]}
+    assert set(run.train(40)) == {Setting(0.35, 2, landing="split")}
 
 
 @pytest.mark.parametrize("options", [{}, {"target_loss": 1.1, "scheduler": "kept by the script"}])
@@ -125,7 +123,7 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
 )
 def test_the_owners_word_allows_what_it_names_and_no_more(word, fewest_bits, largest):
     settings = Run(declared(epochs=50, **word), 100 * CONGESTED_S).train(40)
-    assert settings[0] == Setting(32, 1)
+    assert settings[0].accumulation == 1
     assert min(each.bits for each in settings) == fewest_bits
     assert max(each.accumulation for each in settings) == largest
 
@@ -144,12 +142,14 @@ class NoisyRun(Run):
     """Its update takes long, its link has no monitor, and its machine stalls now and then."""
 
     monitored = False
+    stalled_share, stall = 0.1, 1.0
 
     def _measure(self, floor):
         step = super()._measure(floor)
         (transfer,) = step.transfers
         compute_s, update_s = step.compute_s * self.speed, 0.1 * self.speed
-        busy_s = transfer.busy_s + (self.random.random() < 0.1 or step.step < 4) * compute_s
+        stalls = self.random.random() < self.stalled_share or step.step < 4
+        busy_s = transfer.busy_s + stalls * self.stall * compute_s
         return replace(
             step,
             step_s=compute_s + update_s + busy_s,
@@ -167,6 +167,13 @@ def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, op
     assert set(run.train(150)) == {Setting(32, 1)}
     run.capacity /= 1000
     assert run.train(30)[-1].bits < 32
+
+
+@pytest.mark.parametrize(("stalled_share", "stays"), [(0.75, True), (1.0, False)])
+def test_a_link_is_blamed_only_if_it_holds_up_every_round(stalled_share, stays):
+    run = NoisyRun(declared(epochs=50), IDLE_S)
+    run.speed, run.stalled_share, run.stall = 1.0, stalled_share, 0.3
+    assert (set(run.train(300)) == {Setting(32, 1)}) == stays
 
 
 @pytest.mark.parametrize("scheduler", [True, False])

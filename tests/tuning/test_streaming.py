@@ -26,7 +26,7 @@ EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
 def opening(load, idle_crossing_s, pods=2, **options):
     capacity = GRADIENT_BYTES / idle_crossing_s
     policy = make_policy("joint", FleetSpec(tuple(LinkSpec(n, capacity) for n in range(pods))))
-    for pod in range(pods):
+    for pod in range(0 if load is None else pods):
         policy.observe_link(0.0, LinkSample(pod, 1.0, load * capacity, 0.0))
     spec = declared(dict.fromkeys(range(pods), 1), max_steps=300, **options)
     policy.admit(0.0, spec, None)
@@ -43,6 +43,11 @@ def test_a_job_streams_from_its_first_step_only_on_a_link_known_to_be_slow(
     load, idle_crossing_s, first
 ):
     assert opening(load, idle_crossing_s) == first
+
+
+@pytest.mark.parametrize(("idle_crossing_s", "first"), [(0.8, EXACT), (1600.0, FEWEST)])
+def test_with_no_monitor_a_link_is_known_to_be_slow_by_its_capacity(idle_crossing_s, first):
+    assert opening(None, idle_crossing_s) == first
 
 
 @pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 8), (8, 8)])

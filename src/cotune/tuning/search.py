@@ -101,7 +101,7 @@ class SearchPolicy:
         renewed = self._renew_outlooks(board)
         self._follow(board, jobs)
         planner = self._planner = self._survey(now, board)
-        tunable = {name for name, view in jobs.items() if self._is_tunable(name, view)}
+        tunable = {name for name, view in jobs.items() if self._is_tunable(now, name, view)}
         moves = dict(self._improve(now, planner, tunable))
         self._plan_checks(planner, [name for name in renewed if name in tunable - moves.keys()])
         moves.update(self._make_checks(planner, tunable))
@@ -162,7 +162,9 @@ class SearchPolicy:
         spec, grid, outlook = belief.spec, seat.grid, seat.outlook
         crowd = self._granter.shares.most_jobs(spec)
         pace = crowd * self._pace_alone(now, seat)
-        long_s = self._fleet.control_interval if crowd > 1 or is_monitored else math.inf
+        if crowd == 1 and not is_monitored:
+            pace = self._network.least_pace(seat.uses)
+        long_s = self._fleet.control_interval
         if self._network.is_crowded(now, seat.uses):
             long_s = _LONG_CROSSING_S
         delay = np.log(np.maximum(pace * outlook.sent_bytes / long_s, 1.0))
@@ -185,12 +187,13 @@ class SearchPolicy:
             round_s[outlook.recipe] *= math.exp(-AS_WRITTEN)
         return seat.first_choice(costs(outlook.log_rounds, round_s, outlook.sent_bytes, price))
 
-    def _is_tunable(self, name: str, view: JobView) -> bool:
+    def _is_tunable(self, now: float, name: str, view: JobView) -> bool:
         belief = self._beliefs.get(name)
         if not belief or not view.changeable or _forced(view.spec, view):
             return False
-        if belief.has_free_exchange and view.current.setting == belief.spec.default:
-            return False  # The planner goes by means, and one stall of a machine would move it.
+        is_as_written = belief.has_free_exchange and view.current.setting == belief.spec.default
+        if is_as_written and not self._network.is_crowded(now, self._seats[name].uses):
+            return False  # The planner goes by means, and a busy machine would move it.
         is_informed = belief.staleness < math.inf and belief.timing.is_measured
         return is_informed and not belief.memory.first_skipped
 

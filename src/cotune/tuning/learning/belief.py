@@ -71,9 +71,9 @@ class Belief:
 
     @property
     def has_free_exchange(self) -> bool:
-        """It runs as written, nothing has failed, and the exchange costs most rounds no time."""
+        """It runs as written, nothing has failed, and a recent round's exchange cost no time."""
         failures = self.memory.failures or self.family.heritage.failures
-        return self.timing.free_share.value > 0.5 and not failures
+        return self.timing.patience.value > 0 and not failures
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)

@@ -25,7 +25,8 @@ _MEMORY_ROUNDS = 8
 _FREE_EXCHANGE = 0.05
 # A tick of the kernel's scheduler. A wait so short says nothing of the link.
 _TICK_S = 0.004
-_FREE_MEMORY_S = 4.0
+# A job waits for the exchange for so many rounds' work, within these bounds, before it blames it.
+_PATIENCE_ROUNDS, _PATIENCE_S = 8, (2.0, 20.0)
 _MOST_CODERS = 16
 
 _Amount = TypeVar("_Amount", float, Reals)
@@ -56,8 +57,8 @@ class Timing(Struct, array_like=True):
     slack_s: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
     # Of late: a round's time, its crossing's, and its bytes.
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
-    # Of the last seconds' rounds: those at the owner's setting whose exchange cost no time.
-    free_share: Mean = field(default_factory=Mean)
+    # The share that is left. A round at the owner's setting whose exchange costs no time renews it.
+    patience: Mean = field(default_factory=Mean)
 
     @property
     def is_measured(self) -> bool:
@@ -80,13 +81,8 @@ class Timing(Struct, array_like=True):
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
             mean.add(value, 2)
-        waited_s = parts.pod_s + parts.coding_s + parts.spine_s
-        free = setting == spec.default and is_free(step.step_s, step.step_s - waited_s, True)
-        rounds_a_second = 1 / max(step.step_s, _TICK_S)
-        if not self.free_share.count and setting == spec.default:
-            # First rounds open connections, so a second of them does not count against the link.
-            self.free_share.add(1.0, count=rounds_a_second)
-        self.free_share.add(float(free), max(_FREE_MEMORY_S * rounds_a_second, 1))
+        left = self._patience_after(step.step_s, parts.pod_s + parts.coding_s + parts.spine_s)
+        self.patience = Mean(left * (setting == spec.default), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
         _warmly(self.update_s, parts.update_s)
@@ -148,6 +144,14 @@ class Timing(Struct, array_like=True):
     def work_s(self, accumulation: Reals) -> Reals:
         """What a round would take with no exchange at all."""
         return self.compute_s(accumulation) + _or_zero(self.update_s)
+
+    def _patience_after(self, round_s: float, waited_s: float) -> float:
+        """A slow link holds up every round, while a busy machine lets some through."""
+        if is_free(round_s, round_s - waited_s, True):
+            return 1.0
+        least_s, most_s = _PATIENCE_S
+        whole_s = min(max(_PATIENCE_ROUNDS * (round_s - waited_s), least_s), most_s)
+        return max((self.patience.value if self.patience.count else 1.0) - waited_s / whole_s, 0.0)
 
     def _streamed_s(self, spec: JobSpec) -> float:
         """Until it is measured: the update, and the pod's own sum."""

@@ -57,6 +57,11 @@ class Network:
             ]
         )
 
+    def least_pace(self, uses: Reals) -> float:
+        """What a byte takes to cross these links with no other traffic at all."""
+        most = [min(link.capacity, link.fleet_cap or math.inf) for link in self._fleet.links]
+        return float((uses / most).max(initial=0.0))
+
     def is_monitored(self, now: float, uses: Reals) -> bool:
         return bool(uses @ [forecast.monitored(now) for forecast in self._forecasts.values()])
 
