@@ -9,6 +9,9 @@ or `joint` (default options, which needs `--cluster`). `ddp16`, `pod16` and `dil
 with the fp16 hook, `0.5:split` streams, and `@FOLDER` takes cotune from another version's source.
 With `--hosts`, run the same command on each machine, with its own `--machine`; the first prints.
 `--tenant` fills part of a spine that you have limited yourself.
+
+At the default size a worker's step takes 20 to 40 core-seconds, and a job's last one sends 55 MB
+over the spine. `--verbose` shows the progress.
 """
 
 import argparse
@@ -16,6 +19,7 @@ import json
 import os
 import re
 import secrets
+import signal
 import socket
 import subprocess
 import sys
@@ -23,13 +27,14 @@ import tempfile
 import time
 from base64 import b64encode
 from datetime import timedelta
-from itertools import chain, count, product
+from itertools import chain, count, cycle, product
 from pathlib import Path
+from statistics import harmonic_mean
 from threading import Thread
 
 from torch.distributed import TCPStore
 
-DATAGRAM_BYTES = 8192
+DATAGRAM_BYTES, PAUSE_S = 8192, 0.005
 NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
 SIZES = ("width", "layers", "vocabulary", "tokens")
 TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose")
@@ -93,6 +98,19 @@ def start_rank(options, rank, contender, seed, port, folder):
     )
 
 
+def watch(group, slow):
+    """Pauses `slow` for half of the time. Ends all if one fails, or they would wait for an hour."""
+    for number in cycle([signal.SIGSTOP, signal.SIGCONT]):
+        codes = [process.poll() for process in group]
+        if any(codes) or None not in codes:
+            break
+        if slow:
+            slow.send_signal(number)
+        time.sleep(PAUSE_S if slow else 1.0)
+    for process in group:
+        process.kill()
+
+
 def report_of(process):
     """Empty at the end of its turn, and None if it has failed."""
     reports = (line for line in process.stdout if line.startswith(b"report "))
@@ -115,7 +133,8 @@ def take_turns(groups):
 def measure(options, folder):
     """Contenders take turns. Parts and losses are rank 0's; time and memory, the worst rank's.
 
-    `spine_mb` is what a pod receives in a step.
+    `spine_mb` is what a pod receives in a step. `shared_out_s` is a step at the sum of the workers'
+    own speeds.
     """
     machines, leads = len(options.hosts), options.machine == 0
     store = TCPStore(options.hosts[0], options.port, machines, leads, timedelta(hours=1))
@@ -132,6 +151,9 @@ def measure(options, folder):
             port: [start_rank(options, rank, contender, seed, port, folder) for rank in mine]
             for port, contender in by_port.items()
         }
+        for group in groups.values():
+            slow = group[-1] if options.slow and options.machine == machines - 1 else None
+            Thread(target=watch, args=(group, slow), daemon=True).start()
         for port, reports in take_turns(groups).items():
             store.set(f"{port}/{options.machine}", json.dumps(reports))
             ranks = [each for n in range(machines) for each in json.loads(store.get(f"{port}/{n}"))]
@@ -139,7 +161,10 @@ def measure(options, folder):
                 raise SystemExit(f"{by_port[port]} failed on rank {ranks.index(None)}")
             worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
             spine = {"spine_mb": sum(each["spine_mb"] for each in ranks) / options.pods}
-            yield {"contender": by_port[port], "seed": seed, **ranks[0], **worst, **spine}
+            row = {"contender": by_port[port], "seed": seed, **ranks[0], **worst, **spine}
+            if row["contender"] == "alone":
+                row["shared_out_s"] = harmonic_mean(each["own_s"] for each in ranks)
+            yield row
     store.set(f"done/{options.machine}", "")
     if leads:
         store.wait([f"done/{machine}" for machine in range(machines)])
@@ -156,6 +181,7 @@ def main():
     add("--threads", type=int, help="for each worker; by default, its share of the cores")
     add("--pods", type=int, default=2)
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
+    add("--slow", action="store_true", help="the last worker runs at half speed")
     add("--loop", choices=["plain", "transformers", "lightning"], default="plain")
     add("--model", default="gpt", help="or a workload; or a number of tensors, of 1M values in all")
     add("--width", type=int, default=768)

@@ -147,14 +147,16 @@ def stock_loop(model, optimizer, loader, contender, end_step, pods):
             optimizer.zero_grad()
     for step, batch in enumerate(batches, 1):
         (loss := model(batch)).backward()
+        computed = time.perf_counter()
         if name == "alone":
             dist.barrier()
+        waited_s = time.perf_counter() - computed
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
         if streams:
             streams.after(step)
-        end_step(loss.item())
+        end_step(loss.item(), waited_s)
 
 
 def job_loop(model, optimizer, loader, pin, end_step):
@@ -297,10 +299,11 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
     model, optimizer, numbers, size, collate = recipe(
         model, **sizes, samples_for=lambda size: size * batches
     )
-    loader, losses, ends = DataLoader(numbers, size, collate_fn=collate), [], []
+    loader, losses, ends, waits = DataLoader(numbers, size, collate_fn=collate), [], [], []
 
-    def end_step(loss):
+    def end_step(loss, waited_s=0.0):
         losses.append(loss)
+        waits.append(waited_s)
         ends.append(read_meters(far_hosts))
         if verbose:
             print(contender, len(ends), f"loss {loss:.4f}", ends[-1], file=sys.stderr, flush=True)
@@ -318,10 +321,12 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
         trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
         trainers[loop](model, optimizer, loader, pin, end_step)
     spent = Reading(*np.transpose([np.subtract(ends[step], ends[step - 1]) for step in timed]))
+    judges = isinstance(model, GPT) and os.environ["RANK"] == "0"
     return {
         "gradient_mb": 4e-6 * sum(parameter.numel() for parameter in model.parameters()),
         "step_s": spent.time_s.mean(),
         "median_s": np.median(spent.time_s),
+        "own_s": spent.time_s.mean() - np.take(waits, timed).mean(),
         "cpu_s": spent.cpu_s.mean(),
         "sleeps": spent.sleeps.mean(),
         "faults": spent.faults.mean(),
@@ -329,7 +334,7 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
         "spine_mb": spent.spine_bytes.mean() / 1e6,
         "first_loss": losses[0],
         "last_loss": losses[-1],
-        **({"held_out_loss": held_out_loss(model)} if isinstance(model, GPT) else {}),
+        **({"held_out_loss": held_out_loss(model)} if judges else {}),
         **parts(timed),
     }
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Paired
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.lab.replay.exchange import StandInExchange
@@ -18,7 +19,7 @@ OPEN = Grant(ceiling=inf, floor=0.0)
 
 
 class Member:
-    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1"):
+    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1", paired=False):
         self.shapes = shapes
         size = sum(map(prod, shapes))
         # Whole numbers, so that every order of summing gives the same fp32 result.
@@ -26,7 +27,8 @@ class Member:
         self.result = np.zeros(size, np.float32)
         self.messages, self.links, self.troubles = [], [], []
         exchange = partial(StandInExchange, stand_in) if stand_in else TreeExchange
-        self.exchange = exchange(ticket, rank, host, self, self)
+        buffers = Paired(shapes, self.gradient, self.result) if paired else self
+        self.exchange = exchange(ticket, rank, host, buffers, self)
 
     def on_message(self, peer, message):
         self.messages.append((peer, message))
@@ -70,9 +72,9 @@ async def until(condition):
 
 
 @contextlib.asynccontextmanager
-async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None):
+async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=False):
     """`detour(address)` may give another address by which to reach rank 0."""
-    members = Crew(Member(rank, shapes, stand_in) for rank in range(len(pod_of)))
+    members = Crew(Member(rank, shapes, stand_in, paired=paired) for rank in range(len(pod_of)))
     size = stand_in.gradient_bytes if stand_in else members[0].gradient.nbytes
     members.plan = plan = Plan(pod_of, size)
     addresses = {rank: member.exchange.address for rank, member in enumerate(members)}

@@ -2,6 +2,7 @@ import asyncio
 
 import numpy as np
 import pytest
+import torch
 
 from cotune.codecs.chunks import MOST_FLOATS
 from cotune.collective.core import plan
@@ -215,5 +216,42 @@ def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
             owed = 6 * members.plain_sum()
             # Only the rounding of the coded rounds' partial sums is missing.
             assert np.linalg.norm(sent - owed) < 0.03 * np.linalg.norm(owed)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("workers", [2, 5, 18])
+@pytest.mark.parametrize("live", [1, 0.002])
+def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live):
+    async def run():
+        async with crew([0] * workers, SHAPES, paired=True) as members:
+            for step in 1, 2:
+                draw = np.random.default_rng(step)
+                size = workers, 2 * members[0].gradient.size
+                values = draw.integers(-9, 9, size) * (draw.random(size) < live)
+                for member, own in zip(members, torch.tensor(values).bfloat16(), strict=True):
+                    member.gradient[:] = own.view(torch.float32).numpy()
+                await members.round(step)
+                for member in members:
+                    summed = torch.from_numpy(member.result).view(torch.bfloat16)
+                    assert summed.long().equal(torch.tensor(values.sum(axis=0)))
+
+    torch.set_flush_denormal(True)
+    try:
+        asyncio.run(run())
+    finally:
+        torch.set_flush_denormal(False)
+
+
+@pytest.mark.parametrize("bits", [32.0, 16.0, 8.0])
+def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits):
+    async def run():
+        async with crew([0] * 18, SHAPES) as members:
+            draw = np.random.default_rng(0)
+            for step in 1, 2, 3:
+                for member in members:
+                    member.gradient[:] = draw.random(len(member.gradient)) < 0.002
+                await members.round(step, bits)
+                assert members[-1].result == pytest.approx(members.plain_sum(), abs=0.1)
 
     asyncio.run(run())

@@ -284,6 +284,38 @@ def test_tensors_are_announced_while_the_last_backward_pass_runs():
     assert heard[-1][0] == len(gradients.shapes)
 
 
+@pytest.mark.parametrize("passes", [0, 1, 3])
+@pytest.mark.parametrize("width", [3, 1025])
+def test_a_halved_gradient_is_rounded_once_and_its_sum_is_widened_in_place(width, passes):
+    model = nn.Sequential(nn.Linear(8, width), nn.Linear(width, width))
+    model.unused = nn.Parameter(torch.ones(5))
+    gradients, heard = Gradients(model, torch.optim.SGD(model.parameters())), []
+    paired = gradients.halves.paired
+
+    def hear(tensors):
+        heard.append(paired.gradient[: sum(map(math.prod, paired.shapes[:tensors]))].tobytes())
+
+    def step(halved):
+        gradients.begin(halved)
+        for left in reversed(range(passes)):
+            loss = model(torch.arange(8.0) / (3 + left)).square().sum()
+            gradients.backward(loss, None if left else hear, last=not left)
+        gradients.end(unscale=1.0 if passes else 0.5)
+
+    with gradients.collected_during_backward():
+        step(halved=False)
+        expected = torch.tensor(gradients.local).bfloat16()
+        gradients.local[:], heard[:] = math.nan, []
+        step(halved=True)
+    assert gradients.halves.own.equal(expected)
+    assert np.isfinite(paired.gradient).all()
+    assert all(map(paired.gradient.tobytes().startswith, heard))
+    assert bool(passes) == any(heard)
+    paired.result[:] = paired.gradient
+    gradients.take_pods_for_total()
+    assert torch.from_numpy(gradients.total).equal(expected.float())
+
+
 def test_a_stray_backward_pass_is_refused_though_it_reaches_only_a_small_tensor():
     model = classifier()
     for step in Job(model, torch.optim.SGD(model.parameters()), points(), epochs=1).steps():

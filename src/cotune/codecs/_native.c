@@ -226,6 +226,43 @@ static PyObject *fold(PyObject *Py_UNUSED(module), PyObject *args) {
     return valid ? Py_NewRef(Py_None) : NULL;
 }
 
+/* One pass over each term, a stretch at a time, whose sums stay in the cache. */
+FOR_EACH_PROCESSOR
+static void add_terms(const Py_buffer *terms, Py_ssize_t count, char *out, size_t values) {
+    for (size_t start = 0; start < values; start += FOLDED) {
+        size_t length = values - start < FOLDED ? values - start : FOLDED;
+        float sums[FOLDED] = {0};
+        for (Py_ssize_t term = 0; term < count; term++) {
+            char *halves = (char *)terms[term].buf + 2 * start;
+            code_bfloat16((Work){(char *)sums, length, halves, .decoding = 1, .sign = 1});
+        }
+        code_bfloat16((Work){(char *)sums, length, out + 2 * start, .decoding = 0});
+    }
+}
+
+static PyObject *add_pairs(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *list;
+    Py_buffer out;
+    if (!PyArg_ParseTuple(args, "O!w*", &PyList_Type, &list, &out)) return NULL;
+    Py_ssize_t count = PyList_Size(list), held = 0;
+    Py_buffer *terms = PyMem_Malloc(count * sizeof *terms);
+    if (!terms) PyErr_NoMemory();
+    while (!PyErr_Occurred() && held < count) {
+        if (PyObject_GetBuffer(PyList_GetItem(list, held), &terms[held], PyBUF_SIMPLE)) break;
+        if (terms[held++].len != out.len)
+            PyErr_Format(PyExc_ValueError, "a term does not have %zd bytes", out.len);
+    }
+    if (!PyErr_Occurred()) {
+        Py_BEGIN_ALLOW_THREADS
+        add_terms(terms, count, out.buf, out.len / 2);
+        Py_END_ALLOW_THREADS
+    }
+    while (held) PyBuffer_Release(&terms[--held]);
+    PyMem_Free(terms);
+    PyBuffer_Release(&out);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *run(Py_buffer *values, Py_buffer *payload, int bits, Work work) {
     work.values = values->buf;
     work.count = values->len / sizeof(float);
@@ -266,6 +303,7 @@ static PyObject *decode(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef methods[] = {
     {"encode", encode, METH_VARARGS, "encode(values, payload, bits, seed)"},
     {"decode", decode, METH_VARARGS, "decode(payload, out, bits, seed, sign)"},
+    {"add_pairs", add_pairs, METH_VARARGS, "add_pairs(terms, out)"},
     {"fold", fold, METH_VARARGS, "fold(values, out, seed)"},
     {NULL, NULL, 0, NULL},
 };

@@ -1,12 +1,14 @@
 """One worker's coders for one chunk, at each stage of a round. journal/inside-a-pod.md says why."""
 
 from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk
 from cotune.codecs.interface import Coder, Payload
+from cotune.codecs.kernels import add_pairs
 from cotune.codecs.summing import SummingCoder
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
@@ -63,6 +65,27 @@ class Stages:
     def commit(self) -> None:
         for coder in dict.fromkeys(self._coders):
             coder.commit()
+
+
+class PairedStages(Stages):
+    """Inside one pod, at 32 bits, where each float is really two values in bfloat16."""
+
+    def add(self, own: Floats, partials: Sequence[Payload], out: Floats) -> Floats:
+        add_pairs([own.data, *(self._with_zeros(each, out) for each in partials)], out)
+        return out
+
+    # As a float, a pair may be subnormal, and a script may have those read as zero.
+    def partial(self, values: Floats, step: int) -> Payload:
+        return super().partial(cast(Floats, values.view(np.int32)), step)
+
+    def result(self, total: Floats, step: int) -> Payload:
+        return super().result(cast(Floats, total.view(np.int32)), step)
+
+    def _with_zeros(self, partial: Payload, like: Floats) -> Payload:
+        if len(partial) == like.nbytes:
+            return partial
+        self._up.finish([partial], whole := np.empty_like(like))
+        return whole.data
 
 
 def is_in_place(payloads: Sequence[Payload], out: Floats) -> bool:

@@ -26,7 +26,7 @@ class TreeAttempt:
     """
 
     def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, courier: Courier | None) -> None:
-        work = Work(spine.is_floating, seat.buffers.gradient.nbytes)
+        work = Work(spine.is_floating, seat.buffers)
         self.stamp, self.post = stamp, Post(seat, stamp, work, courier)
         self._seat, self._spine = seat, spine
         self._gradient, self.result = seat.buffers.gradient, seat.buffers.result

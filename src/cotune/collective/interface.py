@@ -39,6 +39,10 @@ class Arrays(Struct, frozen=True):
     result: Floats
 
 
+class Paired(Arrays, frozen=True):
+    """Each float is really two values in bfloat16. They move as they lie, at 32 bits."""
+
+
 class Report(Struct, frozen=True):
     # Coding that the step waited for; not what ran while the gradient was still being computed.
     codec_s: float

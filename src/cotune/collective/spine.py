@@ -4,9 +4,10 @@ from collections.abc import Callable, Sequence
 
 from cotune.codecs.floating import FLOAT_BITS
 from cotune.codecs.interface import Coder, Payload
-from cotune.codecs.stages import Stages
+from cotune.codecs.stages import PairedStages, Stages
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
+from cotune.collective.interface import Paired
 from cotune.collective.post import Post, Seat
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
@@ -31,8 +32,9 @@ class Spine:
         self.payloads = 2 if len(plan.pods) == 2 and not self.is_plain else 1
         pod_index = list(plan.pods).index(plan.pod_of[rank])
         replaced = before.stages if before else {}
+        kind = PairedStages if isinstance(seat.buffers, Paired) else Stages
         self.stages: dict[int, Stages] = {
-            number: Stages(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
+            number: kind(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
             for chunk, number, *_ in seat.duties
         }
         # Of the chunks that this worker owns. They hold its residuals.

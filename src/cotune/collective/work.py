@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeVar, TypeVarTuple
 
 from cotune.codecs.chunks import Chunk
 from cotune.collective import cores
+from cotune.collective.interface import Buffers, Paired
 
 Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")
@@ -20,8 +21,10 @@ _LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
 
 
 class Work:
-    def __init__(self, floating: bool, gradient_bytes: int) -> None:
-        least_added = _LEAST_ADDED if cores.help_with(gradient_bytes) else math.inf
+    def __init__(self, floating: bool, buffers: Buffers) -> None:
+        # A pod's pairs need so few jobs that a burst would come only after the backward pass.
+        is_helped = cores.help_with(buffers.gradient.nbytes) and not isinstance(buffers, Paired)
+        least_added = _LEAST_ADDED if is_helped else math.inf
         self._least_handed_over = least_added if floating else _LEAST_CODED
         # A moment counts for the first of these that some chunk is waiting for.
         self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}

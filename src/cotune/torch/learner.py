@@ -146,7 +146,7 @@ class Learner(Generic[Batch]):
         self.seek(shift)
         whole = shift.micro_batches(accumulation) + extra * self.workers
         self.places = self.batches.places(self.state.progress.position, whole)
-        self.gradients.begin()
+        self.gradients.begin(halved=setting.streams and self.shift.has_company(self.rank))
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
         is_due = self.workers > 1 and self.state.progress.step in _STATE_CHECKS
@@ -179,10 +179,8 @@ class Learner(Generic[Batch]):
         compute_s = self.resizer.compute_s = time.perf_counter() - started
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
         offer = Offer(changes, {} if more else self.batches.offer())
-        self.gradients.end()
-        if self.loss_scale.scaler:
-            # Before the exchange, so that a codec's residual is never in another step's scale.
-            self.gradients.local *= 1 / self.loss_scale.value
+        # Before the exchange, so that a codec's residual is never in another step's scale.
+        self.gradients.end(unscale=1 / self.loss_scale.value)
         step, bits = self.state.progress.step + 1, setting.gradient_bits
         norm, norm_sketch = self.gradients.survey_local(bits, step)
         finite = math.isfinite(loss) and math.isfinite(norm)

@@ -92,7 +92,7 @@ class Step(Generic[Batch]):
         self._loaded.clear()
         self._taken = self._samples = 0
         self._count = self._loss = 0.0
-        self._learner.gradients.begin()
+        self._learner.gradients.begin(self._learner.gradients.is_halved)
 
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""

@@ -10,6 +10,7 @@ import numpy as np
 
 from cotune.collective import Report
 from cotune.collective.core.plan import Plan
+from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
@@ -84,6 +85,7 @@ class Rounds:
         context: Context,
         on_worry: Callable[[], None],
         on_part: Callable[[OwnPart], None] = lambda _: None,
+        buffers: Buffers | None = None,
     ) -> None:
         self._on_worry, self._on_part = on_worry, on_part
         # Some link has failed since the last commit.
@@ -93,7 +95,7 @@ class Rounds:
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
         self.exchange = context.open_exchange(
-            place.ticket, place.rank, place.host, context.trainer, self
+            place.ticket, place.rank, place.host, buffers or context.trainer, self
         )
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time

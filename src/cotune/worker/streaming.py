@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cotune.codecs.streaming import Piece
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import IN_POD_BITS, Stamp
+from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Stamp
 from cotune.core.errors import CotuneError
 from cotune.core.labels import Kind
 from cotune.worker.context import Context
@@ -30,7 +30,15 @@ from cotune.worker.rounds import NOTHING_SENT, Rounds, as_commit, vote_of
 from cotune.worker.saving.holdings import Unlanded
 from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
-from cotune.worker.trainer import Arrivals, Commit, Contribution, Sending, Shift, Streams
+from cotune.worker.trainer import (
+    Arrivals,
+    Commit,
+    Contribution,
+    HalvesGradient,
+    Sending,
+    Shift,
+    Streams,
+)
 
 
 class Streaming:
@@ -46,7 +54,9 @@ class Streaming:
         self._rank, self._pod = context.placement.rank, context.placement.pod
         self._changing = changing
         unrecorded = Recorder(replace(context.placement, history=None))
-        self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry)
+        paired = trainer.paired if isinstance(trainer, HalvesGradient) else None
+        self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry, buffers=paired)
+        self._in_pod_bits = FULL_BITS if paired else IN_POD_BITS
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
@@ -128,7 +138,7 @@ class Streaming:
             plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks)
             in_pod.join(start, plan, self._decide_in_pod if self.heads else None)
         if not is_alone:
-            in_pod.begin(IN_POD_BITS)
+            in_pod.begin(self._in_pod_bits)
         ready = (lambda _: None) if is_alone else in_pod.ready
         own = await contribute(
             self._context, rounds, shift, orders, ready, rounds.exchange.take_transfer

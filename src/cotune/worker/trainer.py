@@ -7,7 +7,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct
 
 from cotune.codecs.streaming import Piece
-from cotune.collective.interface import Buffers
+from cotune.collective.interface import Buffers, Paired
 from cotune.core.configuration import Configuration
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Measurement, Signals, Transfer
@@ -49,6 +49,10 @@ class Shift(Struct, frozen=True):
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
+
+    def has_company(self, rank: int) -> bool:
+        """Whether another of the crew is known to be in its pod."""
+        return bool(self.pods) and sum(self.pods[it] == self.pods[rank] for it in self.crew) > 1
 
     def micro_batches(self, accumulation: int) -> int:
         return sum(self.quota(rank, accumulation) for rank in self.crew)
@@ -192,6 +196,12 @@ class Streams(Protocol):
 
     async def pod_digest(self) -> int:
         """Of the weights in a `snapshot`."""
+
+
+@runtime_checkable
+class HalvesGradient(Protocol):
+    # Where a worker has company in its pod, a streamed step uses these for `gradient` and `result`.
+    paired: Paired
 
 
 @runtime_checkable

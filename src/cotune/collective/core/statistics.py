@@ -11,6 +11,7 @@ the sum of the workers' sketches stands for the sum of their gradients.
 """
 
 from math import fsum
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -34,6 +35,10 @@ def noise_of(apart: ArrayLike, together: ArrayLike, workers: float) -> NDArray[n
     return np.asarray(np.maximum(0.0, np.subtract(apart, together) / (workers - 1)))
 
 
+class Sampled(Protocol):
+    def take(self, indices: NDArray[np.int64], /) -> Floats: ...
+
+
 class NoiseSketch:
     """Adds a fixed sample of a gradient's coordinates into buckets, with new signs each step."""
 
@@ -47,7 +52,7 @@ class NoiseSketch:
         )
 
     def tally(
-        self, gradient: Floats, count: float, step: int, weights: Floats | None = None
+        self, gradient: Sampled, count: float, step: int, weights: Floats | None = None
     ) -> Floats:
         """One worker's part, from its sum over `count` samples.
 

@@ -82,6 +82,7 @@ class _Trainer:
         self._learner = learner
         self.shapes = learner.gradients.shapes
         self.gradient, self.result = learner.gradients.local, learner.gradients.summed
+        self.paired = learner.gradients.halves.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self._own_step = 0
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
@@ -277,7 +278,7 @@ class Tuned:
         assert self._computing is not None
         # A scaled gradient is final only once it has been unscaled.
         streams = last and not self._learner.loss_scale.scaler
-        self._learner.gradients.backward(loss, self._computing.ready if streams else None)
+        self._learner.gradients.backward(loss, self._computing.ready if streams else None, last)
 
     def end_backward(self) -> None:
         pass

@@ -94,8 +94,7 @@ class Streamed:
         tally, offer = Tally.unpack(commit.tally, FULL_BITS), Offer.unpack(commit.offer)
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone = len(sending.ranks) == 1
-        if self._is_alone:
-            gradients.take_own_for_total()
+        gradients.take_pods_for_total()
         is_redone, step = self._update is not None, learner.state.progress.step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
         if not update.applied:

@@ -17,10 +17,14 @@ from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
+from cotune.torch.update.halves import Halves
 
 
 class Gradients:
-    """`local` is this worker's sum over its micro-batches; `total` is the sum over workers."""
+    """`local` is this worker's sum over its micro-batches; `total` is the sum over workers.
+
+    In a *halved* step, both pass through `halves`, and the total ends in the memory of `local`.
+    """
 
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
@@ -33,10 +37,13 @@ class Gradients:
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if each not in self._trained]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
-        size = sum(parameter.numel() for parameter in self.parameters)
-        self._total_memory = Scratch(size)
-        self.local, self.total = np.zeros(size, np.float32), self._total_memory.values
-        self._local_views, self._total_views = map(self._views, (self.local, self.total))
+        self.halves, self.is_halved = Halves(self.shapes), False
+        self._total_memory = Scratch(len(self.halves.whole))
+        self.local, self.total = self.halves.whole, self._total_memory.values
+        flats = torch.from_numpy(self.local), torch.from_numpy(self.total), self.halves.own
+        self._local_views, self._total_views, self._half_views = map(self._views, flats)
+        # Where this step's micro-batches are added.
+        self._own_views = self._local_views
         # Where the exchange writes its sum.
         self.summed, self._summed_views = self.total, self._total_views
         self.used = np.zeros(len(named), np.float32)
@@ -60,21 +67,30 @@ class Gradients:
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             yield
 
-    def begin(self) -> None:
+    def begin(self, halved: bool = False) -> None:
         if self._trained_now() != self._trained:
             raise CotuneError("the trained parameters changed; make a new Job after (un)freezing")
         for parameter in self.parameters:
             parameter.grad = None
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
-        self._total_memory.release()
+        if not (halved and self._waits_in_fp32):
+            self._total_memory.release()
+        self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
+        if halved:
+            self.halves.begin()
         self.total, self._total_views = self.summed, self._summed_views
-        self.used[:] = 0
+        self.used[:] = self._final = 0
         self._waiting.clear()
         self._in_step = True
 
-    def backward(self, loss: Tensor, ready: Callable[[int], None] | None) -> None:
-        """`ready` is given for a step's last pass, and hears of each tensor as it becomes final."""
+    def backward(
+        self, loss: Tensor, ready: Callable[[int], None] | None, last: bool = False
+    ) -> None:
+        """`ready` may be given for a step's `last` pass. It hears of each tensor that is final."""
         self._refuse_strays()
+        comes_in_parts = not last or self._arrives_whole is False
+        if self.is_halved and comes_in_parts:  # So that it is rounded only once.
+            self._own_views = self._summed_views
         self._ready = ready if self._arrives_whole else None
         self._arrived.clear()
         self._final = 0
@@ -89,26 +105,37 @@ class Gradients:
         if self._arrives_whole is None:
             self._arrives_whole = True
 
-    def end(self) -> None:
-        """Complete `local`, from whatever no hook has taken."""
+    def end(self, unscale: float = 1.0) -> None:
+        """Complete this worker's sum, from whatever no hook has taken."""
         self._refuse_strays()
         self._in_step = False
         self._take(range(len(self.parameters)))
         for index in np.flatnonzero(self.used == 0):
-            self._local_views[index].zero_()
+            self._own_views[index].zero_()
+        self._halve(slice(self._final, None))
+        if unscale != 1:
+            (self.halves.own if self.is_halved else torch.from_numpy(self.local)).mul_(unscale)
+
+    @property
+    def own(self) -> Floats | Halves:
+        return self.halves if self.is_halved else self.local
 
     def survey_local(self, bits: float, step: int) -> Survey:
-        """Once it is complete."""
+        """Once it is complete. If it is halved, the norm says only whether it is finite."""
+        if self.is_halved:
+            return Survey(float(self.halves.own.sum()), np.empty(0, np.float32))
         self._local_survey = survey(self.local, bits, step, cores.each)
         return self._local_survey
 
     def survey_total(self, bits: float, step: int) -> Survey:
-        if self.total is self.local:
+        if self.total is self.local and not self.is_halved:
             return self._local_survey
         return survey(self.total, bits, step, cores.each)
 
-    def take_own_for_total(self) -> None:
-        """For this step, as there is nobody to add to it."""
+    def take_pods_for_total(self) -> None:
+        """For a streamed step, which is halved unless this worker is alone in its pod."""
+        if self.is_halved:
+            self.halves.widen()
         self.total, self._total_views = self.local, self._local_views
 
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
@@ -170,9 +197,19 @@ class Gradients:
             self._arrived.add(index)
         self._take(indices)
         if self._ready is not None and self._final in self._arrived:
+            first = self._final
             while self._final in self._arrived:
                 self._final += 1
+            self._halve(slice(first, self._final))
             self._ready(self._final)
+
+    @property
+    def _waits_in_fp32(self) -> bool:
+        return self._own_views is self._summed_views
+
+    def _halve(self, final: slice) -> None:
+        if self._waits_in_fp32 and (halves := self._half_views[final]):
+            torch._foreach_copy_(halves, self._own_views[final])
 
     def _take(self, indices: Iterable[int]) -> None:
         first: dict[int, Tensor] = {}
@@ -190,14 +227,14 @@ class Gradients:
                 self.used[index] = 1
         for write, taken in (torch._foreach_copy_, first), (torch._foreach_add_, further):
             if taken:
-                write([self._local_views[index] for index in taken], list(taken.values()))
+                write([self._own_views[index] for index in taken], list(taken.values()))
 
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups
         return {p for group in groups for p in group["params"] if p.requires_grad}
 
-    def _views(self, flat: Floats) -> list[Tensor]:
-        parts = torch.split(torch.from_numpy(flat), [each.numel() for each in self.parameters])
+    def _views(self, flat: Tensor) -> list[Tensor]:
+        parts = torch.split(flat, [each.numel() for each in self.parameters])
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
 
 

@@ -38,7 +38,7 @@ class Statistics:
             self._weights = self._adam_weights()
             self._is_weighed = bool(self._optimizer.state)
         count *= streams_sketch(step) or not streams
-        return self._sketch.tally(self._gradients.local, count, step, self._weights)
+        return self._sketch.tally(self._gradients.own, count, step, self._weights)
 
     def noise_scale(self, sketch: Floats) -> float | None:
         """In the units of the counts."""
