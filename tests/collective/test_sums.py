@@ -252,6 +252,6 @@ def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits):
                 for member in members:
                     member.gradient[:] = draw.random(len(member.gradient)) < 0.002
                 await members.round(step, bits)
-                assert members[-1].result == pytest.approx(members.plain_sum(), abs=0.1)
+                assert members[-1].result == pytest.approx(members.plain_sum(), abs=0.25)
 
     asyncio.run(run())

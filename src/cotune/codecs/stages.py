@@ -48,7 +48,8 @@ class Stages:
         return self._up.add(own, partials, out)
 
     def partial(self, values: Floats, step: int) -> Payload:
-        return self._up.encode(values, step)
+        """The coder's own `encode` would forget the patterns of the partials just added."""
+        return self._up.own.encode(values, step).data
 
     def summed(self, payloads: Sequence[Payload], out: Floats, step: int) -> Payload:
         """What the owner hands down a plain pod."""
