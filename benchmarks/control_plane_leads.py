@@ -21,7 +21,8 @@ from cotune.core.messages import MONITOR, Report
 from cotune.lab.scenario.cursor import Cursor, advance
 from cotune.lab.scenario.recording_csv import read_recording
 from cotune.transport.uplink import Uplink
-from cotune.worker.core.lead import Alarm, Begin, Dismissed, Lead
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Alarm, Begin, Dismissed
 
 CAPACITY = 12.5e9
 GRADIENT_BYTES = 1_500_000_000

@@ -19,9 +19,11 @@ from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Kind, Label
 from cotune.worker.core import ballots, handover
+from cotune.worker.core.copies import Copies
 from cotune.worker.core.crossing import Crossing, Parcel
-from cotune.worker.core.lead import Acknowledged, Lead
-from cotune.worker.core.lead import Work as LeadWork
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Acknowledged
+from cotune.worker.core.lead_work import Work as LeadWork
 from cotune.worker.core.muster import Muster
 from cotune.worker.core.pulse import Naps
 from cotune.worker.core.round import Obey, Round
@@ -187,11 +189,11 @@ def two_versions_pending() -> Build:
 
 
 def missed_step_guessed() -> Build:
-    return mock.patch("cotune.worker.core.lead.Lead", Hasty)
+    return mock.patch("cotune.worker.membership.job_lead.Lead", Hasty)
 
 
 def acknowledged_early() -> Build:
-    return mock.patch("cotune.worker.core.lead.Lead", Boastful)
+    return mock.patch("cotune.worker.membership.job_lead.Lead", Boastful)
 
 
 def older_checkpoint_restored() -> Build:
@@ -311,6 +313,8 @@ def redone_with_another_batch() -> Build:
 
 def never_settled() -> Build:
     async def skipped(streaming: Streaming, _: object) -> int:
+        holdings = streaming._context.holdings
+        holdings.live = holdings.live and replace(holdings.live, spread=None)
         return await streaming._context.trainer.resume()
 
     return mock.patch.object(Streaming, "settle", skipped)
@@ -382,7 +386,7 @@ def undo_ignored() -> Build:
 
 
 def copied_in_a_trial() -> Build:
-    return mock.patch.object(Lead, "_copy_due", lambda *_: True)
+    return mock.patch.object(Copies, "due", lambda *_: True)
 
 
 def lead_never_gives_way() -> Build:

@@ -23,7 +23,8 @@ from cotune.history.events import EntrySaved, RoundApplied
 from cotune.lab.ledger import write
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
-from cotune.worker.core.lead import Begin, Lead
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Begin
 from rigs.explorer.exhaustive import Catalogue
 from rigs.toy import JOB, toy_spec
 

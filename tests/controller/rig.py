@@ -18,7 +18,8 @@ from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome
 from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
-from cotune.worker.core.lead import Begin, Dismissed, Lead
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Begin, Dismissed
 from tests.controller.core.world import spec_of
 
 SECRET = b"the cluster's secret"

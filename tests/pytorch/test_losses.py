@@ -24,7 +24,7 @@ from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.engines.tuned import Tuned, _Call
 from cotune.torch.methods.streamed import Streamed
-from cotune.worker.core import lead
+from cotune.worker.core import copies
 from cotune.worker.parcels import Parcels
 from tests.pytorch.launching import Launcher, free_port
 from tests.pytorch.test_on_cluster import await_steps, launcher
@@ -289,7 +289,7 @@ def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
 
 
 def diverge_once_coded(folder):
-    lead.COPY_EVERY_S = 0.2
+    copies.COPY_EVERY_S = 0.2
     model = Line(4096)
     job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=8, epochs=1)
     coded, spoiled, last = 0, False, 0

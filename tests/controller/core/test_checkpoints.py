@@ -8,7 +8,7 @@ from cotune.controller.core.work import Cancel, Collect, Delete, Seed
 from cotune.core.entries import Manifest
 from cotune.core.errors import InputError
 from cotune.history.check import check
-from cotune.worker.core.lead import Acknowledged, Begin
+from cotune.worker.core.lead_work import Acknowledged, Begin
 from tests.controller.core.world import BAD, FAST, SAFE, World, fleet_of
 
 NEVER = 1e9

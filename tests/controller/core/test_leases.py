@@ -9,7 +9,7 @@ from cotune.controller.core.work import Cancel
 from cotune.core.configuration import Grant
 from cotune.core.tickets import Address
 from cotune.history.check import check
-from cotune.worker.core.lead import Knock
+from cotune.worker.core.lead_work import Knock
 from tests.controller.core.world import FAST, SAFE, World, fleet_of
 
 CAP = 100

@@ -9,7 +9,7 @@ from cotune.controller.core.work import Freeze, Pin
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.history.check import check
-from cotune.worker.core.lead import Alarm
+from cotune.worker.core.lead_work import Alarm
 from tests.controller.core.world import FAST, FASTER, SAFE, World, fleet_of
 
 CAP = 100.0

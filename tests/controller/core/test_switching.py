@@ -8,7 +8,7 @@ from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.core.messages import Update
 from cotune.core.transactions import Outcome
-from cotune.worker.core.lead import Alarm, Begin, Cut
+from cotune.worker.core.lead_work import Alarm, Begin, Cut
 from tests.controller.core.world import BAD, FAST, FASTER, SAFE, World
 
 NAN = float("nan")

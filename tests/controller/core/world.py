@@ -15,7 +15,8 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history import events
 from cotune.lab.ledger import write
 from cotune.tuning.policy import Assessment, Decision
-from cotune.worker.core.lead import Acknowledged, Begin, Dismissed, Lead
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Acknowledged, Begin, Dismissed
 
 SAFE, FAST, FASTER, BAD = Setting(32, 1), Setting(8, 1), Setting(4, 2), Setting(1, 1)
 CAPACITY = 1000.0

@@ -21,16 +21,8 @@ from cotune.lab.simulator.setbacks import Setbacks
 from cotune.lab.simulator.steps import Steps
 from cotune.lab.simulator.storage import Snapshot, Storage
 from cotune.lab.simulator.world import World
-from cotune.worker.core.lead import (
-    Acknowledged,
-    Alarm,
-    Begin,
-    Cut,
-    Dismissed,
-    Lead,
-    Regroup,
-    Work,
-)
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Acknowledged, Alarm, Begin, Cut, Dismissed, Regroup, Work
 from cotune.worker.core.round_health import Health
 
 # The roll call, the ledger's write, and the new links.

@@ -12,12 +12,11 @@ sends, and `tick` about once a control interval. Each call returns the work to d
 
 from collections.abc import Sequence
 from math import inf, isfinite
-from typing import Literal, TypeAlias
+from typing import Literal
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
+from cotune.core.configuration import Configuration, Position, Reason, Setting
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -32,77 +31,30 @@ from cotune.core.messages import (
 )
 from cotune.core.tickets import Address
 from cotune.worker.core.backlog import Backlog
+from cotune.worker.core.copies import Copies
+from cotune.worker.core.lead_work import (
+    Acknowledged,
+    Alarm,
+    Begin,
+    Cut,
+    Dismissed,
+    Evicted,
+    Knock,
+    Regroup,
+    Work,
+)
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.core.snapshots import Snapshots, first_wait
+from cotune.worker.core.witnessing import checkpoint_step_of, contradiction
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
-# While a job is off its owner's setting, its state is copied this often, against a divergence;
-# or less often, where a worker's part takes over a two-hundredth of that to pack.
-COPY_EVERY_S, _TRAINING_PER_COPYING = 30.0, 200
-PACKING_SPEED, _STATE_PER_GRADIENT = 1e9, 3
 # A crew that has missed a generation gives absent ranks this long to bring its steps. They may
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
-UNLIMITED = Grant(ceiling=1e15, floor=1e15)
-
-
-class Begin(Struct, frozen=True):
-    """Take up `carried`, or else `checkpoint`. The configuration's step is announced."""
-
-    configuration: Configuration
-    checkpoint: Manifest | None
-    carried: Position | None = None
-
-
-class Regroup(Struct, frozen=True):
-    """End the generation: for "undone" after its next commit, and else now."""
-
-    cause: StartCause
-    why: str
-
-
-class Cut(Struct, frozen=True):
-    """Obey this lower grant now, and until `version` or a later one is in force."""
-
-    version: int
-    grant: Grant
-
-
-class Knock(Struct, frozen=True):
-    """Call `vacated` if nothing listens at this door of an earlier launch, or `unanswered`."""
-
-    generation: int
-    door: Address
-
-
-class Evicted(Struct, frozen=True):
-    """Another launch waits to start. Save the last step if that can be done, and `give_way`."""
-
-
-class Acknowledged(Struct, frozen=True):
-    checkpoint: Manifest
-
-
-class Dismissed(Struct, frozen=True):
-    """The job is over for this lead. Codes: finished, too-late, cancelled, fenced, refused."""
-
-    reason: Reason
-
-
-class Alarm(Struct, frozen=True):
-    """The controller contradicts what this lead has seen saved. Log it; training goes on."""
-
-    reason: Reason
-
-
-# A `Report` is to be sent to the leading replica, or dropped if there is none.
-Work: TypeAlias = (
-    Report | Begin | Regroup | Cut | Knock | Evicted | Acknowledged | Dismissed | Alarm
-)
 
 
 class Lead:
@@ -136,9 +88,7 @@ class Lead:
         self._committed_setting: Setting | None = None
         self._cut_version = 0
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
-        self._copied_at, self._lacks_copy, self._hurried = 0.0, False, False
-        # A copy may hold the start of the divergence that led back to it, so is not copied again.
-        self._trusted_from = 0
+        self._hurried = False
         self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
 
     @property
@@ -164,7 +114,7 @@ class Lead:
     @property
     def checkpoint_step(self) -> int:
         """Of the newest acknowledged checkpoint; 0 if there is none."""
-        return _checkpoint_step(self._entry) if self._entry else 0
+        return checkpoint_step_of(self._entry) if self._entry else 0
 
     @property
     def holds_generation(self) -> bool:
@@ -254,21 +204,9 @@ class Lead:
         snapshot = every is not None and self.snapshot_due(now, step, every)
         before, following = self._in_force, self.announce(step + 1)
         assert before
-        copy = self._copy_due(now, step, before, following)
-        self._copied_at, self._lacks_copy = now if copy else self._copied_at, False
+        is_healthy = self._snapshots.unhealthy_step < max(step - 1, 0)
+        copy = self._copies.due(now, step, before, following, is_healthy)
         return Sequel(following, snapshot, Orders(copy))
-
-    def _copy_due(self, now: float, step: int, before: Configuration, after: Configuration) -> bool:
-        """A trial's copy is of the step before it, and stays for as long as it lasts."""
-        assert self._spec
-        if self._snapshots.unhealthy_step >= max(step - 1, 0) or step < self._trusted_from:
-            return False
-        if before.risky or after.risky:
-            return after.risky and (self._lacks_copy or not before.risky)
-        copying_s = _STATE_PER_GRADIENT * self._spec.gradient_bytes / PACKING_SPEED
-        every = _TRAINING_PER_COPYING * copying_s / min(self._spec.pod_sizes.values(), default=1)
-        is_due = now - self._copied_at >= max(COPY_EVERY_S, every)
-        return after.setting != self._spec.default and is_due
 
     def hurry(self) -> None:
         """No step will follow the snapshot, so none can vouch for it."""
@@ -346,9 +284,9 @@ class Lead:
     def receive(self, now: float, update: Update) -> list[Work]:
         if self._stopped:
             return []
-        if contradiction := self._contradiction(update):
+        if words := contradiction(self._entry, update):
             testimony = Report(self._witnessed, entry=self._entry, spec=self._spec)
-            return [*self._alarm(Reason(LEDGER_BEHIND, contradiction)), testimony]
+            return [*self._alarm(Reason(LEDGER_BEHIND, words)), testimony]
         if refusal := update.refusal:
             return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
         is_evicted = self._phase == "running" and update.evicted == self._generation
@@ -382,25 +320,6 @@ class Lead:
         """A door of this generation is silent. The request's next repeat says so."""
         self._unanswered = generation
         return []
-
-    def _contradiction(self, update: Update) -> str | None:
-        known, entry = self._entry, update.entry
-        if known is None:
-            return None
-        held = entry.number if entry else 0
-        # Being behind `known` proves nothing by itself: the update may just have been slow.
-        if held < update.heard_of <= known.number:
-            return f"this lead has seen entry {known.number}, but the controller holds {held}"
-        if entry is None or held < known.number:
-            return None
-        if held == known.number:
-            return None if entry == known else f"the controller holds another entry {held}"
-        old, new = known.configuration, entry.configuration
-        if new.generation < old.generation or new.version < old.version:
-            return f"entry {held} goes back on the generation or version of entry {known.number}"
-        if _checkpoint_step(entry) < _checkpoint_step(known):
-            return f"entry {held} goes back on the checkpoint of step {_checkpoint_step(known)}"
-        return None
 
     def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
         self._entry, self._token = entry, token
@@ -454,17 +373,21 @@ class Lead:
         wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
         # A copy of the last step would not do for a trial that was under way by then.
         last = (self._request.live, self._request.stashed) if self._request else ()
-        self._lacks_copy = not (entry.carried and entry.carried in last)
-        self._copied_at, self._hurried = now, False
+        lacks_copy = not (entry.carried and entry.carried in last)
+        # A copy may hold the start of the divergence that led back to it, so is not copied again.
         is_suspect = entry.carried and self._request and self._request.cause == "diverged"
-        self._trusted_from = configuration.effective_step + HEALTHY_STEPS if is_suspect else 0
-        self._request = None
+        trusted_from = configuration.effective_step + HEALTHY_STEPS if is_suspect else 0
+        assert self._spec
+        self._copies = Copies(now, self._spec, lacks_copy, trusted_from)
+        self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
         step = self._announced - 1
-        self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, step - _checkpoint_step(entry))
+        self._snapshots = Snapshots(
+            now, step, HEALTHY_STEPS, wait, step - checkpoint_step_of(entry)
+        )
         self.announce(self._announced)
         return Begin(configuration, entry.checkpoint, entry.carried)
 
@@ -511,43 +434,3 @@ class Lead:
             )
         self._unanswered = 0
         return reports
-
-
-class SoloLead(Lead):
-    """Leads a job that has no controller: its own setting, no limit on rate, and no checkpoints."""
-
-    def request_generation(
-        self,
-        now: float,
-        spec: JobSpec,
-        cause: StartCause,
-        token: int,
-        after: int = 0,
-        held: tuple[Position | None, Position | None] = (None, None),
-        unopposed: bool = True,
-        whole: bool = True,
-        doors: tuple[Address, ...] = (),
-        stashed: Position | None = None,
-    ) -> list[Work]:
-        if not unopposed:  # There is no ledger to choose between two crews.
-            return []
-        self._spec, live = spec, held[0]
-        reason = Reason("no-controller", "the job's own setting, as it has no controller")
-        generation = max(self._generation, after) + 1
-        step = live[1] + 1 if live else 1
-        own = Configuration(spec.name, generation, 1, step, spec.default, UNLIMITED, reason)
-        return [self._begin(now, Entry(generation, "generation", own, carried=live))]
-
-    def snapshot_due(self, now: float, step: int, every: float) -> bool:
-        return False
-
-    def finish(self, now: float, ending: Ending) -> list[Work]:
-        return self._stop(Reason("finished", "the job has finished"))
-
-    def _report(self, now: float) -> list[Work]:
-        self._backlog.unsent.clear()
-        return []
-
-
-def _checkpoint_step(entry: Entry) -> int:
-    return entry.checkpoint.step if entry.checkpoint else 0

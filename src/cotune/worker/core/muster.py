@@ -7,7 +7,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.jobs import JobSpec
 from cotune.worker.core.handover import Inventory, heirs, sources
-from cotune.worker.core.lead import Begin
+from cotune.worker.core.lead_work import Begin
 from cotune.worker.core.round_messages import Held, Present, Source, Start
 
 UNKNOWN_POD = -1

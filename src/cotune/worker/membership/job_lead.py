@@ -13,8 +13,9 @@ from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, Report
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
 from cotune.worker.context import Context
-from cotune.worker.core import lead as ledger_side
+from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.handover import Inventory
+from cotune.worker.core.lead import TOKEN_BITS, Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.round import Sequel
@@ -32,6 +33,7 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
+from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
@@ -64,7 +66,7 @@ class JobLead:
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
-        kind = ledger_side.Lead if ticket.controllers else ledger_side.SoloLead
+        kind = Lead if ticket.controllers else SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._liaison = Liaison(context, self._lead, self._perform)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
@@ -320,8 +322,8 @@ class JobLead:
         elif muster.saving and cause != "diverged":
             cause = "pre-empted"
         self._roster.cause = cause
-        token = muster.launch << ledger_side.TOKEN_BITS
-        token |= self._randomness.getrandbits(ledger_side.TOKEN_BITS)
+        token = muster.launch << TOKEN_BITS
+        token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
         crew = (
             muster.after,

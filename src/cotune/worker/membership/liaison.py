@@ -8,7 +8,8 @@ from functools import partial
 from cotune.core.messages import Update
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
-from cotune.worker.core.lead import Knock, Lead, Work
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Knock, Work
 from cotune.worker.membership.vacancy import knock
 from cotune.worker.tasks import Tasks
 
