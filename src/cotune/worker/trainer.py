@@ -1,6 +1,5 @@
 """What the step loop asks of whatever trains."""
 
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Protocol, runtime_checkable
 
@@ -11,6 +10,7 @@ from cotune.collective.interface import Buffers, Paired
 from cotune.core.configuration import Configuration
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.worker.core.quotas import pod_shares
 
 # In place of the step of a bundle that holds a keepsake.
 ANY_STEP = -1
@@ -58,11 +58,7 @@ class Shift(Struct, frozen=True):
         return sum(self.quota(rank, accumulation) for rank in self.crew)
 
     def by_pod(self) -> dict[int, float]:
-        """Each one's share of a step's micro-batches, which is the same at any accumulation."""
-        counts: Counter[int] = Counter()
-        for rank in self.crew:
-            counts[self.pods[rank]] += self.quota(rank, 1)
-        return {pod: count / counts.total() for pod, count in sorted(counts.items())}
+        return pod_shares(self.crew, self.quotas, self.pods)
 
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""

@@ -5,7 +5,7 @@ to share out well, their sizes change, if they can; or else the batch shrinks, i
 """
 
 import heapq
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from math import ceil, inf
@@ -145,3 +145,11 @@ def share_out(
         quotas[rank] += 1
         heapq.heapreplace(ends, (end + costs[rank] if quotas[rank] < most else inf, rank))
     return quotas
+
+
+def pod_shares(crew: Iterable[int], quotas: Sequence[int], pods: Sequence[int]) -> dict[int, float]:
+    """Of a step's micro-batches. They are the same at any accumulation."""
+    counts: Counter[int] = Counter()
+    for rank in crew:
+        counts[pods[rank]] += quotas[rank] if quotas else 1
+    return {pod: count / counts.total() for pod, count in sorted(counts.items())}

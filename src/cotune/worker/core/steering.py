@@ -10,10 +10,9 @@ from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
 from cotune.worker.core.parts import parts_of
 from cotune.worker.core.pod_choice import PodChoice
-from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.quotas import Quotas, pod_shares
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Ready, Spread
-from cotune.worker.trainer import Shift
 
 # This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
@@ -38,7 +37,7 @@ class Steering:
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
         self._crew_pods, self._redone, self.streams = [pods[rank] for rank in crew], redone, False
-        self._shift, self._spread = Shift(crew, (), pods), spread
+        self._crew, self._pods, self._spread = crew, pods, spread
         self._quotas = Quotas(self._workers, crew, self.spec.keeps_batch, pods)
         self._pod_choice = PodChoice(self.spec, self._crew_pods)
 
@@ -76,7 +75,7 @@ class Steering:
         """As the generation opens, a pod has come or gone, or has updated for another share."""
         if not self._spread:
             return False
-        before, now = self._spread.shares, replace(self._shift, quotas=quotas).by_pod()
+        before, now = self._spread.shares, pod_shares(self._crew, quotas, self._pods)
         return before != now if self._redone else before.keys() != now.keys()
 
     def _settles_cheaply(self, following: Configuration, seconds: float) -> bool:
