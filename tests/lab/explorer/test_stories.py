@@ -16,6 +16,7 @@ from cotune.history.events import (
 )
 from cotune.storage.checkpoints import StoreRefused
 from cotune.worker.core.round_health import REPEAT_LIMIT
+from cotune.worker.membership import gathering
 from rigs.explorer.cluster import Restless, Store
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
@@ -169,13 +170,26 @@ def test_a_job_that_ends_while_the_store_is_full_waits_for_room():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_new_rank_0_and_a_spare_that_pass_for_a_second_launch_never_fail(seed):
+def test_a_new_rank_0_and_a_spare_that_pass_for_a_second_launch_never_fail(seed, monkeypatch):
+    monkeypatch.setattr(gathering, "SPARE_WAITS_S", 0)
     world = World(seed, [0, 1], 150)
     world.network.latency, world.network.straggle = 0.002, 0
     world.at(1, world.start, 1)
     world.at(3, world.kill, 0, 3 + seed / 4)
     cut_off(world, STORE, 5, 6)
     finish(world)
+
+
+@pytest.mark.parametrize("quorum", [0.5, 1])
+@pytest.mark.parametrize("back_after", [0.3, 3, 3.5])
+def test_a_new_rank_0_prefers_the_process_that_has_trained_to_a_spare(quorum, back_after):
+    world = World(0, [0, 1], 150, checkpoint_every=600)
+    world.quorum, world.network.latency, world.network.straggle = quorum, 0.002, 0
+    world.at(1, world.start, 1)
+    world.at(3, world.kill, 0, back_after)
+    assert world.run(deadline=2000)
+    assert judge(world) == []
+    assert world.workers[1].returned and 0 not in entered(world)[1:]
 
 
 def test_a_job_stops_at_the_first_upload_that_is_refused_for_good(monkeypatch):

@@ -163,6 +163,8 @@ class Hello(Message, frozen=True):
     # The last generation that this process was in, and the last roll call that it heard.
     last_generation: int = 0
     call: int = 0
+    # It has never trained, and some lead has had another process for its rank.
+    is_spare: bool = False
 
 
 class Ports(Struct, frozen=True, array_like=True):
@@ -364,4 +366,8 @@ class Ration(Message, frozen=True):
     share: float
 
 
-FromLead = RollCall | Setback | Ration | Start | Released | Finished | Stop | Ping | Pong
+class Spare(Message, frozen=True):
+    """Another process holds this rank, and answers."""
+
+
+FromLead = RollCall | Setback | Ration | Spare | Start | Released | Finished | Stop | Ping | Pong

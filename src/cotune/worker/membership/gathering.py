@@ -16,6 +16,7 @@ from cotune.worker.core.round_messages import (
     Ping,
     Pong,
     Present,
+    Spare,
     Stop,
     ToLead,
     Uploaded,
@@ -26,6 +27,8 @@ from cotune.worker.core.round_roster import Mail, Roster
 FAREWELL_S = 10.0
 # A connected process that does not answer for this long loses its rank to one that claims it.
 HOLDER_SILENT_S = 3.0
+# For those that hold the job's state to find a new lead, before it takes a spare in their place.
+SPARE_WAITS_S = 5.0
 
 _decode = msgspec.msgpack.Decoder(ToLead).decode
 _log = logging.getLogger(__name__)
@@ -42,6 +45,7 @@ class Gathering:
         self._roster, self._own_rank = roster, own_rank
         self._on_change, self._on_uploaded = on_change, on_uploaded
         self._clock = asyncio.get_running_loop().time
+        self._takes_spares_at = self._clock() + SPARE_WAITS_S
         self._channels: dict[int, Channel] = {}
         self._processes: dict[int, int] = {}
         # Set when the rank's holder answers a ping, or goes.
@@ -85,11 +89,14 @@ class Gathering:
                 await self._all_gone.wait()
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
+        if hello.is_spare:
+            await asyncio.sleep(self._takes_spares_at - self._clock())
         if await self._is_held_by_another(hello):
             if hello.last_generation and self._roster.running:
                 taken = Stop(f"another process has taken over rank {hello.rank}")
                 return channel.send(msgspec.msgpack.encode(taken))
             _log.warning("a second process wants rank %d; was the job launched twice?", hello.rank)
+            channel.send(msgspec.msgpack.encode(Spare()))
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._ending.wait(), HOLDER_SILENT_S)
             if not self._ending.is_set():

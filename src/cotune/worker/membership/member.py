@@ -26,6 +26,7 @@ from cotune.worker.core.round_messages import (
     Released,
     RollCall,
     Setback,
+    Spare,
     Start,
     Stop,
     ToLead,
@@ -130,6 +131,8 @@ class Member:
                     self._begin(order)
                 case Ration(share) if self._generation:
                     self._generation.ration(share)
+                case Spare():
+                    self._hello = replace(self._hello, is_spare=not self._start)
                 case Setback():
                     self._setback = order
                 case Released():
@@ -204,6 +207,7 @@ class Member:
         assert generation and self._present and self._present.call == start.call
         if not generation.training:  # It comes again after each reconnection.
             self._start, self._setback = start, Setback(())
+            self._hello = replace(self._hello, is_spare=False)
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._report)
