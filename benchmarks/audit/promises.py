@@ -213,7 +213,19 @@ def within_fleet_cap(record: Record):
 
 
 def _training_spans(job: JobRecord) -> list[tuple[float, float]]:
-    return [(done[0][1]["at"], done[-1][1]["at"]) for life in job.lives if (done := life.done)]
+    """Between two steps of one generation. A job whose lead has gone soon holds no share."""
+    begun = [entry for entry in job.entries if entry.kind == "generation"]
+    spans = []
+    for life in job.lives:
+        gaps = pairwise(got["at"] for _, got in life.done)
+        for is_broken, run in groupby(gaps, lambda gap: _spans_any(*gap, begun)):
+            if not is_broken and (times := [at for gap in run for at in gap]):
+                spans.append((times[0], times[-1]))
+    return spans
+
+
+def _spans_any(since: float, until: float, entries: list[Entry]) -> bool:
+    return any(since < entry.seen and entry.absent < until for entry in entries)
 
 
 def bad_settings_stay_ruled_out(job: JobRecord):
