@@ -34,6 +34,7 @@ from cotune.history.results.regroups import regroups
 
 WORKERS, WORKLOAD, MINUTE_S, NOBODY = 4, "deep-lm", 60, -1
 CAPPED = FleetSpec(tuple(LinkSpec(n, 1e9, fleet_cap=1e8, monitored=False) for n in (0, 1)))
+REPLAY_SCALE = 300
 SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
 app = typer.Typer(help=__doc__)
 
@@ -363,6 +364,7 @@ def replay(
     out.mkdir(parents=True)
     (out / "scenario.toml").write_text(text)
     command = ["cotune", "run", out / "scenario.toml", "--seed", seed, "--out", out / "run"]
+    command += ["--scale", REPLAY_SCALE]
     subprocess.run([sys.executable, "-m", *map(str, command)], stdout=sys.stderr, check=False)
     events = read_history(out / "run")
     outcome, waits = results(events), []
