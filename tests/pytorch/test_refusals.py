@@ -11,7 +11,8 @@ from cotune.core.tickets import Ticket
 from cotune.torch import Job
 from cotune.torch.launch import Launch
 from cotune.torch.limits import Limits
-from tests.pytorch.toys import Line, line_job, points
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import Line, classifier, line_job, points, train, weights
 
 
 @pytest.mark.parametrize(
@@ -24,6 +25,7 @@ from tests.pytorch.toys import Line, line_job, points
         (nn.Linear(2, 2).double(), torch.optim.SGD, "float64"),
         (nn.Linear(2, 2), torch.optim.LBFGS, "LBFGS"),
         (nn.Linear(2, 2), lambda _: torch.optim.SGD(Line().parameters()), "not in the model"),
+        (nn.Linear(2, 2), lambda all: [torch.optim.SGD([it]) for it in all], "several optimizers"),
     ],
 )
 def test_unsupported_set_ups(model, optimizer, words):
@@ -127,3 +129,17 @@ def test_slurm_gives_rank_and_lead_and_the_ticket_gives_the_pod(tmp_path, monkey
     monkeypatch.setattr("socket.gethostname", lambda: "stranger")
     with pytest.raises(InputError, match="stranger no pod"):
         launch.placement(600)
+
+
+def step_the_rest_by_hand():
+    model = classifier()
+    head, rest = (torch.optim.SGD(model[layer].parameters()) for layer in (3, 0))
+    with pytest.raises(InputError, match="a second optimizer"):
+        train(Job(model, head, points(), epochs=1), model, lambda _: rest.step())
+    return weights(model[0]), weights(classifier()[0])
+
+
+@pytest.mark.parametrize("engine", ["cotune", "ddp"])
+def test_a_second_optimizer_is_refused_before_it_parts_the_workers(engine, tmp_path):
+    for before, start in Launcher(tmp_path, engine).run(step_the_rest_by_hand):
+        assert (before == start).all()

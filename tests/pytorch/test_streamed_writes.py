@@ -100,6 +100,20 @@ def pruning_by_gradients():
     return fit(model, after=lambda step: step == 4 and weight.data.mul_(weight.grad > 0))
 
 
+def pruning_once():
+    model, kept = classifier(), torch.ones(32, 8, dtype=torch.bool)
+    weight, regrown = model[0].weight, []
+    weight.register_hook(lambda gradient: gradient * kept)
+
+    def prune(step):
+        if step == 4:
+            weight.data.mul_(kept.copy_(weight.abs() > 0.15))
+        regrown.append(int(weight[~kept].count_nonzero()))
+
+    ends = fit(model, torch.optim.SGD(model.parameters(), 0.1), after=prune)
+    return ends | {"regrown": sum(regrown)}
+
+
 class Viewing(torch.optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {"lr": 0.1})
@@ -128,7 +142,7 @@ def rprop():
 PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
-WRITERS = momentum_encoder, large_average, pruning_by_gradients, stepping_old_views
+WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop, lion)}
 
 
@@ -164,8 +178,8 @@ def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     assert check(read_history(folder / name)).violations == []
 
 
-@pytest.mark.parametrize("how", PRUNINGS)
-def test_weights_that_are_masked_after_each_update_end_as_zeros(ranks, how):
+@pytest.mark.parametrize("how", [*PRUNINGS, "pruning_once"])
+def test_weights_that_are_masked_end_as_zeros(ranks, how):
     assert ranks[0][how]["regrown"] == 0
 
 

@@ -204,9 +204,8 @@ def train_from_own_seed(kind):
     return weights(model)
 
 
-@pytest.mark.parametrize(
-    ("engine", "kind"), [("cotune", "mlp"), ("cotune", "tied"), ("ddp", "mlp")]
-)
+@pytest.mark.parametrize("kind", ["mlp", "tied"])
+@pytest.mark.parametrize("engine", ["cotune", "ddp"])
 def test_32_bits_match_one_process_from_rank_0s_weights(tmp_path, engine, kind):
     first, second = Launcher(tmp_path, engine).run(train_from_own_seed, kind)
     assert (first == second).all()

@@ -21,6 +21,7 @@ class StepLoop(_TrainingEpochLoop):
 
     step: Step[Any]
     meeting: Meeting
+    take_batch: Callable[[], None]
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
         super().__init__(trainer, min_steps, max_steps)
@@ -50,6 +51,7 @@ class StepLoop(_TrainingEpochLoop):
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()
         fetcher: Any = _Fetcher(step, self)
+        self.take_batch = fetcher.take
         trainer = self.trainer
         is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
         is_in_step &= not step.setting.streams  # Each pod holds its own weights until the commit.
@@ -63,6 +65,7 @@ class StepLoop(_TrainingEpochLoop):
                     self.advance(fetcher)
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
+                fetcher.take()  # A batch that is None is not trained on.
                 if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
                     is_in_step = self.meeting.all_come((job.progress.step, self.batch_idx))
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
@@ -219,6 +222,7 @@ class StepLoop(_TrainingEpochLoop):
 
 class _Optimization(_AutomaticOptimization):
     def run(self, optimizer: Any, batch_idx: int, kwargs: Any) -> dict[str, Any]:
+        self._steps.take_batch()
         closure = self._make_closure(kwargs, optimizer, batch_idx)
         closure()
         self._steps.commit_if_whole()
@@ -247,12 +251,20 @@ class _Optimization(_AutomaticOptimization):
 
 class _Fetcher:
     def __init__(self, step: Step[Any], loop: StepLoop) -> None:
-        self._batches, self._loop, self.done = iter(step), loop, False
+        self._step, self._loop, self.done = step, loop, False
+        self._batches, self._is_shown = iter(step), False
 
     def __next__(self) -> tuple[Any, int, int]:
         number = self._loop.batch_idx + 1
         self.done = number + 1 == self._loop.trainer.num_training_batches
-        return next(self._batches), number, 0
+        self._is_shown = True
+        return self._step.peek(1)[0], number, 0
+
+    def take(self) -> None:
+        """Only after `on_train_batch_start`, so that a step's first sees the agreed weights."""
+        if self._is_shown:
+            self._is_shown = False
+            next(self._batches)
 
 
 def _tell(trainer: Any, hook: str, *arguments: Any) -> None:

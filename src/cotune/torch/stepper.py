@@ -43,7 +43,11 @@ from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.saving.state import Progress, Stateful, TrainingState
 from cotune.torch.step import Step
-from cotune.torch.support import refuse_unsupported, refuse_writes_in_forward
+from cotune.torch.support import (
+    refuse_unsupported,
+    refuse_writes_in_forward,
+    refusing_other_optimizers,
+)
 from cotune.torch.update.buffers import Buffers
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
@@ -251,6 +255,8 @@ class Stepper(Generic[Batch]):
         try:
             with ExitStack() as stack:
                 stack.callback(self._learner.batches.close)
+                if self.workers > 1:
+                    stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
                 self._running = stack.enter_context(closing(self._engine(stack)))
                 yield
         except BaseException:

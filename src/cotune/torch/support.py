@@ -1,12 +1,17 @@
 """Refuses, by name and at start-up, what would otherwise train wrongly or fail much later."""
 
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
 import torch
-from torch import nn
-from torch.optim import Optimizer
+from torch import Tensor, nn
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from cotune.core.errors import InputError
 
 DTYPES = (torch.float32, torch.bfloat16, torch.float16)
+
+_ONE_OPTIMIZER = "give one of them a parameter group for each, or write one that steps them all"
 
 # By class name, so that none of these need be imported.
 REFUSED = {
@@ -23,11 +28,13 @@ REFUSED = {
     "AdaLomo": "it updates during the backward pass, before any exchange",
     "SparseAdam": "gradients are exchanged dense; use Adam",
     "ZeroRedundancyOptimizer": "every worker must hold the whole optimizer state",
-    "ReduceLROnPlateau": "it follows a metric and not the samples seen; use another scheduler",
+    "ReduceLROnPlateau": "it follows a metric, so step it yourself and name it in `state`",
 }
 
 
 def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object) -> None:
+    if isinstance(optimizer, list | tuple):
+        raise InputError(f"several optimizers are not supported: {_ONE_OPTIMIZER}")
     for part in (*model.modules(), *model.parameters(), optimizer, scheduler):
         for kind in type(part).__mro__:
             if why := REFUSED.get(kind.__name__):
@@ -43,6 +50,20 @@ def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object
         raise InputError(
             "the optimizer has a parameter that is not in the model; register it there"
         )
+
+
+@contextmanager
+def refusing_other_optimizers(unsummed: Sequence[Tensor]) -> Iterator[None]:
+    """One for the model's other parameters would step by each worker's own gradients."""
+    learnable = {each for each in unsummed if each.requires_grad}
+
+    def check(optimizer: Optimizer, *_: object) -> None:
+        held = (each for group in optimizer.param_groups for each in group["params"])
+        if learnable and any(each in learnable and each.grad is not None for each in held):
+            raise InputError(f"a second optimizer for the model is not supported: {_ONE_OPTIMIZER}")
+
+    with register_optimizer_step_pre_hook(check):
+        yield
 
 
 def refuse_writes_in_forward(model: nn.Module) -> None:

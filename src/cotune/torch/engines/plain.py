@@ -88,12 +88,18 @@ class OnDDP(Alone):
         learner.buffers.room = math.inf
         learner.adopt_start(self._broadcast(learner.offer_start(), 0))
         self._reduced = False
+        self._is_reentrant: bool | None = None
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
         self._sparse = [table.weight for table in tables if table.sparse]
         self._set_aside: dict[Tensor, Tensor | None] = {}
 
     def backward(self, loss: Tensor, last: bool) -> None:
         self._put_back()
+        if self._is_reentrant is None:
+            self._is_reentrant = _is_reentrant(loss)
+        self._pass(loss, last and not self._is_reentrant)
+
+    def _pass(self, loss: Tensor, last: bool) -> None:
         for weight in self._sparse:
             if weight.requires_grad and weight.grad is None:
                 weight.grad = torch.zeros_like(weight)  # A sparse gradient added to it stays dense.
@@ -106,8 +112,9 @@ class OnDDP(Alone):
 
     def end_backward(self) -> None:
         if not self._reduced:
-            # The others wait for this worker, though it had no last micro-batch.
-            self.backward(0 * self._learner.gradients.parameters[0].sum(), last=True)
+            # The others wait for this worker, though no pass of its own has exchanged.
+            self._put_back()
+            self._pass(0 * self._learner.gradients.parameters[0].sum(), last=True)
         self._reduced = False
         self._put_back()
 
@@ -148,6 +155,16 @@ class OnDDP(Alone):
         if size:
             dist.broadcast(content, source, self._group)
         return content.numpy().tobytes()
+
+
+def _is_reentrant(loss: Tensor) -> bool:
+    """Such a checkpoint hides its parameters, which DDP would then take for unused."""
+    waiting, seen = [loss.grad_fn], set()
+    while waiting:
+        if (node := waiting.pop()) and node not in seen:
+            seen.add(node)
+            waiting += (following for following, _ in node.next_functions)
+    return any(node.name() == "CheckpointFunctionBackward" for node in seen)
 
 
 class _Parameters(nn.Module):

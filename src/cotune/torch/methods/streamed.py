@@ -254,7 +254,11 @@ class Streamed:
 
     def _land(self, arrivals: Arrivals) -> None:
         (due, riders), (leaving, _) = _apart(arrivals.due), _apart(arrivals.leaving)
-        self._stream.land(due, leaving, arrivals.shares, cores.each)
+        landing = due
+        if self._will_unite:  # A late piece may be older than what the script has written.
+            self._stream.recall()
+            landing, leaving = [piece for piece in due if not piece.late], []
+        self._stream.land(landing, leaving, arrivals.shares, cores.each)
         self._pods = len(arrivals.shares)
         for piece, rider in zip(due, riders, strict=True):
             if rider and piece.pod != self._pod:

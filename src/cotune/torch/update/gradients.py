@@ -69,7 +69,10 @@ class Gradients:
 
     def begin(self, halved: bool = False) -> None:
         if self._trained_now() != self._trained:
-            raise CotuneError("the trained parameters changed; make a new Job after (un)freezing")
+            raise CotuneError(
+                "the trained parameters changed; make a new Job, with a new ticket, after "
+                "(un)freezing, or hold a parameter group still with a rate of 0"
+            )
         for parameter in self.parameters:
             parameter.grad = None
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
