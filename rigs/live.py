@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
-import socket
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Hashable
@@ -22,6 +21,7 @@ from cotune.history.events import EntrySaved
 from cotune.history.files import HistoryWriter
 from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement
+from rigs.ports import free_port
 from rigs.toy import JOB
 
 PODS = 2
@@ -70,8 +70,7 @@ class Live:
 
     async def placements(self, workers: int, **options: Any) -> list[Placement]:
         ticket = await issue_ticket(self.cluster, JOB)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            lead = Address(*free.getsockname())
+        lead = Address("127.0.0.1", free_port())
         shared: dict[str, Any] = {
             "ticket": ticket,
             "workers": workers,

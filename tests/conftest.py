@@ -7,3 +7,8 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("seeded")
+
+
+def pytest_collection_modifyitems(items):
+    """The cluster that tests share takes half a core while it idles, so it starts last."""
+    items.sort(key=lambda item: "cotune" in item.fixturenames)

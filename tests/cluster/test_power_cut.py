@@ -9,7 +9,7 @@ import pytest
 from cotune.cluster import create_cluster
 from cotune.controller.core.lease import LEASE_S
 from cotune.core.jobs import FleetSpec, LinkSpec
-from tests.pytorch.launching import free_port
+from rigs.ports import free_port
 from tests.released.commands import Commands, launched
 from tests.released.train import STEPS_AN_EPOCH, train
 

@@ -1,9 +1,7 @@
 """Real replicas and leads on real sockets, over a ledger in memory whose elections a test calls."""
 
 import asyncio
-import contextlib
 import functools
-import socket
 import time
 from unittest import mock
 
@@ -20,6 +18,7 @@ from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Begin, Dismissed
+from rigs.ports import free_port
 from tests.controller.core.world import spec_of
 
 SECRET = b"the cluster's secret"
@@ -42,11 +41,7 @@ async def until(condition):
 
 
 def free_addresses(count):
-    with contextlib.ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [Address(*each.getsockname()) for each in sockets]
+    return [Address("127.0.0.1", free_port()) for _ in range(count)]
 
 
 class MemoryTerm:

@@ -25,17 +25,7 @@ class Crash(Exception):
     pass
 
 
-def launch(folder, cluster_folder, issue_ticket, jobs, work):
-    """`work(folder)` may use a ticket for each of `jobs`; by default the job is switched off."""
-    folder.mkdir()
-    for job in jobs:
-        issue_ticket(job, folder / f"{job}.ticket")
-    launcher = Launcher(folder, "ddp")
-    launcher.environment |= {"COTUNE_CLUSTER": cluster_folder, "LOCAL_WORLD_SIZE": 2}
-    return launcher.run(_as_torchrun, work, folder)
-
-
-def _as_torchrun(work, folder):
+def as_torchrun(work, folder):
     os.environ |= {
         "LOCAL_RANK": os.environ["RANK"],
         "TORCHELASTIC_RUN_ID": "test",

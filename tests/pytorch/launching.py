@@ -1,29 +1,22 @@
 """Runs a training function on several processes, as a launcher would."""
 
-import contextlib
+import gc
 import multiprocessing
 import os
-import random
 import signal
-import socket
+import sys
 import traceback
 
 import msgspec
 import torch
 
 from cotune.core.tickets import Ticket
+from rigs.ports import free_port
 
 # Forking from a server that has imported torch saves seconds for each worker.
 _context = multiprocessing.get_context("forkserver")
-_context.set_forkserver_preload(["torch._dynamo", "cotune.torch"])
-
-
-def free_port():
-    """Between the ranges from which a cluster or an outgoing connection might take it meanwhile."""
-    while True:
-        port = random.SystemRandom().randrange(17_000, 29_000)
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            return port
+# It also imports those of these that the tests have.
+_IMPORTED = "pytest", "lightning.pytorch", "transformers.trainer", "peft"
 
 
 def agreed_port():
@@ -55,6 +48,8 @@ class Launcher:
 
     def start(self, rank, train, *arguments):
         environment = {**self.environment, "RANK": rank, "COTUNE_POD": rank % self._pods}
+        imported = [name for name in _IMPORTED if name in sys.modules]
+        _context.set_forkserver_preload(["torch._dynamo", "cotune.torch", *imported])
         ours, theirs = _context.Pipe(duplex=False)
         process = _context.Process(target=_work, args=(environment, theirs, train, arguments))
         process.start()
@@ -91,6 +86,7 @@ def _work(environment, pipe, train, arguments):
     # A shell has what it starts in the background ignore Ctrl-C.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     torch.set_num_threads(1)
+    gc.freeze()  # Or each collection would walk all that the server has imported.
     try:
         pipe.send((None, train(*arguments)))
     except Exception:

@@ -111,25 +111,37 @@ def fit(output, case="steps", stock=False, after_batch=int, cotune=None, resume=
     }
 
 
-def everything(folder):
+def beside_stock(folder):
     runs = {}
     for case in CASES:
         runs[f"stock {case}"] = fit(folder / f"stock-{case}", case, stock=True)
         with on_cluster(folder, f"pl-{case}"):
             runs[case] = fit(folder / case, case)
+    for case in LOCAL:
+        with on_cluster(folder, f"pl-local-{case}"):
+            runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
+    with on_cluster(folder, "pl-pruned"):
+        runs["pruned"] = fit(folder / "pruned", kind=Pruning, cotune={"pin": (0.35, 2, "split")})
+    return runs
 
+
+class Pruning(Module):
+    def on_train_batch_start(self, batch, batch_idx):
+        if (self.current_epoch, batch_idx) == (1, 0):
+            weight, kept = self.net[0].weight, self.net[0].weight.abs() > 0.15
+            weight.data.mul_(kept)
+            weight.register_hook(lambda gradient: gradient * kept)
+            self.trainer.optimizers[0].state.clear()
+
+
+def through_changes(folder):
+    runs = {"stock": fit(folder / "stock", stock=True, **LONG)}
     with hosting.no_dropout():
         runs["uneven"] = hosting.uneven(folder, "pl-uneven", fit)
         runs["resized"] = hosting.resized(folder, "pl-resized", fit)
         runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
-
-    for case in LOCAL:
-        with on_cluster(folder, f"pl-local-{case}"):
-            runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
-
-    runs["stock"] = fit(folder / "stock", stock=True, **LONG)
 
     def run(name, hook, options):
         return fit(folder / name, after_batch=hook, cotune=options, **LONG)
@@ -144,17 +156,23 @@ def assert_alike(ours, stock, tolerance=1e-5):
     assert ours["place"] == stock["place"]
 
 
-def test_on_two_workers(cluster_folder, issue_ticket, tmp_path):
-    """One test, as the launch is dear and another test process would repeat it."""
-    jobs = [f"pl-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
-    jobs += ["pl-resized", *(f"pl-local-{case}" for case in LOCAL)]
-    ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
+def test_on_two_workers_beside_the_stock_trainer(on_two_workers):
+    jobs = *CASES, "pruned", *(f"local-{case}" for case in LOCAL)
+    ranks = on_two_workers("pl-", jobs, beside_stock)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
+    check_streaming_keeps_the_events_and_the_schedule(ranks)
+    first, second = (runs["pruned"]["weights"] for runs in ranks)
+    assert (first == second).all()
+    assert (first == 0).sum() > 64
+
+
+def test_on_two_workers_through_changes(on_two_workers):
+    jobs = "resumed", "restarted", "changed", "uneven", "resized"
+    ranks = on_two_workers("pl-", jobs, through_changes)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
     check_uneven_workers_give_the_stock_weights(ranks)
-    check_streaming_keeps_the_events_and_the_schedule(ranks)
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
 
 

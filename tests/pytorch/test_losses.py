@@ -26,7 +26,8 @@ from cotune.torch.engines.tuned import Tuned, _Call
 from cotune.torch.methods.streamed import Streamed
 from cotune.worker.core import copies
 from cotune.worker.parcels import Parcels
-from tests.pytorch.launching import Launcher, free_port
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
 from tests.pytorch.test_on_cluster import await_steps, launcher
 from tests.pytorch.toys import Line, classifier, points, weights
 

@@ -15,7 +15,8 @@ from torch.utils.data import DataLoader, Dataset
 from cotune.torch import Job
 from cotune.torch.data import resizing
 from cotune.worker.core.quotas import Quotas
-from tests.pytorch.launching import Launcher, free_port
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, weights
 
 SIZE, SIZES = 4, (6, 2)

@@ -12,7 +12,8 @@ from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.lab.workloads.optimizers import Lion
 from cotune.torch import Job
-from tests.pytorch.launching import Launcher, free_port
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, weights
 
 STEPS = 12

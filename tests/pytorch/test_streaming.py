@@ -22,7 +22,8 @@ from cotune.history.events import StepMeasured
 from cotune.history.files import read_history
 from cotune.torch import Job
 from cotune.worker.streaming import Streaming
-from tests.pytorch.launching import Launcher, free_port
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import Line, classifier, points, train, weights
 
 WORKERS, PIN = 5, (8, 1, "split")

@@ -100,9 +100,9 @@ def in_trainers(folder):
     return runs
 
 
-def test_both_trainers_take_the_terms(tmp_path, cluster_folder, issue_ticket):
+def test_both_trainers_take_the_terms(on_two_workers):
     jobs = [f"{trainer}-{name}" for trainer in ("hf", "pl") for name in ("extra", "target")]
-    runs, _ = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, in_trainers)
+    runs, _ = on_two_workers("", jobs, in_trainers)
     heard = runs["hf", "extra"]["heard"]
     assert heard["step_end"] == 8 and heard["step_end"] + heard["substep_end"] > 14
     assert runs["pl", "extra"]["place"][0] == 12

@@ -5,6 +5,7 @@ import json
 import os
 import sys
 from collections import Counter
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
@@ -168,26 +169,32 @@ def train(output, *case, resume=None, **options):
     }
 
 
-def beside_stock(folder):
+def beside_stock(cases, folder):
     runs = {}
-    for case in CASES:
+    for case in cases:
         runs[f"stock {case}"] = train(folder / f"stock-{case}", case, stock=True)
         with on_cluster(folder, f"hf-{case}"):
             runs[case] = train(folder / case, case)
-    with on_cluster(folder, "hf-resumed"):
-        runs["resumed"] = train(folder / "resumed", resume=folder / "stock-tokens/checkpoint-6")
     return runs
 
 
-def through_changes(folder):
-    runs = {"stock": train(folder / "stock", stock=True, **LONG)}
-    runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
-    runs["resized"] = hosting.resized(folder, "hf-resized", lambda output: train(output, "still"))
+def resumed_and_streamed(folder):
+    runs = {f"stock {case}": train(folder / f"stock-{case}", case, stock=True) for case in LOCAL}
+    with on_cluster(folder, "hf-resumed"):
+        runs["resumed"] = train(folder / "resumed", resume=folder / "stock-tokens/checkpoint-6")
     for case in LOCAL:
         with on_cluster(folder, f"hf-local-{case}"):
             runs[f"local {case}"] = train(
                 folder / f"local-{case}", case, cotune={"pin": (32, 2, 2)}
             )
+    return runs
+
+
+def through_changes(folder):
+    runs = {"stock": train(folder / "stock", stock=True, **LONG)}
+    runs["stock still"] = train(folder / "stock-still", "still", stock=True)
+    runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
+    runs["resized"] = hosting.resized(folder, "hf-resized", lambda output: train(output, "still"))
 
     def run(name, hook, options):
         return train(folder / name, after_step=hook, cotune=options, **LONG)
@@ -245,31 +252,47 @@ def odd_losses_and_data(folder):
     return runs
 
 
-def everything(folder):
-    return beside_stock(folder) | through_changes(folder) | odd_losses_and_data(folder)
-
-
 def assert_alike(ours, stock, tolerance=1e-5):
     np.testing.assert_allclose(ours["weights"], stock["weights"], atol=tolerance)
     assert ours["tokens"] == stock["tokens"]
 
 
-def test_on_two_workers(cotune, cluster_folder, issue_ticket, tmp_path):
-    """One test, as the launch is dear and another test process would repeat it."""
-    jobs = [f"hf-{name}" for name in (*CASES, "resumed", "restarted", "changed", "uneven")]
-    jobs += [f"hf-local-{case}" for case in LOCAL]
-    jobs += [f"hf-{name}" for name in (*ODD, "resized", "refused-0", "refused-1")]
-    ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, everything)
-    for case in (*CASES, *ODD):
+EXPORTED = "tokens", "lora"
+
+
+def test_on_two_workers_it_equals_the_stock_trainer(on_two_workers):
+    cases = [case for case in CASES if case not in EXPORTED]
+    ranks = on_two_workers("hf-", cases, partial(beside_stock, cases))
+    for case in cases:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
-    check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
-    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
-    check_uneven_workers_give_the_stock_weights(ranks)
-    check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, tmp_path / "runs")
-    check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
-    for case in ("tokens", "lora"):
+
+
+def test_on_two_workers_an_export_holds_the_stock_weights(on_two_workers, cotune, tmp_path):
+    ranks = on_two_workers("hf-", EXPORTED, partial(beside_stock, EXPORTED))
+    for case in EXPORTED:
+        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
         check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case)
     check_an_export_resumes_with_the_cluster_switched_off(ranks, tmp_path)
+
+
+def test_on_two_workers_it_resumes_and_streams(on_two_workers, tmp_path):
+    jobs = "resumed", *(f"local-{case}" for case in LOCAL)
+    ranks = on_two_workers("hf-", jobs, resumed_and_streamed)
+    check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
+    check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, tmp_path / "runs")
+
+
+def test_on_two_workers_through_changes(on_two_workers):
+    ranks = on_two_workers("hf-", ("restarted", "changed", "uneven", "resized"), through_changes)
+    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+    check_uneven_workers_give_the_stock_weights(ranks)
+    check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
+
+
+def test_on_two_workers_with_odd_losses_and_data(on_two_workers):
+    ranks = on_two_workers("hf-", (*ODD, "refused-0", "refused-1"), odd_losses_and_data)
+    for case in ODD:
+        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
 
 
 def check_weights_events_and_logs_are_the_stock_trainers(ranks, case):

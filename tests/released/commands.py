@@ -10,6 +10,9 @@ import tarfile
 import time
 from pathlib import Path
 
+from typer.testing import CliRunner
+
+from cotune.cli.main import app
 from cotune.cluster import create_cluster
 from cotune.core.tickets import read_ticket
 from tests.pytorch.launching import Launcher
@@ -21,6 +24,13 @@ def cotune(*arguments):
     done = subprocess.run(command, capture_output=True, text=True)
     sys.stderr.write(done.stderr)
     done.check_returncode()
+    return done.stdout
+
+
+def cotune_here(*arguments):
+    """In this process, for what is only asked in passing: a new one takes a second to start."""
+    done = CliRunner().invoke(app, [*map(str, arguments)], catch_exceptions=False)
+    assert done.exit_code == 0, done.output
     return done.stdout
 
 
@@ -62,24 +72,28 @@ class Commands:
     def await_job(self, name, holds):
         deadline = time.monotonic() + 120
         while time.monotonic() < deadline:
-            for job in json.loads(self("status", "--json"))["fleet"]["jobs"]:
+            for job in json.loads(self._here("status", "--json"))["fleet"]["jobs"]:
                 if job["name"] == name and holds(job):
                     return job
+            time.sleep(0.2)
         raise TimeoutError(self("status"))
 
     def job(self, name):
-        return json.loads(self("explain", name, "--json"))["job"]
+        return json.loads(self._here("explain", name, "--json"))["job"]
 
     def export(self, job, folder, *options):
         """Its step, whether it was acknowledged, and its weights."""
-        told = json.loads(self("export", job, folder, "--json", *options))
+        told = json.loads(self._here("export", job, folder, "--json", *options))
         return told["step"], told["acknowledged"], weights_in(folder)
 
     def __call__(self, *arguments):
         return cotune(*arguments, "--cluster", self.folder)
 
+    def _here(self, *arguments):
+        return cotune_here(*arguments, "--cluster", self.folder)
+
     def launcher(self, folder, job):
-        self("ticket", job, "--out", folder / "issued")
+        self._here("ticket", job, "--out", folder / "issued")
         return Launcher(folder, "cotune", ticket=read_ticket(folder / "issued"))
 
     def restore(self, backup):

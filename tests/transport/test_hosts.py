@@ -13,6 +13,7 @@ from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.core.round_messages import Whereabouts
 from cotune.worker.membership.meeting import Door
 from cotune.worker.placement import Placement
+from rigs.ports import free_port
 
 KEY = b"k" * 32
 needs_ipv6 = pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="no IPv6 here")
@@ -55,9 +56,7 @@ def test_a_name_that_hides_behind_loopback_is_served_on_every_address(listens, c
 
 
 def test_jobs_that_want_the_same_port_each_find_their_own_lead():
-    with contextlib.ExitStack() as stack:
-        free = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
-        addresses = [Address(*each.getsockname()) for each in free]
+    addresses = [Address("127.0.0.1", free_port()) for _ in range(2)]
     first, second, third = (Ticket(job=name, key=name.encode()) for name in "abc")
 
     def door(ticket, rank, role, at=addresses):

@@ -1,7 +1,6 @@
 """Jobs with no controller and no store, over real sockets."""
 
 import asyncio
-import socket
 
 import pytest
 from msgspec.structs import replace
@@ -15,14 +14,14 @@ from cotune.history.files import read_history
 from cotune.transport import connect
 from cotune.worker import run_worker
 from cotune.worker.placement import Placement
+from rigs.ports import free_port
 from rigs.toy import JOB, Toy, toy_spec
 
 TICKET = Ticket(job=JOB, key=b"the job's key", control_interval=0.05)
 
 
 def places(pods, **options):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        lead = Address(*free.getsockname())
+    lead = Address("127.0.0.1", free_port())
     return [
         Placement(
             ticket=TICKET,

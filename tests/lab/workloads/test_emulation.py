@@ -11,7 +11,8 @@ from cotune.lab.workloads import schedules
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload, squared_error
-from tests.pytorch.launching import Launcher, free_port
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
 
 STEPS = 20
 SETTINGS = [Setting(32.0, 1), Setting(4.0, 2), Setting(1.0, 1), Setting(0.25, 3)]

@@ -10,8 +10,6 @@ from importlib import import_module
 import pytest
 import torch
 
-from tests.pytorch import hosting
-
 SEEDS = range(*map(int, os.environ.get("HOOK_SEEDS", "0:6").split(":")))
 
 
@@ -22,12 +20,10 @@ def run_all(name, folder):
 
 @pytest.mark.timeout(120 + 20 * len(SEEDS))
 @pytest.mark.parametrize(("prefix", "name"), [("hf", "hugging_face"), ("pl", "lightning_scripts")])
-def test_hooks_see_what_the_stock_trainer_shows(
-    prefix, name, cluster_folder, issue_ticket, tmp_path
-):
+def test_hooks_see_what_the_stock_trainer_shows(prefix, name, on_two_workers):
     scripts = import_module(f"tests.pytorch.hooks.{name}")
-    jobs, work = [f"{prefix}-hooks-{seed}" for seed in SEEDS], partial(run_all, scripts.__name__)
-    ranks = hosting.launch(tmp_path / "runs", cluster_folder, issue_ticket, jobs, work)
+    jobs, work = [f"hooks-{seed}" for seed in SEEDS], partial(run_all, scripts.__name__)
+    ranks = on_two_workers(f"{prefix}-", jobs, work)
     failures = {}
     for seed in SEEDS:
         for runs in ranks:
