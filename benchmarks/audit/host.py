@@ -241,6 +241,9 @@ class PodHost(Host):
     def _keep(self, job: plans.JobPlan, rank: int) -> None:
         """Starts one rank again whenever it has ended badly, as systemd would."""
         worker, copy = (job.name, rank), self._copy_of(job)
+        own_log = self.out / f"{job.name}-{rank}.jsonl"
+        if own_log.exists() and '"kind": "finish"' in own_log.read_text():
+            return  # It had ended before this host lost power.
         busy = self._busy[worker] = Lock()
         self._start(*worker)
         while (status := self._workers[worker].exitcode) != 0:
