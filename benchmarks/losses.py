@@ -160,6 +160,11 @@ class Launch:
             time.sleep(0.5)
         raise TimeoutError((self.folder / "log").read_text()[-3000:])
 
+    def await_steps(self, count: int) -> None:
+        wanted = len(self.steps()) + count
+        while len(self.steps()) < wanted:
+            time.sleep(0.5)
+
     def close(self) -> None:
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
@@ -274,8 +279,13 @@ def rejoin(millions: int = 100, way: Way = Way.STREAMING, rounds: int = 3, seed:
             launch.next_step(since := launch.hit(WORKERS - 1, signal.SIGKILL))
             launch.start(WORKERS - 1)
             launch.next_step(since, whole=True)
-        step_s = median(event.measurement.step_s for event in launch.steps())
-        print(json.dumps({"step_s": round(step_s, 2)} | costs(launch.events())))
+            launch.await_steps(3)
+        events, steps = launch.events(), launch.steps()
+        step_s = median(event.measurement.step_s for event in steps)
+        joins = [each.at for each in regroups(events) if each.causes == ("rejoined",)]
+        lost = [next(e.at for e in steps if e.at > at) - at - step_s for at in joins]
+        figures = {"step_s": round(step_s, 2), "with_a_slower_first_step_s": spread(lost)}
+        print(json.dumps(figures | costs(events)))
 
 
 @app.command()

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 import numpy as np
@@ -12,7 +12,7 @@ from cotune.core.configuration import LANDINGS, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
-from cotune.worker.trainer import Applied, Commit, Contribution, Shift
+from cotune.worker.trainer import Applied, Commit, Contribution, Fetch, Shift
 
 JOB = "toy"
 
@@ -136,11 +136,11 @@ class Toy:
     async def resume(self) -> int:
         return self.state.weights
 
-    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
         if fetch is None:
             self.state = State(weights=self._first_weights)
         else:
-            parts = [await fetch(index) for index in range(shards)]
+            parts = [bytes(await fetch(index)) for index in range(shards)]
             assert parts == [bytes([index]) + parts[0][1:] for index in range(shards)]
             self.state = msgspec.msgpack.decode(parts[0][1:], type=State)
         self.restored.append(msgspec.structs.replace(self.state))

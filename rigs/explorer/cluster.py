@@ -363,6 +363,6 @@ class Relay(relay.Relay):
     async def _answer(self, shard: int, answer: asyncio.Future[bytes]) -> None:
         await self._started.wait()
         if not self._closed:
-            data = await self.get(shard)
+            data = bytes(await self.get(shard))
             if not answer.done():
                 answer.set_result(data)

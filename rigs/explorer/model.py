@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
 from cotune.worker.core.pulse import Naps
-from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending
 from rigs.explorer.loop import CURRENT
 from rigs.toy import Toy
 
@@ -155,8 +155,8 @@ class StreamingModel(Model):
     async def pod_digest(self) -> int:
         return self.state.weights if self.state.own is None else self.state.own
 
-    async def pod_snapshot(self, shard: int) -> bytes:
-        return await super().snapshot(shard)
+    async def lend(self, shard: int, apart: bool) -> list[bytes]:
+        return [await (super().snapshot(shard) if apart else self.snapshot(shard))]
 
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())
@@ -167,7 +167,7 @@ class StreamingModel(Model):
         self._flying, self._may_land = "", False
         return await super().resume()
 
-    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
         before, digest = self.state, await super().restore(fetch, shards)
         self._flying, self._updated_for, self._may_land, self._shares = "", 0, False, {}
         if self.state.own is not None and before.own is not None and self.state.pod != before.pod:

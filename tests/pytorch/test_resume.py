@@ -25,7 +25,8 @@ def stop_after(job, step):
     return lambda result: result.step + 1 == step and job.stop()
 
 
-def test_state_comes_back_with_its_types():
+@pytest.mark.parametrize("carry", [bytes, lambda it: memoryview(bytearray(it))])
+def test_state_comes_back_with_its_types(carry):
     state = {
         "array": np.arange(6, dtype=np.uint32).reshape(2, 3),
         "scalar": np.float32(0.1),
@@ -33,11 +34,12 @@ def test_state_comes_back_with_its_types():
         "counts": defaultdict(int, {(1, "a"): 2}),
         "raw": [b"", b"bytes"],
         "a.b": torch.ones(1),
+        "kinds": [torch.tensor([True]), torch.ones(3, dtype=torch.bfloat16), torch.tensor(7)],
         "a": {"b": torch.zeros(1)},
     }
-    assert repr(snapshots.unpack([snapshots.pack(state)])[0]) == repr(state)
+    assert repr(snapshots.unpack([carry(snapshots.pack(state))])[0]) == repr(state)
     turned = torch.rand(2, 3, 4).permute(2, 0, 1)
-    back = snapshots.unpack([snapshots.pack({"turned": turned})])[0]["turned"]
+    back = snapshots.unpack([carry(snapshots.pack({"turned": turned}))])[0]["turned"]
     assert back.equal(turned) and back.stride() == turned.stride()
 
 

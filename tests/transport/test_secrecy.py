@@ -88,7 +88,7 @@ def test_gradients_and_votes_can_be_read_only_inside_a_pod(pods, readable):
 
 def test_a_state_that_is_handed_over_shows_nothing_and_is_never_taken_changed():
     async def read(_):
-        return shard
+        return [shard[:7], b"", shard[7:]]
 
     def relay():
         place = SimpleNamespace(ticket=TICKET, host="127.0.0.1", patience=0)

@@ -60,7 +60,7 @@ def restore_all(gone=(), corrupt=(), store_pod=None):
 
             async def from_store(index, rank=rank):
                 reads[rank] += 1
-                return CONTENTS[index][::-1] if rank in corrupt else CONTENTS[index]
+                return [CONTENTS[index][::-1] if rank in corrupt else CONTENTS[index]]
 
             giver = addresses.get(sources(plan, 0, ()).get(rank))
             relay.start([giver and Source(giver)] * len(STORED), from_store, list(STORED), None)

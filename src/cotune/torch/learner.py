@@ -29,7 +29,7 @@ from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, smooth_loss
 from cotune.worker.core.quotas import share_out
-from cotune.worker.trainer import Commit, Contribution, Shift
+from cotune.worker.trainer import Blob, Commit, Contribution, Shift
 
 NO_BATCH = "the loader gave no batch"
 OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
@@ -103,7 +103,7 @@ class Learner(Generic[Batch]):
     def leads(self) -> bool:
         return self.rank == self.shift.crew[0]
 
-    def restore(self, shards: Sequence[bytes]) -> Any:
+    def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
         left_at, stream = self.state.progress.step, self.state.load(shards)
         progress = self.state.progress

@@ -15,6 +15,10 @@ from cotune.worker.core.quotas import pod_shares
 # In place of the step of a bundle that holds a keepsake.
 ANY_STEP = -1
 
+Blob = bytes | memoryview
+# Gives a shard by its number. Others may be reading it too.
+Fetch = Callable[[int], Awaitable[Blob]]
+
 
 class Contribution(Struct, frozen=True):
     """One worker's part of a step, besides its gradient."""
@@ -154,7 +158,7 @@ class Trainer(Buffers, Protocol):
     async def resume(self) -> int:
         """Drop the step under way, and stand as if the last were restored; return the digest."""
 
-    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
         """Take up a snapshot, or the very start if `fetch` is None; return the digest.
 
         Nothing may change until all that is needed has been fetched.
@@ -187,8 +191,11 @@ class Streams(Protocol):
         They then hold any update of an aborted step, whose micro-batches must not count again.
         """
 
-    async def pod_snapshot(self, shard: int) -> bytes:
-        """As `snapshot`, with all that a worker needs to stream on in this one's place."""
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
+        """A shard in parts, which last only until the state changes.
+
+        While pods are `apart`, it has all that a worker needs to stream on in this one's place.
+        """
 
     async def pod_digest(self) -> int:
         """Of the weights in a `snapshot`."""

@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 
 import msgspec
@@ -24,7 +24,7 @@ from cotune.lab.replay.exchange import acted, acted_text
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import Replay
-from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending, Shift
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
 
 FORMAT = 1
 
@@ -167,12 +167,13 @@ class ReplayTrainer:
             _Shard(FORMAT, self._replay.cursor, self._digest, ballast, self._replay.credit)
         )
 
-    pod_snapshot = snapshot
+    async def lend(self, shard: int, apart: bool) -> list[bytes]:
+        return [await self.snapshot(shard)]
 
     async def resume(self) -> int:
         return self._digest
 
-    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
         self._last_failure = None
         if fetch is None:
             self._replay.cursor, self._replay.credit, self._digest = Cursor(), 0.0, 0

@@ -225,7 +225,7 @@ class Store:
             await asyncio.sleep(next(waits))
 
 
-async def is_intact(shard: Shard, data: bytes) -> bool:
+async def is_intact(shard: Shard, data: bytes | memoryview) -> bool:
     return len(data) == shard.size and await _digest(data) == shard.digest
 
 
@@ -240,5 +240,5 @@ def _summarise(failures: dict[str, Failure]) -> str:
     return "; ".join(f"{', '.join(where)}: {why}" for why, where in endpoints.items())
 
 
-async def _digest(data: bytes) -> str:
+async def _digest(data: bytes | memoryview) -> str:
     return await asyncio.to_thread(xxhash.xxh3_128_hexdigest, data)

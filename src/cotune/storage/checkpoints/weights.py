@@ -41,6 +41,10 @@ def _model_of_format_1(tree: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def as_safetensors(tensors: Mapping[str, Mapping[str, Any]]) -> bytes:
+    return b"".join(safetensors_parts(tensors))
+
+
+def safetensors_parts(tensors: Mapping[str, Mapping[str, Any]]) -> list[bytes | memoryview]:
     """Each has a `dtype`, a `shape` and its bytes as `data`.
 
     The library's writer holds all data twice, refuses tied weights, and needs PyTorch for bf16,
@@ -55,4 +59,4 @@ def as_safetensors(tensors: Mapping[str, Mapping[str, Any]]) -> bytes:
         layout[name]["data_offsets"] = offsets
     header = json.dumps({"__metadata__": {"format": "pt"}, **layout}).encode()
     header += b" " * (-len(header) % 8)
-    return b"".join([len(header).to_bytes(8, "little"), header, *contents])
+    return [len(header).to_bytes(8, "little"), header, *contents]

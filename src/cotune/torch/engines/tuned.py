@@ -5,7 +5,7 @@ import contextlib
 import sys
 import time
 from asyncio import Future
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from queue import SimpleQueue
@@ -27,7 +27,17 @@ from cotune.worker import run_worker
 from cotune.worker.core.handover import shard_count
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import ANY_STEP, Applied, Arrivals, Commit, Contribution, Sending, Shift
+from cotune.worker.trainer import (
+    ANY_STEP,
+    Applied,
+    Arrivals,
+    Blob,
+    Commit,
+    Contribution,
+    Fetch,
+    Sending,
+    Shift,
+)
 
 T = TypeVar("T")
 
@@ -130,9 +140,9 @@ class _Trainer:
         pack = self._learner.state.shared_shard
         return await self._of_pod(lambda: pack(shard, self._shared_shards))
 
-    async def pod_snapshot(self, shard: int) -> bytes:
-        pack = self._learner.state.shared_shard
-        return await self._call(lambda: pack(shard, self._shared_shards, self.streamed.state()))
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
+        lend, stream = self._learner.state.lend, self.streamed.state if apart else lambda: None
+        return await self._call(lambda: lend(shard, self._shared_shards, stream()))
 
     async def pod_digest(self) -> int:
         return await self._of_pod(self._learner.state.digest)
@@ -167,12 +177,13 @@ class _Trainer:
         self.streamed.drop_step()
         self._learner.resume()
 
-    def _load(self, shards: Sequence[bytes]) -> None:
+    def _load(self, shards: Sequence[Blob]) -> None:
         self.streamed.reset()
         if stream := self._learner.restore(shards):
             self.streamed.load(stream)
 
-    async def restore(self, fetch: Callable[[int], Awaitable[bytes]] | None, shards: int) -> int:
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
+        packed: Sequence[Blob]
         if fetch is None:
             packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:

@@ -26,18 +26,26 @@ from cotune.storage.checkpoints.weights import (
     MODEL_FILE,
     MODEL_PREFIX,
     OWN,
-    as_safetensors,
     model_file,
+    safetensors_parts,
 )
 from cotune.torch.contents import raw
 from cotune.torch.saving.trees import as_tensor, flatten, rebuild
+from cotune.worker.trainer import Blob
 
 FORMAT = 2
 # Ranks that make different shards agree on these tensors. All others go with the header.
 SPREAD = (MODEL_PREFIX, "parts.optimizer.", "stream.weights.")
+# Loading copies these into memory that the job has already.
+_COPIED_OUT = (MODEL_PREFIX, "stream.weights.")
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
+    return b"".join(parts(state, shard, shards))
+
+
+def parts(state: Mapping[str, Any], shard: int, shards: int) -> list[Blob]:
+    """Most are the tensors' own memory."""
     tensors: dict[str, Tensor] = {}
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
     sizes = [0] * shards
@@ -52,7 +60,7 @@ def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
     if shard == 0:
         header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
         mine[HEADER] = as_tensor(json.dumps(header).encode())
-    return as_safetensors({name: _described(tensor) for name, tensor in mine.items()})
+    return safetensors_parts({name: _described(tensor) for name, tensor in mine.items()})
 
 
 def _described(tensor: Tensor) -> dict[str, Any]:
@@ -63,6 +71,27 @@ def _described(tensor: Tensor) -> dict[str, Any]:
 def _type_name(dtype: torch.dtype) -> str:
     sample = safetensors.torch.save({"": torch.empty(1, dtype=dtype)})
     return str(safetensors.deserialize(sample)[0][1]["dtype"])  # type: ignore[no-untyped-call]
+
+
+@cache
+def _type_named(name: str) -> torch.dtype:
+    empty = safetensors_parts({"": {"dtype": name, "shape": [0], "data": b""}})
+    return safetensors.torch.load(b"".join(empty))[""].dtype
+
+
+def _tensors_of(shard: Blob) -> dict[str, Tensor]:
+    """The library would copy all of it, for which a job that waits for this worker has no time."""
+    if isinstance(shard, bytes):
+        return safetensors.torch.load(shard)
+    start = 8 + int.from_bytes(shard[:8], "little")
+    layout, data = json.loads(bytes(shard[8:start])), torch.frombuffer(shard, dtype=torch.uint8)
+    layout.pop("__metadata__", None)
+    tensors = {}
+    for name, its in layout.items():
+        view = data[start:][slice(*its["data_offsets"])].view(_type_named(its["dtype"]))
+        view = view.reshape(its["shape"])
+        tensors[name] = view if name.startswith(_COPIED_OUT) else view.clone()
+    return tensors
 
 
 class Spilled:
@@ -85,16 +114,16 @@ class Spilled:
 
 
 def bundle(step: int, own_parts: Mapping[int, bytes]) -> bytes:
-    parts = {f"{OWN}{step}/{rank}": as_tensor(part) for rank, part in own_parts.items()}
-    return safetensors.torch.save(parts)
+    named = {f"{OWN}{step}/{rank}": as_tensor(part) for rank, part in own_parts.items()}
+    return safetensors.torch.save(named)
 
 
-def unpack(shards: Sequence[bytes]) -> tuple[Any, dict[tuple[int, int], bytes]]:
+def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
     """The state that all ranks share, and their own parts by step and rank."""
     tensors: dict[str, Tensor] = {}
     own_parts, shared_shards = {}, 0
     try:
-        for shard in map(safetensors.torch.load, shards):
+        for shard in map(_tensors_of, shards):
             if shard and all(name.startswith(OWN) for name in shard):
                 for name, part in shard.items():
                     _, step, rank = name.split("/")

@@ -14,7 +14,7 @@ from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.recipe import Recipe
-from cotune.worker.trainer import ANY_STEP
+from cotune.worker.trainer import ANY_STEP, Blob
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 # Every rank sends its own part to the lead, in one message.
@@ -102,9 +102,12 @@ class TrainingState:
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
-    def shared_shard(self, shard: int = 0, shards: int = 1, stream: object = None) -> bytes:
+    def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
+        return snapshots.pack(self._tree(), shard, shards)
+
+    def lend(self, shard: int, shards: int, stream: object) -> list[Blob]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
-        return snapshots.pack(self._tree() | ({"stream": stream} if stream else {}), shard, shards)
+        return snapshots.parts(self._tree() | ({"stream": stream} if stream else {}), shard, shards)
 
     def too_large(self) -> dict[str, int]:
         """The hashes of the parts of `extra` that are saved only once, and so must not differ."""
@@ -140,7 +143,7 @@ class TrainingState:
     def export(self, folder: Path) -> None:
         snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
 
-    def load(self, shards: Sequence[bytes]) -> Any:
+    def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
         saved = tree["parts"]
         progress = msgspec.convert(tree["progress"], Progress)

@@ -6,7 +6,7 @@ import numpy as np
 from cotune.codecs.streaming import Piece
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.saving.holdings import Holdings
-from cotune.worker.trainer import Applied, Arrivals, Streams
+from cotune.worker.trainer import Applied, Arrivals, Blob, Streams
 
 _Packed = tuple[
     list[tuple[int, int, bool, bytes]], dict[int, float], dict[int, bytes], tuple[int, ...], bytes
@@ -27,7 +27,7 @@ def pack(arrivals: Arrivals) -> bytes:
     return msgspec.msgpack.encode((arrivals.due, arrivals.shares, tallies, *rest))
 
 
-def unpack(packed: bytes) -> Arrivals:
+def unpack(packed: Blob) -> Arrivals:
     due, shares, tallies, non_finite_ranks, offer = msgspec.msgpack.decode(packed, type=_Packed)
     by_pod = {pod: np.frombuffer(tally, TALLY_TYPE) for pod, tally in tallies.items()}
     return Arrivals([Piece(*each) for each in due], shares, (), by_pod, non_finite_ranks, offer)

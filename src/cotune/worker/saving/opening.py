@@ -1,7 +1,7 @@
 """Brings one worker to the state that a generation starts from, and serves it to the others."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
@@ -13,7 +13,7 @@ from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.saving import landing
 from cotune.worker.saving.relay import Relay
 from cotune.worker.saving.shards import Shards
-from cotune.worker.trainer import ANY_STEP, Arrivals, HasOwnPart, Streams
+from cotune.worker.trainer import ANY_STEP, Arrivals, Blob, HasOwnPart, Streams
 
 
 class Opening:
@@ -36,18 +36,20 @@ class Opening:
         stored = checkpoint.shards if checkpoint and not carried else ()
         resumed, pieces = asyncio.Event(), len(start.sources)
 
-        async def read(index: int) -> bytes:
+        async def read(index: int) -> Sequence[Blob]:
             if index == pieces:
                 assert landed
-                return landing.pack(landed[1])
+                return [landing.pack(landed[1])]
             await resumed.wait()
             if carried is None:
-                return await shards.download(stored[index])
+                return [await shards.download(stored[index])]
             if carried.stashed:
-                return self._holdings.stash.shards[index if index < pieces - 1 else -1]
-            if holds_it:
-                return await self._make(index, carried.position, stays_apart)
-            return self._holdings.read_copy(index)
+                return [self._holdings.stash.shards[index if index < pieces - 1 else -1]]
+            if not holds_it:
+                return [self._holdings.read_copy(index)]
+            if unites:  # It restores that state itself, while others may still be reading.
+                return [await self._make(index, carried.position)]
+            return await self._lend(index, carried.position, stays_apart)
 
         self.relay.start((*start.sources, start.landing), read, stored, pacer)
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
@@ -117,15 +119,20 @@ class Opening:
             digest = await self._trainer.pod_digest()
             self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
 
-    async def _make(self, index: int, position: Position, of_pod: bool = False) -> bytes:
+    async def _make(self, index: int, position: Position) -> bytes:
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
             return trainer.bundle(position[1], {self._placement.rank: await trainer.own_part()})
-        if of_pod and isinstance(trainer, Streams):
-            return await trainer.pod_snapshot(index)
         return await trainer.snapshot(index)
 
-    async def _fetch(self, index: int) -> bytes:
+    async def _lend(self, index: int, position: Position, apart: bool) -> Sequence[Blob]:
+        trainer = self._trainer
+        is_shared = index < trainer.shards - isinstance(trainer, HasOwnPart)
+        if is_shared and isinstance(trainer, Streams):
+            return await trainer.lend(index, apart)
+        return [await self._make(index, position)]
+
+    async def _fetch(self, index: int) -> Blob:
         start, rank = self._start, self._placement.rank
         if index == len(start.sources):
             assert isinstance(self._trainer, HasOwnPart)

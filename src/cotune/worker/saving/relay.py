@@ -6,9 +6,10 @@ gives a shard's number as its identity, and gets its size and then its bytes, al
 
 import asyncio
 import contextlib
-import io
 import struct
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+
+import numpy as np
 
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
@@ -19,6 +20,7 @@ from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
+from cotune.worker.trainer import Blob
 
 # Few, so that the first shards are far down the tree while the store still sends the last.
 _SHARDS_AT_ONCE = 3
@@ -29,7 +31,8 @@ _HEADER = struct.Struct("!Q")
 _PIECE_BYTES = 1 << 21
 _FAR = " across the spine"
 
-Read = Callable[[int], Awaitable[bytes]]
+# Gives a shard in parts, so that it need not be copied.
+Read = Callable[[int], Awaitable[Sequence[Blob]]]
 
 
 class Relay:
@@ -41,7 +44,7 @@ class Relay:
         self._listener: Listener | None = None
         self._started = asyncio.Event()
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
-        self._fetches: dict[int, asyncio.Task[bytes]] = {}
+        self._fetches: dict[int, asyncio.Task[Sequence[Blob]]] = {}
         self._gifts: list[asyncio.Task[None]] = []
 
     def listen(self) -> Address:
@@ -61,7 +64,11 @@ class Relay:
         self._pacer = pacer
         self._started.set()
 
-    async def get(self, index: int) -> bytes:
+    async def get(self, index: int) -> Blob:
+        parts = await self._parts(index)
+        return parts[0] if len(parts) == 1 else b"".join(parts)
+
+    async def _parts(self, index: int) -> Sequence[Blob]:
         if index not in self._fetches:
             self._fetches[index] = self._tasks.start(self._fetch(index))
         # Others may be waiting for the same fetch.
@@ -74,12 +81,12 @@ class Relay:
             task.cancel()
         self._fetches, self._gifts = {}, []
 
-    async def _fetch(self, index: int) -> bytes:
+    async def _fetch(self, index: int) -> Sequence[Blob]:
         source = self._sources[index]
         deadline = self._loop.time() + self._placement.patience
         while source:
             with contextlib.suppress(OSError):
-                return await self._take(source, index)
+                return [await self._take(source, index)]
             # Across the spine, the grant has room for only one download in each pod.
             if self._stored and not self._placement.is_far_from_store:
                 break
@@ -90,7 +97,7 @@ class Relay:
         async with self._turn:
             return await self._read(index)
 
-    async def _take(self, source: Source, index: int) -> bytes:
+    async def _take(self, source: Source, index: int) -> Blob:
         ticket, identity = self._placement.ticket, f"{index}{_FAR * source.far}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
@@ -99,19 +106,19 @@ class Relay:
             raise ConnectionError("the source has another shard")
         return data
 
-    async def _receive(self, session: Session) -> bytes:
-        opener, data, size = Opener(session.receiving_key), io.BytesIO(), None
-        while size is None or data.tell() < size:
+    async def _receive(self, session: Session) -> memoryview:
+        opener, data, filled = Opener(session.receiving_key), None, 0
+        while data is None or filled < len(data):
             async with asyncio.timeout(_SILENCE_S):
                 count = await self._loop.sock_recv_into(session.socket, opener.space)
             if not count:
                 raise ConnectionResetError("the source hung up")
             for _, record in opener.records(count):
-                if size is None:
-                    (size,) = _HEADER.unpack(opener.open(record))
+                if data is None:  # NumPy asks for large pages, which are far quicker to fault in.
+                    data = np.empty(_HEADER.unpack(opener.open(record)), np.uint8).data
                 else:
-                    data.write(opener.open(record))
-        return data.getvalue()
+                    filled += len(opener.open(record, data[filled:]))
+        return data
 
     def _on_caller(self, session: Session) -> None:
         gift = self._tasks.start(self._give(session))
@@ -123,17 +130,31 @@ class Relay:
         number = session.identity.removesuffix(_FAR)
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
-        data = await self.get(int(number))
-        pacer, rest = self._pacer if number != session.identity else None, memoryview(data)
+        parts = await self._parts(int(number))
+        pacer = self._pacer if number != session.identity else None
         sealer = Sealer(session.sending_key)
 
-        async def send(piece: bytes | memoryview) -> None:
-            sealed = sealer.seal([piece])
+        async def send(pieces: Sequence[Blob]) -> None:
+            sealed = sealer.seal(pieces)
             await (pacer.spend(len(sealed)) if pacer else asyncio.sleep(0))
             await self._loop.sock_sendall(session.socket, sealed)
 
         with contextlib.suppress(OSError):
-            await send(_HEADER.pack(len(data)))
-            while rest:
-                await send(piece := rest[: pacer.quantum if pacer else _PIECE_BYTES])
-                rest = rest[len(piece) :]
+            await send([_HEADER.pack(sum(map(len, parts)))])
+            for pieces in _cut(parts, lambda: pacer.quantum if pacer else _PIECE_BYTES):
+                await send(pieces)
+
+
+def _cut(parts: Sequence[Blob], size: Callable[[], int]) -> Iterator[list[memoryview]]:
+    """Into runs of `size` bytes, which may change from one to the next."""
+    run: list[memoryview] = []
+    room = size()
+    for part in parts:
+        rest = memoryview(part)
+        while rest:
+            run.append(piece := rest[:room])
+            rest, room = rest[len(piece) :], room - len(piece)
+            if not room:
+                yield run
+                run, room = [], size()
+    yield run
