@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from random import Random
 
@@ -312,8 +313,26 @@ class Store:
 class Folder:
     """`disks` outlive the processes."""
 
-    def __init__(self, network: Network, disks: dict[Path, dict[Label, bytes]], path: Path) -> None:
+    def __init__(
+        self,
+        network: Network,
+        disks: dict[Path, dict[Label, bytes]],
+        claims: dict[Path, list[Process]],
+        path: Path,
+    ) -> None:
         self._delay, self._files = network.delay, disks.setdefault(path.parent, {})
+        self._claims = claims.setdefault(path.parent, [])
+
+    @contextlib.contextmanager
+    def claimed(self) -> Iterator[None]:
+        self._claims.append(process := CURRENT.get())
+        try:
+            yield
+        finally:
+            self._claims.remove(process)
+
+    def is_claimed(self) -> bool:
+        return any(process.alive for process in self._claims)
 
     async def labels(self) -> list[Label]:
         return list(self._files)

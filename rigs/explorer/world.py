@@ -234,7 +234,7 @@ class World:
         for name, stand_in in {
             "membership.meeting.connect": self.network.connect,
             "saving.opening.Relay": partial(Relay, self.network, []),
-            "saving.stash.Folder": partial(Folder, self.network, self.disks),
+            "saving.stash.Folder": partial(Folder, self.network, self.disks, {}),
             "membership.meeting.serve": self.network.serve,
             "membership.liaison.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
             "saving.shards.Store": partial(Store, self.cluster),

@@ -8,6 +8,7 @@ from tempfile import TemporaryFile
 
 import pytest
 
+from cotune.worker.core.round_messages import Held
 from cotune.worker.saving import holdings
 
 LARGE, SMALL = os.urandom(200), os.urandom(50)
@@ -22,7 +23,7 @@ def held(monkeypatch):
 
 async def copy(held, *shards):
     for index, shard in enumerate(shards):
-        await held.add_to_copy((1, 7), False, index, shard)
+        await held.add_to_copy(Held((1, 7)), index, shard)
 
 
 def test_the_loop_runs_while_a_slow_disk_takes_a_copy(held, monkeypatch):

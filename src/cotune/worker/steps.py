@@ -271,7 +271,12 @@ class Generation:
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = self._holdings.live = replace(
-            goes_on or Held(position), position=position, revised=0, since=since
+            carried or Held(position),
+            position=position,
+            shards=None,
+            revised=0,
+            since=since,
+            stashed=False,
         )
         saved_step = start.checkpoint.step if start.checkpoint else 0
         self._context.tasks.start(self._holdings.stash.drop(saved_step if since else math.inf))

@@ -119,12 +119,11 @@ class Inventory:
         ]
         if not any(each.apart for each in copies.values()):
             return by_shard
-        shared = self._shards - self._own_shard
-        for pod in sorted({self._answers[rank].pod for rank in copies}):
-            there = {rank for rank in copies if self._answers[rank].pod == pod}
-            if all(ranks & there for ranks in by_shard[:shared]):
-                return [ranks & there for ranks in by_shard[:shared]] + by_shard[shared:]
-        return [set() for _ in by_shard]
+        # Each pod goes back to its own copy, unless it lacks a part of that.
+        shared, pod_of = self._shards - self._own_shard, {r: self._answers[r].pod for r in copies}
+        whole = set.intersection(*({pod_of[rank] for rank in it} for it in by_shard[:shared]))
+        able = {rank for rank in copies if pod_of[rank] in whole}
+        return [ranks & able for ranks in by_shard[:shared]] + by_shard[shared:]
 
 
 def _newest(held: Mapping[int, Held | None]) -> dict[int, Held]:
@@ -137,8 +136,7 @@ def sources(plan: Plan, index: int, holders: Collection[int]) -> dict[int, int]:
 
     It passes down a binary tree in each pod. A pod that lacks it gets it once, from a gateway.
     """
-    gateways = (plan.gateways(plan.pod_of[rank]) for rank in sorted(holders))
-    exporters = next(gateways, ())
+    exporters = plan.gateways(min(plan.pod_of[rank] for rank in holders)) if holders else ()
     found: dict[int, int] = {}
     for pod in plan.pods.values():
         have = [rank for rank in pod.ranks if rank in holders]

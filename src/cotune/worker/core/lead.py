@@ -88,7 +88,7 @@ class Lead:
         self._committed_setting: Setting | None = None
         self._cut_version = 0
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
-        self._hurried = False
+        self._hurried, self._trusted_from = False, 0
         self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
 
     @property
@@ -375,10 +375,12 @@ class Lead:
         last = (self._request.live, self._request.stashed) if self._request else ()
         lacks_copy = not (entry.carried and entry.carried in last)
         # A copy may hold the start of the divergence that led back to it, so is not copied again.
-        is_suspect = entry.carried and self._request and self._request.cause == "diverged"
-        trusted_from = configuration.effective_step + HEALTHY_STEPS if is_suspect else 0
+        if entry.carried and self._request and self._request.cause == "diverged":
+            self._trusted_from = configuration.effective_step + HEALTHY_STEPS
+        elif lacks_copy:
+            self._trusted_from = 0
         assert self._spec
-        self._copies = Copies(now, self._spec, lacks_copy, trusted_from)
+        self._copies = Copies(now, self._spec, lacks_copy, self._trusted_from)
         self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation

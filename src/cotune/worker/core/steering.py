@@ -12,7 +12,7 @@ from cotune.worker.core.parts import parts_of
 from cotune.worker.core.pod_choice import PodChoice
 from cotune.worker.core.quotas import Quotas, pod_shares
 from cotune.worker.core.round import Sequel
-from cotune.worker.core.round_messages import Ready, Spread
+from cotune.worker.core.round_messages import Held, Ready
 
 # This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
@@ -33,17 +33,19 @@ class Steering:
         self.streams = False
 
     def enter(
-        self, crew: tuple[int, ...], pods: tuple[int, ...], redone: int, spread: Spread | None
+        self, crew: tuple[int, ...], pods: tuple[int, ...], redone: int, carried: Held | None
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
         self._crew_pods, self._redone, self.streams = [pods[rank] for rank in crew], redone, False
-        self._crew, self._pods, self._spread = crew, pods, spread
+        self._crew, self._pods = crew, pods
+        # Until the opening is decided: the state, if the pods begin apart.
+        self._apart = carried if carried and carried.apart else None
         self._quotas = Quotas(self._workers, crew, self.spec.keeps_batch, pods)
         self._pod_choice = PodChoice(self.spec, self._crew_pods)
 
     def unites(self, following: Setting) -> bool:
         """Whether the pods must go back to one model first."""
-        if self._spread:
+        if self._apart:
             return not following.streams
         return self.streams and not (following.streams and self.spec.may_stream)
 
@@ -68,14 +70,14 @@ class Steering:
             settle |= self._settles_cheaply(sequel.configuration, AFTER_A_FAULT_S)
         elif sequel.snapshot:
             settle |= self._settles_cheaply(sequel.configuration, SHARE_OF_TRAINING * self._every)
-        self._spread = None
+        self._apart = None
         return sequel._replace(orders=replace(orders, settle=settle))
 
     def _moves_shares(self, quotas: tuple[int, ...]) -> bool:
         """As the generation opens, a pod has come or gone, or has updated for another share."""
-        if not self._spread:
+        if not (self._apart and self._apart.spread):
             return False
-        before, now = self._spread.shares, pod_shares(self._crew, quotas, self._pods)
+        before, now = self._apart.spread.shares, pod_shares(self._crew, quotas, self._pods)
         return before != now if self._redone else before.keys() != now.keys()
 
     def _settles_cheaply(self, following: Configuration, seconds: float) -> bool:

@@ -48,15 +48,20 @@ class Departure:
         self._task.cancel()
 
     async def _run(self) -> None:
-        with contextlib.suppress(TimeoutError):
-            overdue_s = OVERDUE_SHARE * self._context.placement.grace
-            await asyncio.wait_for(self._released.wait(), overdue_s)
-        while (live := self._unsaved) or not self.is_released:
+        with self._holdings.stash.claimed():
+            with contextlib.suppress(TimeoutError):
+                overdue_s = OVERDUE_SHARE * self._context.placement.grace
+                await asyncio.wait_for(self._released.wait(), overdue_s)
+            await self._keep_stashed(until=lambda: True)
+        await self._keep_stashed(until=self._released.is_set)
+        await self._holdings.stash.drop(self._saved_step)
+        self._on_done()
+
+    async def _keep_stashed(self, until: Callable[[], bool]) -> None:
+        while (live := self._unsaved) or not until():
             if live:
                 await self._stash(live)
             await asyncio.sleep(_POLL_S)
-        await self._holdings.stash.drop(self._saved_step)
-        self._on_done()
 
     @property
     def _unsaved(self) -> Held | None:

@@ -346,9 +346,7 @@ class JobLead:
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving, since)
-        self._steering.enter(
-            muster.crew, muster.pods, muster.redone(begin), carried.spread if carried else None
-        )
+        self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
         if muster.saving:
             self._lead.hurry()
         elif carried and carried.finished:

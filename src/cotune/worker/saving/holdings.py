@@ -50,7 +50,7 @@ class Holdings:
             r: part for r, part in self.keepsakes.items() if part.generation >= before
         }
 
-    async def add_to_copy(self, position: Position, apart: bool, index: int, shard: bytes) -> None:
+    async def add_to_copy(self, of: Held, index: int, shard: bytes) -> None:
         is_large = len(shard) > _COPY_IN_MEMORY_BYTES
         try:
             # Writing may take seconds, in which the sockets must still be served.
@@ -59,7 +59,7 @@ class Holdings:
             _log.warning("going back will need a checkpoint, as a copy does not fit: %s", error)
             return self.drop_copy()
         self._files[index] = file
-        self.copy = Held(position, apart, tuple(self._files))
+        self.copy = Held(of.position, of.apart, tuple(self._files), spread=of.spread)
 
     def read_copy(self, index: int) -> bytes:
         self._files[index].seek(0)

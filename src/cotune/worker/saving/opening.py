@@ -91,8 +91,8 @@ class Opening:
         assert live
         holdings.drop_copy()
         for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
-            shard = await self._make(index, live.position)
-            await holdings.add_to_copy(live.position, live.apart, index, shard)
+            shard = b"".join(await self._lend(index, live.position, live.apart))
+            await holdings.add_to_copy(live, index, shard)
 
     async def stash(self, steady: Callable[[], Held | None]) -> Held | None:
         """Returns what it has kept; nothing if the trainer's state is not `steady`."""

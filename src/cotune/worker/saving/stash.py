@@ -9,9 +9,11 @@ import contextlib
 import fcntl
 import logging
 import os
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from urllib.parse import quote
 
 import msgspec
@@ -24,7 +26,7 @@ from cotune.worker.placement import Placement
 FORMAT = 1
 # In place of the rank whose own part a shard is.
 SHARED = -1
-_POLL_S = 0.1
+_POLL_S, _STALE_S = 0.1, 1.0
 
 _log = logging.getLogger(__name__)
 
@@ -99,6 +101,32 @@ class Folder:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(remove)
 
+    @contextlib.contextmanager
+    def claimed(self) -> Iterator[None]:
+        """A lock, so that it ends with its process. A disk that cannot take one goes without."""
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):
+                self._path.mkdir(0o700, parents=True, exist_ok=True)
+                stack.callback(self._tidy)
+                file = stack.enter_context(NamedTemporaryFile(suffix=".claim", dir=self._path))
+                fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
+    def is_claimed(self) -> bool:
+        for path in self._path.glob("*.claim"):
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                try:
+                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return True
+                if time.time() - path.stat().st_mtime > _STALE_S:  # Its process was killed.
+                    path.unlink()
+        return False
+
+    def _tidy(self) -> None:
+        with contextlib.suppress(OSError):
+            self._path.rmdir()
+
     def _file(self, label: Label) -> Path:
         name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label))
         return self._path / f"step-{label.state.position[1]}-{name}.stash"
@@ -113,7 +141,7 @@ class Folder:
 
 class Stash:
     def __init__(self, placement: Placement) -> None:
-        ticket, self._rank = placement.ticket, placement.rank
+        ticket, self._rank, self._grace = placement.ticket, placement.rank, placement.grace
         # Another cluster may have a job of this name, but not with this key.
         name = f"{quote(ticket.job, safe='')[:100]}-{xxhash.xxh3_64_hexdigest(ticket.key)}"
         self.path = placement.stash / name if placement.stash else None
@@ -123,10 +151,18 @@ class Stash:
         self.has_own_part = False
         self.shards: list[bytes] = []
 
+    def claimed(self) -> contextlib.AbstractContextManager[None]:
+        """In here, this process may yet leave a step. A launch that did not wait would lose it."""
+        return self._folder.claimed() if self._folder else contextlib.nullcontext()
+
     async def load(self) -> None:
-        """Takes the newest state that is whole and sound."""
+        """Takes the newest state that is whole and sound, once no process is about to leave one."""
         if not (folder := self._folder):
             return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._grace):
+                while folder.is_claimed():
+                    await asyncio.sleep(_POLL_S)
         by_state: dict[Stashed, dict[int, Label]] = defaultdict(dict)
         for label in sorted(await folder.labels(), key=lambda label: label.rank == self._rank):
             by_state[label.state][label.index] = label
