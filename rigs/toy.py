@@ -41,6 +41,8 @@ class State(msgspec.Struct):
     own: int | None = None
     updated: int = 0
     pod: int = 0
+    # It was made from one pod's own weights, which then stood for all pods'.
+    unsettled: bool = False
 
 
 class Toy:

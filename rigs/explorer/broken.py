@@ -22,22 +22,25 @@ from cotune.worker.core import ballots, handover
 from cotune.worker.core.copies import Copies
 from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.lead import Lead
-from cotune.worker.core.lead_work import Acknowledged
+from cotune.worker.core.lead_work import Acknowledged, Begin
 from cotune.worker.core.lead_work import Work as LeadWork
 from cotune.worker.core.muster import Muster
 from cotune.worker.core.pulse import Naps
+from cotune.worker.core.quotas import pod_shares
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
-from cotune.worker.core.round_messages import Ballot, Committed, Ready, TreeMessage
+from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, TreeMessage
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.membership.succession import Succession
 from cotune.worker.parcels import Parcels
 from cotune.worker.rounds import NOTHING_SENT, Rounds
 from cotune.worker.saving import landing, shards
 from cotune.worker.saving.stash import Stash
 from cotune.worker.streaming import Streaming
 from cotune.worker.trainer import Arrivals
+from rigs.explorer.cluster import Folder
 from rigs.explorer.exchange import Attempt, Exchange
 from rigs.explorer.model import StreamingModel
 
@@ -412,6 +415,47 @@ def stashes_of_pods_mixed() -> Build:
     return mock.patch.object(handover.Inventory, "holders", lax)
 
 
+def claims_ignored() -> Build:
+    return mock.patch.object(Folder, "is_claimed", lambda _: False)
+
+
+def doubt_forgotten() -> Build:
+    """Only the lead that saw a loss go bad knows of it."""
+    return mock.patch("cotune.worker.steps.is_in_doubt", lambda *_: False)
+
+
+def united_unsettled() -> Build:
+    def at_once(muster: Muster, begin: Begin) -> bool:
+        return begin.configuration.setting.streams or muster.saving
+
+    return mock.patch.object(Muster, "_may_stay_apart", at_once)
+
+
+def settled_by_the_ranks_present() -> Build:
+    settle = Streaming.settle
+
+    def evenly(streaming: Streaming, spread: Spread) -> Any:
+        shares = pod_shares(streaming._plan.ranks, (), streaming._plan.pod_of)
+        return settle(streaming, replace(spread, shares=shares))
+
+    return mock.patch.object(Streaming, "settle", evenly)
+
+
+def stashed_needlessly() -> Build:
+    """A worker goes with its step on its own disk, though the store would take it."""
+    note = JobLead._on_uploaded
+
+    def hasty(lead: JobLead, report: Any) -> None:
+        return lead._release(None) if lead._saving else note(lead, report)
+
+    return mock.patch.object(JobLead, "_on_uploaded", hasty)
+
+
+def stranded_for_ever() -> Build:
+    never = property(lambda _: False, lambda *_: None)
+    return mock.patch.object(Succession, "_is_stranded", never, create=True)
+
+
 def gives_way_unsaved() -> Build:
     return mock.patch.object(Job, "trains_on", lambda job, now: False)
 
@@ -486,6 +530,8 @@ BUILDS = [
     (never_stashed, "lost work", ("pre_empt_with_no_store",)),
     (stash_not_offered, "lost work", ("pre_empt_with_no_store",)),
     (stashes_of_pods_mixed, "liveness", ("pre_empt_with_no_store",)),
+    (stashed_needlessly, "lost work", ("pre_empt_all",)),
+    (settled_by_the_ranks_present, "result", ("kill_under_torchrun",)),
     (naps_unnoticed, "stale step", ("pause",)),
     (landed_in_part, "result", ("isolate",)),
 ]

@@ -88,9 +88,11 @@ class Cluster:
         self.entries: list[Entry] = []
         self.objects: dict[str, tuple[Position, bytes]] = {}
         self.uploaded: set[Position] = set()
+        # Uploads whose loss is going to be NaN, and those whose loss is already.
         self.doomed: set[Position] = set()
+        self.diverged: set[Position] = set()
         self.moments: dict[Position, set[int]] = defaultdict(set)
-        self.store_is_full = False
+        self.store_is_full, self.refused_at = False, -1.0
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
         self.uplinks: list[Uplink] = []
@@ -282,6 +284,7 @@ class Store:
     async def put(self, generation: int, step: int, data: bytes) -> Shard:
         await self._reach()
         if self._cluster.store_is_full:
+            self._cluster.refused_at = self._cluster.loop.time()
             raise StoreError("the store's disk is full")
         shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
         self._cluster.objects[shard.key] = (generation, step), data
@@ -290,6 +293,8 @@ class Store:
         self._cluster.moments[generation, step].add(state.moments)
         if state.doomed_from:
             self._cluster.doomed.add((generation, step))
+        if state.doomed_from and state.doomed_from <= step:
+            self._cluster.diverged.add((generation, step))
         await self._reach()
         return shard
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
 from cotune.worker.core.pulse import Naps
-from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending
+from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
 from rigs.explorer.loop import CURRENT
 from rigs.toy import Toy
 
@@ -35,7 +35,10 @@ class Model(Toy):
         self.trials_kept: list[tuple[int, int]] = []
         # The first step that it applied after each long pause, and when it had woken.
         self.on_waking: dict[float, Position] = {}
-        self._began = 0.0
+        self._began, self.has_joined = 0.0, False
+
+    def assign(self, shift: Shift) -> None:
+        self.shift, self.has_joined = shift, True
 
     def note_applying(self) -> None:
         process = CURRENT.get()
@@ -96,8 +99,6 @@ class StreamingModel(Model):
         # Those that were redone with another batch than its pod had updated with.
         self.rebatched: list[int] = []
         self._updated_for, self._may_land = 0, False
-        # Of the pods, in the last step for which this process updated.
-        self._shares: dict[int, float] = {}
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
 
@@ -115,7 +116,8 @@ class StreamingModel(Model):
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
             state.own = _mixed(await self.pod_digest(), state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
-        self._may_land, self._shares = True, self.shift.by_pod()
+        self._may_land = True
+        self._world.shares[self._step].append(self.shift.by_pod())
         pieces = self._pieces(sending, False, self._name)
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         return Contribution(commit.tally, True, 0.0), pieces
@@ -143,8 +145,12 @@ class StreamingModel(Model):
     async def settle(self, arrivals: Arrivals) -> int:
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
-        if self._shares and arrivals.shares.get(self.state.pod) != self._shares[self.state.pod]:
-            self.wrong.append(self.state.step + 1)
+        step, earned = self.state.step, self._world.shares
+        present = (
+            {n: it.get(n, 0) for n in arrivals.shares} for it in earned[step] + earned[step + 1]
+        )
+        if arrivals.shares not in present:
+            self.wrong.append(step + 1)
         self.state.own, self.state.updated, self._updated_for = self.state.weights, 0, 0
         return self.state.weights
 
@@ -161,6 +167,7 @@ class StreamingModel(Model):
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())
         own = replace(self.state, weights=await self.pod_digest(), own=None, updated=0)
+        own.unsettled |= own.weights != self.state.weights
         return bytes([shard]) + msgspec.msgpack.encode(own)
 
     async def resume(self) -> int:
@@ -169,7 +176,7 @@ class StreamingModel(Model):
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         before, digest = self.state, await super().restore(fetch, shards)
-        self._flying, self._updated_for, self._may_land, self._shares = "", 0, False, {}
+        self._flying, self._updated_for, self._may_land = "", 0, False
         if self.state.own is not None and before.own is not None and self.state.pod != before.pod:
             behind = self.state.step - before.step
             self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")

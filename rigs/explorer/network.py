@@ -47,6 +47,10 @@ class Network:
         for journey in waiting:
             self.carry(*journey)
 
+    @property
+    def is_whole(self) -> bool:
+        return not self._cuts
+
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)
 

@@ -18,6 +18,7 @@ from rigs.explorer.world import Worker, World
 # All that a worker may say when it has been replaced, or when it comes too late for the job's end.
 FAIR_ERRORS = ("has taken over", "another lead has begun", "already finished", "has finished")
 LEFT_BEHIND = ("out of reach", "has not answered")
+DIVERGED = "training diverged"
 
 
 class Faults:
@@ -180,11 +181,14 @@ def explore(
     finally:
         logging.disable(logging.NOTSET)
     breaches = judge(world, full_store="full_store" in injector.fired)
-    if not ended:
-        breaches.append("liveness: the job did not end")
     if _saved_bad_weights_on_the_way_out(world):
-        breaches = [breach for breach in breaches if not breach.startswith("liveness")]
+        # It must fail for that reason, each time that its launcher starts it.
+        gave_up = [each for each in breaches if DIVERGED in each]
+        breaches = [each for each in breaches if each not in gave_up]
+        breaches += ["liveness: a job that must diverge did not give up"] * (not gave_up)
         injector.fired["saved on the way out just before a divergence"] += 1
+    elif not ended:
+        breaches.append("liveness: the job did not end")
     return Outcome(seed, breaches, injector.fired + _seen(world))
 
 
@@ -212,7 +216,7 @@ def judge(world: World, full_store: bool = False) -> list[str]:
 
 
 def _saved_bad_weights_on_the_way_out(world: World) -> bool:
-    """A known limit: no later step vouches for such a checkpoint, and the job cannot pass it."""
+    """No step follows the last, to vouch for it. By promise 4, the job cannot then go behind it."""
     checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
     hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
     position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
@@ -232,7 +236,9 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
         newest = world.cluster.entries[worker.entries_at_end - 1].checkpoint
         return newest is not None and int(missing[1]) < newest.step
     stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
-    fair = FAIR_ERRORS + (LEFT_BEHIND if stranded or unsaved else ())
+    # Only a process that was never in a generation cannot ask the ledger what became of it.
+    waits = unsaved or (stranded and not worker.model.has_joined)
+    fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
 
@@ -249,6 +255,8 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
         assert checkpoint
         position = checkpoint.generation, checkpoint.step
         is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
+        if position in world.cluster.diverged:
+            breaches.append(f"checkpoints: {position} was saved after its loss had gone bad")
         if position not in versions:  # Saved on the way out, so no step could vouch for it.
             continue
         if versions[position] in risky and not is_last:
@@ -260,12 +268,20 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     # A job that could not save is recorded as failed, unless it was started again and ended well.
     gave_up = unsaved and not any(worker.returned for worker in world.workers)
-    if not (ends or world.launch or (gave_up and entries[-1].ending)):
+    gave_up |= _saved_bad_weights_on_the_way_out(world)
+    if not (ends or world.launch or (gave_up and _has_failed(world))):
         breaches.append("liveness: the ledger never recorded the job's end")
     for end in ends:
         if end.checkpoint is None or end.checkpoint.step < world.steps:
             breaches.append("checkpoints: the job ended without a checkpoint of its last step")
     return breaches
+
+
+def _has_failed(world: World) -> bool:
+    """One that its launcher starts for ever is caught at any moment of that."""
+    entries = world.cluster.entries
+    again = _saved_bad_weights_on_the_way_out(world)
+    return any(entry.ending for entry in (entries if again else entries[-1:]))
 
 
 def _seen(world: World) -> Counter[str]:

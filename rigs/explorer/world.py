@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import random
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -44,7 +45,7 @@ class Worker:
         self.model = StreamingModel(world, rank)
         self._exchange = partial(Exchange, world.network, world.exchanges)
         self._world, self._notice = world, Notice(self._on_released)
-        self._stays = False
+        self._stays, self._signalled_at = False, 0.0
         self.unsaved = 0
         self._disk = world.disks.setdefault(Path(str(rank)), {})
         if (before := world.ranks.get(rank)) and before.has_stashed:
@@ -70,6 +71,8 @@ class Worker:
     def pre_empt(self, stays: bool = False) -> None:
         """SIGTERM. If it `stays`, the script's own handler returns."""
         self._stays = stays
+        if not self._notice.given:
+            self._signalled_at = self._world.loop.time()
         self.process.after(0, self._notice.give)
         if not stays:
             self._world.at(GRACE_S, self._run_out_of_grace, self._world.loop.time())
@@ -81,23 +84,25 @@ class Worker:
 
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
-            self._note_unsaved()
+            self._note_unsaved(may_stash=self._world.hindered_at >= self._signalled_at)
         self._exit()
 
     def _on_released(self) -> None:
-        self._note_unsaved()
+        self._note_unsaved(may_stash=self._world.cluster.refused_at >= self._signalled_at)
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
-    def _note_unsaved(self) -> None:
+    def _note_unsaved(self, may_stash: bool) -> None:
+        """A stash will do only if the store has refused, or a fault has used up the grace."""
+        may_stash |= not self.model.has_joined  # The step is the process's before it.
         cluster, applied = self._world.cluster, self.model.applied
         checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
         is_calm = applied and not self._world.may_not_save(applied[0])
         if applied and is_calm and applied[1] > (checkpoint.step if checkpoint else 0):
-            self.unsaved = 0 if self._has_on_disk(applied[1]) else applied[1]
+            self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
     def _has_on_disk(self, step: int) -> bool:
-        held = {label.index for label in self._disk if label.state.position[1] >= step}
-        return len(held) == self.model.shards
+        held = Counter(label.state for label in self._disk if label.state.position[1] >= step)
+        return self.model.shards in held.values()
 
     def _exit(self) -> None:
         if self.process.alive:
@@ -160,6 +165,10 @@ class World:
         self.bad_batches: set[tuple[int, int]] = set()
         self.poison: dict[tuple[int, int], int] = {}
         self.long_steps: dict[tuple[int, int], float] = {}
+        # When a fault last stood in the way of a checkpoint.
+        self.hindered_at = -1.0
+        # By step, the shares for which some pod has updated.
+        self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         self._sent = dict.fromkeys(pods, 0.0)
 
     def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
@@ -200,6 +209,8 @@ class World:
 
         def look() -> None:
             self._count_bytes()
+            if self._is_hindered():
+                self.hindered_at = self.loop.time()
             idle = not any(worker.process.alive for worker in self.workers)
             failed = any(worker.error for worker in self.workers) and not self.restarts_failed
             settled = failed or any(worker.returned for worker in self.workers)
@@ -219,6 +230,12 @@ class World:
 
     def of(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
+
+    def _is_hindered(self) -> bool:
+        cluster, processes = self.cluster, (worker.process for worker in self.workers)
+        is_paused = any(each.alive and not each.running for each in processes)
+        lacks_ledger = not cluster.leader or cluster.doubt or cluster.loss
+        return bool(is_paused or lacks_ledger or cluster.store_is_full or not self.network.is_whole)
 
     def _count_bytes(self) -> None:
         for pod in self._sent:

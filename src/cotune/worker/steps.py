@@ -26,6 +26,7 @@ from cotune.worker.core.round_messages import (
     Start,
     Uploaded,
 )
+from cotune.worker.core.snapshots import is_in_doubt
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.rounds import Rounds
 from cotune.worker.saving.landing import land
@@ -213,7 +214,8 @@ class Generation:
         position, streams = (stamp.generation, stamp.step), configuration.setting.streams
         spread = self._holdings.live.spread if self._holdings.live else None
         ending = applied.finished, applied.reached
-        self._holdings.live = Held(position, streams, None, *ending, spread=spread)
+        doubt = is_in_doubt(applied.signals.loss, skipped)
+        self._holdings.live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams

@@ -1,5 +1,7 @@
 """Lost workers, pre-emptions and undos, one at a time, and what each may cost."""
 
+from itertools import cycle
+
 import pytest
 from msgspec.structs import replace
 
@@ -22,7 +24,7 @@ from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from rigs.toy import JOB
-from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
 
 
 @pytest.mark.parametrize("rank", range(4))
@@ -339,9 +341,106 @@ def test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(monkeypatch, l
     assert_no_step_again(world)
 
 
+def test_pods_that_unite_just_after_a_fault_settle_first(monkeypatch):
+    world = streaming(monkeypatch, steps=40, checkpoint_every=600)
+    summed = Decision(JOB, Setting(32, 1), Grant(1e7, 1e7), Reason("fixed", ""))
+    monkeypatch.setattr(
+        Restless,
+        "start",
+        lambda _, now, job, cause, *__: Restless._choose() if cause == "first" else summed,
+    )
+    monkeypatch.setattr(Restless, "plan", lambda *_: [])
+    world.at(3, world.kill, 3, 60)
+    assert world.run() and judge(world) == []
+    assert not world.of(RoundApplied)[-1].setting.streams
+    assert not any(worker.model.state.unsettled for worker in world.workers)
+
+
+@pytest.mark.parametrize(("values", "settles"), [(8, True), (5_000_000, False)])
+def test_pods_settle_for_a_checkpoint_only_if_that_is_cheap(monkeypatch, values, settles):
+    world = streaming(monkeypatch, values, steps=40)
+    world.at(5, kill_all, world, 1)
+    finish(world)
+    assert entered(world)[1] > 0
+    assert world.ranks[0].model.state.unsettled != settles
+
+
+def test_streaming_pods_each_undo_a_trial_from_their_own_copy(monkeypatch):
+    world = streaming(monkeypatch, steps=100, checkpoint_every=600)
+    usual = Restless._choose()
+    trial = replace(usual, setting=Setting(0.5, 1, landing="late"), risky=True)
+    turns = cycle([trial, replace(usual, undo=True), None, None, None])
+    monkeypatch.setattr(
+        Restless,
+        "plan",
+        lambda _, now, jobs: (
+            [turn] if JOB in jobs and jobs[JOB].changeable and (turn := next(turns)) else []
+        ),
+    )
+    finish(world)
+    assert sum(each.steps_done_again > 0 for each in regroups(world.events)) > 3
+    for worker in world.workers:
+        assert {state.pod for state in worker.model.restored[1:]} == {world.pods[worker.rank]}
+
+
+def test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step():
+    for moment in range(10):
+        world = calm(steps=30, checkpoint_every=600)
+        world.cluster.store_is_full = True
+        world.at(5, setattr, world.cluster, "store_is_full", False)
+        pre_empt_all(world, 3.1)
+        world.at(3.101 + moment / 100, Faults(world).relaunch)
+        assert_no_step_again(world)
+
+
+def test_a_signal_while_the_job_goes_back_saves_no_weights_that_diverged():
+    world = calm(steps=60)
+    world.poison[1, 20] = 0
+
+    def signal_once_it_goes_back():
+        if not any(event.cause == "diverged" for event in world.of(Regrouped)):
+            return world.at(0.001, signal_once_it_goes_back)
+        cut_off(world, STORE, 0, 0.2)
+        pre_empt_all(world, 0.05)
+
+    world.at(0, signal_once_it_goes_back)
+    finish(world)
+
+
+def test_a_worker_that_is_cut_off_as_it_fetches_learns_that_the_job_has_finished():
+    world = calm(steps=40)
+    world.pods = [0] * 20
+
+    def cut_off_once_it_joins():
+        if len(world.of(Regrouped)) < 2 or not world.ranks[19].model.has_joined:
+            return world.at(0.0001, cut_off_once_it_joins)
+        cut_off(world, 20, 0, 45)
+
+    world.at(2, world.kill, 19, 3)
+    world.at(5, cut_off_once_it_joins)
+    assert world.run() and judge(world) == []
+    assert not world.ranks[19].model.restored
+    assert "already finished" in str(world.ranks[19].error)
+
+
 @pytest.mark.parametrize(
     ("build", "story"),
     [
+        (broken.united_unsettled, test_pods_that_unite_just_after_a_fault_settle_first),
+        (
+            broken.claims_ignored,
+            lambda _: test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step(),
+        ),
+        (
+            broken.doubt_forgotten,
+            lambda _: test_a_signal_while_the_job_goes_back_saves_no_weights_that_diverged(),
+        ),
+        (
+            broken.stranded_for_ever,
+            lambda _: (
+                test_a_worker_that_is_cut_off_as_it_fetches_learns_that_the_job_has_finished()
+            ),
+        ),
         (
             broken.never_held_back,
             lambda patch: test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(

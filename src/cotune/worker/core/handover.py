@@ -66,6 +66,10 @@ class Inventory:
         return max(held, key=lambda it: (it.revised, it.apart, it.updated), default=None)
 
     @property
+    def is_in_doubt(self) -> bool:
+        return any(held.in_doubt for held in self._live.values())
+
+    @property
     def copy(self) -> Held | None:
         return next(iter(self._copy.values()), None)
 

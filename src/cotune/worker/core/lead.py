@@ -11,7 +11,7 @@ sends, and `tick` about once a control interval. Each call returns the work to d
 """
 
 from collections.abc import Sequence
-from math import inf, isfinite
+from math import inf
 from typing import Literal
 
 from msgspec.structs import replace
@@ -45,7 +45,7 @@ from cotune.worker.core.lead_work import (
 )
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
-from cotune.worker.core.snapshots import Snapshots, first_wait
+from cotune.worker.core.snapshots import Snapshots, first_wait, is_in_doubt
 from cotune.worker.core.witnessing import checkpoint_step_of, contradiction
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
@@ -208,6 +208,10 @@ class Lead:
         copy = self._copies.due(now, step, before, following, is_healthy)
         return Sequel(following, snapshot, Orders(copy))
 
+    def doubt(self) -> None:
+        """The generation has begun from a step without a finite loss."""
+        self._snapshots.in_doubt = True
+
     def hurry(self) -> None:
         """No step will follow the snapshot, so none can vouch for it."""
         self._hurried = True
@@ -232,8 +236,7 @@ class Lead:
         if urgent:
             self._committed_version = measurement.version
             self._committed_setting = measurement.setting
-        loss = measurement.signals.loss
-        snapshots.in_doubt = measurement.skipped if loss is None else not isfinite(loss)
+        snapshots.in_doubt = is_in_doubt(measurement.signals.loss, measurement.skipped)
         if measurement.skipped or snapshots.in_doubt:
             urgent |= snapshots.unhealthy_step < measurement.step - 1
             snapshots.unhealthy_step = measurement.step

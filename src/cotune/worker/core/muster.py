@@ -14,7 +14,7 @@ UNKNOWN_POD = -1
 
 
 class Muster:
-    """`pods` are by rank, as last known. `saving`: the generation is only to save the state."""
+    """`pods` are by rank, as last known. `least` workers can train."""
 
     def __init__(
         self,
@@ -24,9 +24,10 @@ class Muster:
         pods: tuple[int, ...],
         spec: JobSpec,
         launch: int,
-        saving: bool,
+        is_asked_to_save: bool,
+        least: int,
     ) -> None:
-        self.answers, self.saving, self._inventory = answers, saving, inventory
+        self.answers, self.is_asked_to_save, self._inventory = answers, is_asked_to_save, inventory
         self.crew = (lead, *(rank for rank in answers if rank != lead))
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
@@ -36,11 +37,15 @@ class Muster:
         self.launch = self.launch or launch
         newest = (each for each in answers.values() if each.last_generation == self.after)
         self.setbacks = max((each.setbacks for each in newest), key=len)
+        # A further step shows whether the weights are sound, if no lead has seen to that.
+        tries_first = inventory.is_in_doubt and not self.setbacks and len(answers) >= least
+        # The generation is only to save the state.
+        self.saving = is_asked_to_save and not tries_first
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:
         """After a loss that was not finite, either may be trained on, to see, but neither saved."""
-        if self.saving and self.setbacks:
+        if self._would_save_in_doubt:
             return None, None
         live, copy = self._inventory.live, self._inventory.copy
         return live.position if live else None, copy.position if copy else None
@@ -48,7 +53,11 @@ class Muster:
     @property
     def stashed(self) -> Position | None:
         stashed = self._inventory.stashed
-        return stashed.position if stashed and not (self.saving and self.setbacks) else None
+        return stashed.position if stashed and not self._would_save_in_doubt else None
+
+    @property
+    def _would_save_in_doubt(self) -> bool:
+        return self.saving and bool(self.setbacks or self._inventory.is_in_doubt)
 
     def carried(self, begin: Begin, rank: int) -> Held | None:
         if begin.carried is None:

@@ -207,6 +207,8 @@ class Held(Struct, frozen=True, array_like=True):
     stashed: bool = False
     # None unless some pod has updated since they last settled.
     spread: Spread | None = None
+    # Its last step had no finite loss, so it may be trained on, to see, but not saved.
+    in_doubt: bool = False
 
     @property
     def progress(self) -> Position:

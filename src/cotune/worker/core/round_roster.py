@@ -51,7 +51,7 @@ class Roster:
         gone: Collection[int] = (),
         committed: Position = ORIGIN,
     ) -> None:
-        self._workers, self._least = workers, least
+        self._workers, self.least = workers, least
         self._fingerprint = fingerprint
         # The newest step that is known to have committed.
         self.committed = committed
@@ -104,7 +104,7 @@ class Roster:
 
     @property
     def may_lose_some(self) -> bool:
-        return self._least < self._workers or bool(self.leaving)
+        return self.least < self._workers or bool(self.leaving)
 
     def missing(self, now: float) -> list[int]:
         """The ranks that are away, and without which the job cannot go on."""
@@ -126,7 +126,7 @@ class Roster:
 
     def is_unopposed(self, crew: Collection[int]) -> bool:
         """Whether the other ranks are too few to be training by themselves."""
-        return self._workers - len(crew) < self._least
+        return self._workers - len(crew) < self.least
 
     def refusal(self, hello: Hello) -> Stop | None:
         """Why this process may not join. The job goes on without it."""
@@ -225,8 +225,8 @@ class Roster:
         return {rank for rank, at in self._lost_at.items() if at <= now}
 
     def _suffice(self, now: float, crew: Collection[int]) -> bool:
-        if len(crew) >= self._least or not self.leaving:
-            return len(crew) >= self._least
+        if len(crew) >= self.least or not self.leaving:
+            return len(crew) >= self.least
         return self.is_unopposed(crew) or self.leaving_for(now) >= MINORITY_WAITS_S
 
     def _to_all(self, message: FromLead) -> Mail:

@@ -1,6 +1,12 @@
 """When a lead takes a snapshot of one generation, and when it trusts it enough to publish it."""
 
+from math import isfinite
+
 from cotune.core.entries import Entry, Manifest
+
+
+def is_in_doubt(loss: float | None, skipped: bool) -> bool:
+    return skipped if loss is None else not isfinite(loss)
 
 
 def first_wait(begun: Entry) -> float:

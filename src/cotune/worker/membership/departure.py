@@ -72,7 +72,7 @@ class Departure:
 
     async def _stash(self, live: Held) -> None:
         step, path = live.position[1], self._holdings.stash.path
-        if self._is_in_doubt():
+        if live.in_doubt or self._is_in_doubt():
             self._tried = live
             return _log.error("step %d is not saved, as its loss was not finite", step)
         try:

@@ -295,7 +295,9 @@ class JobLead:
     def _is_mustered(self) -> bool:
         muster, answers = self._muster, self._roster.gathered(self._clock())
         return bool(
-            muster and muster.answers == answers and muster.saving == self._is_asked_to_save
+            muster
+            and muster.answers == answers
+            and muster.is_asked_to_save == self._is_asked_to_save
         )
 
     @property
@@ -313,7 +315,9 @@ class JobLead:
         personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
         held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
         spec, saving = self._steering.spec, self._is_asked_to_save
-        muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, saving)
+        muster = Muster(
+            place.rank, answers, held, self._pods, spec, self._launch, saving, self._roster.least
+        )
         self._muster = muster
         self._lead.inherit(muster.setbacks)
         cause = self._roster.cause
@@ -352,6 +356,8 @@ class JobLead:
         elif carried and carried.finished:
             self._trained, self._reached = True, carried.reached
             self._last_step = step * self._placement.keeps_checkpoints
+        elif carried and carried.in_doubt:
+            self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
         self._recorder.record(RecipeDeclared, generation, muster.spec.default, muster.spec.harmless)
         if generation > 1:

@@ -211,6 +211,8 @@ class Member:
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._report)
+            if start.carried:  # The others can go on without a process that has only just come.
+                self._doubting.set()
 
     def _on_resigned(self) -> None:
         self._call = None

@@ -40,6 +40,8 @@ class Succession:
         # The rank and door of the lead, if one has been found; and the last that was.
         self._followed: tuple[int, Address] | None = None
         self._last = 0
+        # No heir has answered for long. The job may be over, which only a lead can learn.
+        self._is_stranded = False
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -59,7 +61,7 @@ class Succession:
         clock = asyncio.get_running_loop().time
         deadline, remind_at = clock() + self._placement.patience, clock() + REMINDER_S
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
-        self._followed = None
+        self._followed, self._is_stranded = None, False
         while clock() < deadline:
             chosen = self._whereabouts() if self.lead else await self.door.choose(self._last)
             if chosen and chosen.door == self.door.address and not self.lead:
@@ -72,7 +74,7 @@ class Succession:
             if clock() > remind_at:
                 lead, failure = self._placement.lead, self.door.failure
                 _log.warning("waiting for the job's lead at %s: %r", lead, failure)
-                remind_at = clock() + REMINDER_S
+                remind_at, self._is_stranded = clock() + REMINDER_S, True
             await asyncio.sleep(next(waits))
         return None
 
@@ -82,7 +84,7 @@ class Succession:
             return Whereabouts(rank, door, "leads", (rank, door), self.lead.running)
         if self._followed:
             return Whereabouts(rank, door, "follows", self._followed)
-        is_heir = rank == 0 or (self._start and rank in self._start.heirs)
+        is_heir = rank == 0 or (self._start and (rank in self._start.heirs or self._is_stranded))
         return Whereabouts(rank, door, "seeks" if is_heir else "waits")
 
     async def _attend(self, channel: Channel, hello: Hello) -> None:
