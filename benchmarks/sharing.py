@@ -81,7 +81,7 @@ async def run_job(job, hosts, options, ends_at):
     ticket = Ticket(
         job=f"job-{job.index}",
         key=b"benchmark",
-        spine_buffer=options.buffer,
+        spine_buffer=options.stated or options.buffer,
         tenants_protected=options.protect,
     )
     exchanges = [gateway.exchange for gateway in connect_pair(ticket, hosts, job.size)]
@@ -197,6 +197,7 @@ def parse():
     add = parser.add_argument
     add("--megabits", type=float, default=100, help="the link's rate, in Mb/s")
     add("--buffer", type=float, default=0.01, help="its queue, in seconds")
+    add("--stated", type=float, help="what the senders are told that it is; by default the truth")
     add("--protect", action="store_true", help="give other tenants strict priority")
     add("--tenant", choices=["udp", "tcp"], default="udp")
     add("--load", type=float, nargs="+", default=[0.7], help="several take turns")

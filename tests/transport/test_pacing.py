@@ -1,4 +1,5 @@
 import heapq
+import random
 from collections import deque
 from itertools import accumulate, combinations
 
@@ -28,8 +29,11 @@ def test_a_cut_leaves_no_credit_from_the_old_rate():
     assert bucket.take(1000, now=100) == pytest.approx(101 - BUCKET_DEPTH_S)
 
 
-def share_a_queue(windows, load, seconds=3.0):
-    """Senders with endless bytes in one FIFO beside a steady load: their rates, and the queue."""
+def share_a_queue(windows, load, seconds=3.0, buffer_s=BUFFER_S, extra=lambda: 0.0):
+    """Senders with endless bytes in one FIFO beside a steady load: their rates, and the queue.
+
+    Both are of the last two seconds. `extra` gives a delay that is not the senders' doing.
+    """
     events = [(index * 1e-3, index) for index in range(len(windows))]
     flying, sent = [deque() for _ in windows], [0] * len(windows)
     queue_s = then = 0.0
@@ -37,22 +41,23 @@ def share_a_queue(windows, load, seconds=3.0):
     while (now := events[0][0]) < seconds:
         index = heapq.heappop(events)[1]
         window, writes = windows[index], flying[index]
-        queue_s, then = min(max(0.0, queue_s - (1 - load) * (now - then)), BUFFER_S), now
+        queue_s, then = min(max(0.0, queue_s - (1 - load) * (now - then)), buffer_s), now
         while writes and writes[0][0] <= now:
-            _, size, rtt = writes.popleft()
+            _, size, rtt, overflowed = writes.popleft()
             window.acknowledged(size, rtt, now, held_back=True)
-            if rtt > BUFFER_S:
+            if overflowed:
                 window.lost(now)
-        while (opens_at := window.opens_at(sum(size for _, size, _ in writes))) <= now:
+        while (opens_at := window.opens_at(sum(size for _, size, *_ in writes))) <= now:
             size = window.quantum
             queue_s += size / CAPACITY
             window.wrote(size, now)
-            writes.append((now + BASE_RTT + queue_s, size, BASE_RTT + queue_s))
-            if now > 1:
+            rtt, other_s = BASE_RTT + queue_s, extra()
+            writes.append((now + BASE_RTT + queue_s + other_s, size, rtt + other_s, rtt > buffer_s))
+            if now > seconds - 2:
                 sent[index] += size
                 queues.append(queue_s)
         heapq.heappush(events, (min(opens_at, writes[0][0]) if writes else opens_at, index))
-    return [size / (seconds - 1) for size in sent], sum(queues) / len(queues)
+    return [size / 2 for size in sent], sum(queues) / len(queues)
 
 
 @pytest.mark.parametrize("senders", [1, 4, 40])
@@ -84,6 +89,28 @@ def test_on_a_full_link_a_sender_keeps_to_its_floor(least_rtt, lag):
         window.trail(lag)
     (rate,), _ = share_a_queue([window], 1.1)
     assert rate == pytest.approx(window.floor, rel=0.1)
+
+
+@pytest.mark.parametrize("senders", [1, 8])
+@pytest.mark.parametrize(
+    ("least", "most"), [(0.13, 0.13), (0.03, 0.03), (0.0, 0.13)], ids=["long", "short", "bursts"]
+)
+def test_a_queue_that_stands_deeper_than_the_stated_buffer_holds_no_sender_back(
+    senders, least, most
+):
+    windows = [YieldingWindow(BUFFER_S, SEGMENT, BASE_RTT) for _ in range(senders)]
+    for window in windows:
+        window.floor = 0.05 * CAPACITY / senders
+    draw = random.Random(0)
+    rates, _ = share_a_queue(windows, 0.5, 12, 0.2, lambda: draw.uniform(least, most))
+    assert sum(rates) > 0.7 * 0.5 * CAPACITY  # Their floors are a seventh of that.
+
+
+def test_a_deep_buffer_that_others_keep_full_is_left_to_them():
+    window = YieldingWindow(BUFFER_S, SEGMENT, BASE_RTT)
+    window.floor = 50_000
+    (rate,), _ = share_a_queue([window], 1.1, seconds=30, buffer_s=0.13)
+    assert rate < 1.5 * window.floor
 
 
 def test_a_gateway_that_sends_more_than_it_gets_is_not_taken_to_be_ahead():

@@ -1,6 +1,7 @@
 """How fast a gateway may send: never above its ceiling, and under it only into free capacity."""
 
 from math import exp, inf, log, sqrt
+from statistics import median
 
 # A sender that wakes this late loses none of its rate.
 BUCKET_DEPTH_S = 0.02
@@ -83,6 +84,8 @@ _TIMER_SLACK_S = 0.0005
 _LOSS_MEMORY_S = 10.0
 # In buffers: a round trip passes four queues.
 _DEEPEST_QUEUE = 5
+# So many round trips show a path's usual delay. Without gaps, most would be of its quick moments.
+_STRETCH_SAMPLES, _SAMPLE_GAP_S = 24, 0.08
 
 
 class YieldingWindow:
@@ -97,7 +100,9 @@ class YieldingWindow:
         self.weight = 1.0
         self.floor, self.ceiling = 0.0, inf
         self.rtt = least_rtt
-        self._buffer_s = buffer_s
+        self._buffer_s = self._stated_buffer_s = buffer_s
+        self._stretch: list[float] = []
+        self._sampled_at = -inf
         self._pair = 2 * segment
         self._bytes = float(self._pair)
         self._balance = 1.0
@@ -110,13 +115,15 @@ class YieldingWindow:
     @property
     def quantum(self) -> int:
         """Bytes in one write. Pairs of segments are acknowledged without delay."""
-        size = max(sqrt(_QUANTUM_SCALE * self._bytes), self._bytes / _MOST_WRITES)
+        # A long path holds most of a window, but a write must fit into the buffer.
+        queued = self._bytes * min(1.0, self._buffer_s / self._least_rtt)
+        size = max(sqrt(_QUANTUM_SCALE * queued), queued / _MOST_WRITES)
         return self._pair * int(max(size, self._grain) / self._pair)
 
     @property
     def _grain(self) -> float:
         """The smallest write. No ceiling is above its link's rate, so the queue holds many."""
-        buffer_bytes = self.ceiling * self._buffer_s if self.ceiling < inf else 0.0
+        buffer_bytes = self.ceiling * self._stated_buffer_s if self.ceiling < inf else 0.0
         return max(self._pair, min(buffer_bytes / _GRAINS_PER_BUFFER, _MOST_PAIRS * self._pair))
 
     def restart(self) -> None:
@@ -136,6 +143,7 @@ class YieldingWindow:
 
     def acknowledged(self, size: int, rtt: float, now: float, held_back: bool) -> None:
         """`held_back` says that the window kept bytes waiting; if not, it has no cause to grow."""
+        self._learn_path(rtt, now)
         # A longer one was a partition or a retransmission, and says no more about the queue.
         self.rtt = rtt = min(rtt, self._least_rtt + _DEEPEST_QUEUE * self._buffer_s)
         self._least_rtt = min(self._least_rtt, rtt)
@@ -161,7 +169,27 @@ class YieldingWindow:
 
     def lost(self, now: float) -> None:
         """A loss shows that a queue is full, even to a sender that has never seen it empty."""
+        self._buffer_s = max(self._stated_buffer_s, self._buffer_s / 2)
         self._loss = max(0.0, self.rtt - self._buffer_s), now
+
+    def _learn_path(self, rtt: float, now: float) -> None:
+        """A queue that stays beyond the buffer and drops nothing shows that the buffer is deeper.
+
+        Every sender has long since yielded to it, so it is not the fleet's. What never drains of it
+        then counts as distance. Until losses show less, the buffer is taken to be twice the rest,
+        and to hold the part that one direction must have had.
+        """
+        if now - self._sampled_at < _SAMPLE_GAP_S:
+            return
+        stretch, self._sampled_at = self._stretch, now
+        stretch.append(rtt)
+        if len(stretch) < _STRETCH_SAMPLES:
+            return
+        self._stretch, usual, least = [], median(stretch), min(stretch)
+        queue_s = usual - self._least_rtt
+        if queue_s > self._buffer_s and now - self._loss[1] > _LOSS_MEMORY_S:
+            self._buffer_s = max(self._buffer_s, queue_s / 2, 2 * (usual - least))
+            self._least_rtt, self._starting = least, True
 
     def _due(self) -> float:
         windows = self._written / (self._bytes * self._balance)
