@@ -47,6 +47,7 @@ def share_a_queue(windows, load, seconds=3.0, buffer_s=BUFFER_S, extra=lambda: 0
             window.acknowledged(size, rtt, now, held_back=True)
             if overflowed:
                 window.lost(now)
+                window.dropped += 1
         while (opens_at := window.opens_at(sum(size for _, size, *_ in writes))) <= now:
             size = window.quantum
             queue_s += size / CAPACITY

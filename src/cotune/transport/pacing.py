@@ -1,5 +1,6 @@
 """How fast a gateway may send: never above its ceiling, and under it only into free capacity."""
 
+from collections import deque
 from math import exp, inf, log, sqrt
 from statistics import median
 
@@ -100,9 +101,12 @@ class YieldingWindow:
         self.weight = 1.0
         self.floor, self.ceiling = 0.0, inf
         self.rtt = least_rtt
+        # Packets so far. A queue that grows quickly has TCP count some that turn up after all.
+        self.dropped = 0
         self._buffer_s = self._stated_buffer_s = buffer_s
         self._stretch: list[float] = []
-        self._sampled_at = -inf
+        self._sampled_at = self._dropped_at = -inf
+        self._drops = deque([0], maxlen=_STRETCH_SAMPLES // 4)
         self._pair = 2 * segment
         self._bytes = float(self._pair)
         self._balance = 1.0
@@ -169,7 +173,6 @@ class YieldingWindow:
 
     def lost(self, now: float) -> None:
         """A loss shows that a queue is full, even to a sender that has never seen it empty."""
-        self._buffer_s = max(self._stated_buffer_s, self._buffer_s / 2)
         self._loss = max(0.0, self.rtt - self._buffer_s), now
 
     def _learn_path(self, rtt: float, now: float) -> None:
@@ -183,11 +186,15 @@ class YieldingWindow:
             return
         stretch, self._sampled_at = self._stretch, now
         stretch.append(rtt)
+        surely_dropped = min(self._drops)
+        self._drops.append(self.dropped)
+        if min(self._drops) > surely_dropped:
+            self._buffer_s, self._dropped_at = max(self._stated_buffer_s, self._buffer_s / 2), now
         if len(stretch) < _STRETCH_SAMPLES:
             return
         self._stretch, usual, least = [], median(stretch), min(stretch)
         queue_s = usual - self._least_rtt
-        if queue_s > self._buffer_s and now - self._loss[1] > _LOSS_MEMORY_S:
+        if queue_s > self._buffer_s and now - self._dropped_at > _LOSS_MEMORY_S:
             self._buffer_s = max(self._buffer_s, queue_s / 2, 2 * (usual - least))
             self._least_rtt, self._starting = least, True
 

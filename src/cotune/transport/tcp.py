@@ -22,8 +22,8 @@ _SO_TIMESTAMPING = 37
 _MSG_ERRQUEUE = 0x2000
 # SOF_TIMESTAMPING_: SOFTWARE, OPT_ID, TX_ACK and OPT_TSONLY.
 _STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
-# Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt and bytes_sent.
-_INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ")
+# Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt, bytes_sent, dsack_dups.
+_INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ 8xI")
 _BYTES_RECEIVED = struct.Struct("=128xQ")
 _TIMESPEC = struct.Struct("@ll")
 # Of struct sock_extended_err: ee_data, the offset of the last byte acknowledged.
@@ -43,6 +43,8 @@ class Info(NamedTuple):
     packets: int
     # Retransmissions included.
     payload_bytes: int
+    # Retransmissions that the peer has reported as needless.
+    duplicates: int
 
 
 def tune(sock: socket.socket) -> None:
@@ -82,8 +84,8 @@ def header_bytes(sock: socket.socket) -> int:
 
 def info(sock: socket.socket) -> Info:
     raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _INFO.size).ljust(_INFO.size, b"\0")
-    segment, rtt_us, retransmissions, packets, least_rtt_us, payload_bytes = _INFO.unpack(raw)
-    return Info(segment, rtt_us / 1e6, least_rtt_us / 1e6, retransmissions, packets, payload_bytes)
+    segment, rtt_us, retransmissions, packets, least_rtt_us, *rest = _INFO.unpack(raw)
+    return Info(segment, rtt_us / 1e6, least_rtt_us / 1e6, retransmissions, packets, *rest)
 
 
 def received(sock: socket.socket) -> int:

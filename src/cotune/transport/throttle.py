@@ -148,6 +148,7 @@ class Throttle:
         self._pacer.usage.sent_bytes += extra
         if counts.retransmissions != before.retransmissions:
             self._window.lost(now)
+        self._window.dropped = counts.retransmissions - counts.duplicates
         self._counts, self._audited_at = counts, now
 
     def _poll(self, now: float) -> None:
