@@ -60,6 +60,32 @@ retransmission timeout, my first guess, changed nothing.
   use the kernel's round trip, which is fresh by then.
 - **Reaching the floor on an overfull link**: see below.
 
+## A buffer that is deeper than stated
+
+Between two machines on a link of 10 Mb/s with a deep queue, one write of jumbo frames takes longer than the default `buffer` of
+10 ms. Every round trip then read as a full queue, and senders stayed at their floor with a fifth of the link free. Any lasting rise
+in delay did the same, as the least round trip was never forgotten.
+
+The rule that was missing: a queue that usually stands beyond the buffer and drops nothing is not the fleet's, whose senders have all
+yielded, and shows that the buffer is deeper. What never drains of it is then distance, and the buffer is set from the rest. Each
+drop halves it again, and bars learning for 10 s. Live, one run each; the emulated link is of 100 Mb/s, with four jobs:
+
+| | before | after | told the truth |
+| --- | --- | --- | --- |
+| two machines, UDP at 80%: seconds for 1 MB, of at least 4.2 | 14.6 to 15.0 | 13.6, then 5.6 to 6.1 | |
+| emulated, 130 ms of buffer, load 0.2 and 1.3 by turns: used | 0.46 | 0.53 | 0.55 |
+| the same with 0.2 and 1.5, which overflows | 0.18 | 0.18 | 0.24 |
+| TCP tenants keep that buffer full: share of `min_share` taken | 0.20 | 0.22 | |
+
+Tenants kept 1.00 in all of these. `sharing.py --buffer 0.13 --stated 0.01` gives the last three. The first row is of before drops were
+counted as below. What failed on the way:
+
+- **Every retransmission as a drop.** A queue that grows quickly sets off needless ones, twice a second, and nothing was learnt.
+  A drop now counts only if no duplicate has been reported half a second later.
+- **A buffer of twice the queue, on top of the distance,** overshot into losses in the fluid model.
+- **Writes of a quarter of the window** are bursts of several buffers on a long path: 0.42 of the free capacity at 130 ms, in that model. They
+  are now sized by the part of the window that the buffer holds.
+
 ## A link that UDP floods
 
 Two jobs beside UDP at 100 to 140% get a quarter of `min_share`, and forty get 84%. Linear timeouts (0.25), writing at

@@ -25,6 +25,8 @@ from rigs.explorer.loop import CURRENT
 from rigs.explorer.network import Network
 
 SILENCE_S = 2.0
+# Or a pod with no micro-batch could commit in the instant that it applied the step before.
+ADDING_S = 1e-6
 
 
 def coded(values: Floats, bits: float) -> Floats:
@@ -286,6 +288,7 @@ class Attempt:
         for head in sorted((rank, *self._far)):
             got = sent if head == rank else await courier.receive(Label(Kind.POD_SUM, head, rank))
             total += np.frombuffer(got, np.float32)
+        await asyncio.sleep(ADDING_S)
         self._spread(np.divide(total, self._bits, dtype=np.float32))
 
     def _add(self, origin: int, values: Floats) -> None:
