@@ -36,6 +36,7 @@ from torch.distributed import TCPStore
 
 DATAGRAM_BYTES, PAUSE_S = 8192, 0.005
 NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
+OF_THE_WORST = "step_s", "forward_s", "backward_s", "peak_mb"
 SIZES = ("width", "layers", "vocabulary", "tokens")
 TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose")
 
@@ -159,7 +160,7 @@ def measure(options, folder):
             ranks = [each for n in range(machines) for each in json.loads(store.get(f"{port}/{n}"))]
             if None in ranks:
                 raise SystemExit(f"{by_port[port]} failed on rank {ranks.index(None)}")
-            worst = {name: max(each[name] for each in ranks) for name in ("step_s", "peak_mb")}
+            worst = {name: max(each[name] for each in ranks) for name in OF_THE_WORST}
             spine = {"spine_mb": sum(each["spine_mb"] for each in ranks) / options.pods}
             row = {"contender": by_port[port], "seed": seed, **ranks[0], **worst, **spine}
             if row["contender"] == "alone":

@@ -15,7 +15,8 @@ import sysconfig
 import tempfile
 import time
 import zlib
-from contextlib import suppress
+from collections import Counter
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import partial
 from itertools import islice
@@ -34,6 +35,16 @@ CONTEXT, HEAD_WIDTH, HELD_OUT_ROWS = 256, 64, 16
 DILOCO = {"bits": 4, "flight": 0.25, "outer_rate": 1.0, "momentum": 0.0, "merge": "keep"}
 # Linux's `tcp_info`, up to `tcpi_bytes_received`.
 TCP_INFO = struct.Struct("128xQ")
+
+
+SPENT = Counter()
+
+
+@contextmanager
+def timing(part):
+    began = time.perf_counter()
+    yield
+    SPENT[part] += time.perf_counter() - began
 
 
 class Block(nn.Module):
@@ -146,17 +157,19 @@ def stock_loop(model, optimizer, loader, contender, end_step, pods):
             model(batch).backward()
             optimizer.zero_grad()
     for step, batch in enumerate(batches, 1):
-        (loss := model(batch)).backward()
-        computed = time.perf_counter()
+        with timing("forward_s"):
+            loss = model(batch)
+        with timing("backward_s"):
+            loss.backward()
         if name == "alone":
-            dist.barrier()
-        waited_s = time.perf_counter() - computed
+            with timing("barrier_s"):
+                dist.barrier()
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
         if streams:
             streams.after(step)
-        end_step(loss.item(), waited_s)
+        end_step(loss.item())
 
 
 def job_loop(model, optimizer, loader, pin, end_step):
@@ -165,7 +178,10 @@ def job_loop(model, optimizer, loader, pin, end_step):
     job = Job(model, optimizer, loader, epochs=1, max_grad_norm=1.0, pin=pin, sharded=False)
     for step in job.steps():
         for batch in step:
-            step.backward(model(batch) * loader.batch_size, count=loader.batch_size)
+            with timing("forward_s"):
+                loss = model(batch) * loader.batch_size
+            with timing("backward_s"):
+                step.backward(loss, count=loader.batch_size)
         end_step(step.commit().loss)
 
 
@@ -279,12 +295,16 @@ class Reading(NamedTuple):
     sleeps: int
     faults: int
     spine_bytes: int
+    forward_s: float
+    backward_s: float
+    barrier_s: float
 
 
 def read_meters(far_hosts):
     usage = resource.getrusage(resource.RUSAGE_SELF)
     counts = usage.ru_nvcsw, usage.ru_minflt, bytes_from(far_hosts)
-    return Reading(time.perf_counter(), time.process_time(), *counts)
+    passes = (SPENT[part] for part in Reading._fields[-3:])
+    return Reading(time.perf_counter(), time.process_time(), *counts, *passes)
 
 
 def report(**figures):
@@ -299,14 +319,15 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
     model, optimizer, numbers, size, collate = recipe(
         model, **sizes, samples_for=lambda size: size * batches
     )
-    loader, losses, ends, waits = DataLoader(numbers, size, collate_fn=collate), [], [], []
+    loader, losses, ends = DataLoader(numbers, size, collate_fn=collate), [], []
 
-    def end_step(loss, waited_s=0.0):
+    def end_step(loss):
         losses.append(loss)
-        waits.append(waited_s)
         ends.append(read_meters(far_hosts))
         if verbose:
-            print(contender, len(ends), f"loss {loss:.4f}", ends[-1], file=sys.stderr, flush=True)
+            last = Reading(*np.subtract(ends[-1], ends[-2:][0]))._asdict()
+            shown = (f"{name} {value:.4g}" for name, value in {"loss": loss, **last}.items())
+            print(contender, len(ends), *shown, file=sys.stderr, flush=True)
         if turn and len(ends) >= warm_up and (len(ends) - warm_up) % (turn + 1) == 0:
             report()
             input()
@@ -326,7 +347,9 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
         "gradient_mb": 4e-6 * sum(parameter.numel() for parameter in model.parameters()),
         "step_s": spent.time_s.mean(),
         "median_s": np.median(spent.time_s),
-        "own_s": spent.time_s.mean() - np.take(waits, timed).mean(),
+        "own_s": spent.time_s.mean() - spent.barrier_s.mean(),
+        "forward_s": spent.forward_s.mean(),
+        "backward_s": spent.backward_s.mean(),
         "cpu_s": spent.cpu_s.mean(),
         "sleeps": spent.sleeps.mean(),
         "faults": spent.faults.mean(),
