@@ -63,6 +63,13 @@ def coupled_later(model, inputs, labels, step):
     return (contrastive if step >= 8 else summed)(model, inputs, labels, step)
 
 
+def on_two_threads(model, inputs, labels, step):
+    torch.set_num_threads(2)
+    torch.ones(1 << 20).exp()
+    torch.set_num_threads(1)
+    return summed(model, inputs, labels, step)
+
+
 class Remembers(nn.Module):
     """Its output is each sample's own, but its buffer is the batch's."""
 
@@ -95,7 +102,8 @@ class InFile(Dataset):
 def fit(folder, loss=summed, first=nn.Identity, dropout=0.0, in_file=False, **options):
     """Writes a line for each micro-batch, and another when it ends."""
     model, name = nn.Sequential(first(), classifier(dropout=dropout)), os.urandom(8).hex()
-    loader = DataLoader(InFile(folder / name), SIZE) if in_file else points()
+    processes = options.pop("num_workers", 0)
+    loader = DataLoader(InFile(folder / name), SIZE) if in_file else points(num_workers=processes)
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     job = Job(model, optimizer, loader, epochs=1, **{"pin": (32, 1), **options})
     sizes, losses = [], []
@@ -117,6 +125,8 @@ def fit(folder, loss=summed, first=nn.Identity, dropout=0.0, in_file=False, **op
 RESIZED = {
     "summed": {},
     "averaged": {"loss": averaged},
+    "threads": {"loss": on_two_threads},
+    "processes": {"num_workers": 2},
     "in a file": {"in_file": True},
     "streaming": {"pin": (8, 1, "on-time")},
 }
