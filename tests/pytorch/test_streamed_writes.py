@@ -9,6 +9,7 @@ from torch.nn.functional import cross_entropy
 
 from cotune.core.errors import InputError
 from cotune.history.check import check
+from cotune.history.events import RecipeDeclared
 from cotune.history.files import read_history
 from cotune.lab.workloads.optimizers import Lion
 from cotune.torch import Job
@@ -19,9 +20,9 @@ from tests.pytorch.toys import classifier, points, weights
 STEPS = 12
 
 
-def fit(model, optimizer=None, forward=None, before=bool, after=bool):
+def fit(model, optimizer=None, forward=None, before=bool, after=bool, pin=(0.35, 1, "split")):
     optimizer = optimizer or torch.optim.AdamW(model.parameters(), 0.01)
-    job, results = Job(model, optimizer, points(200), pin=(0.35, 1, "split"), max_steps=STEPS), []
+    job, results = Job(model, optimizer, points(200), pin=pin, max_steps=STEPS), []
     for step in job.steps():
         before()
         for inputs, labels in step:
@@ -135,6 +136,17 @@ def lion():
     return fit(model, Lion(model.parameters(), 0.1))
 
 
+class Clamping(Lion):
+    def step(self):
+        super().step()
+        self.param_groups[0]["params"][0].data.clamp_(-0.1, 0.1)
+
+
+def unpinned():
+    model = classifier()
+    return fit(model, Clamping(model.parameters()), pin=None)
+
+
 def rprop():
     model = classifier()
     return fit(model, torch.optim.Rprop(model.parameters()))
@@ -144,7 +156,7 @@ PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32"
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
-CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop, lion)}
+CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop, lion, unpinned)}
 
 
 def run_all(ports, folder):
@@ -173,7 +185,7 @@ def ranks(folder):
 def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     results = ranks[0][name]["results"]
     assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
-    assert results[0].setting.streams == (name not in ("hook", "subclass", "rprop"))
+    assert results[0].setting.streams == (name not in ("hook", "subclass", "rprop", "unpinned"))
     assert not any(result.setting.streams for result in results[6:])
     assert len({each[name]["weights"] for each in ranks}) == 1
     assert check(read_history(folder / name)).violations == []
@@ -191,6 +203,11 @@ def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
 
 def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks):
     assert [result.setting.streams for result in ranks[0]["lion"]["results"]] == [True] * STEPS
+
+
+def test_a_clamp_that_is_seen_under_a_sum_takes_streaming_off_the_offer(ranks, folder):
+    offers = [each for each in read_history(folder / "unpinned") if type(each) is RecipeDeclared]
+    assert [any(it.streams for it in each.harmless) for each in offers] == [True, False]
 
 
 def test_a_table_that_rewrites_the_rows_it_looks_up_is_refused(ranks):

@@ -226,8 +226,10 @@ class JobLead:
         self._vote = vote or self._vote
         assert self._vote
         now, steering = self._clock(), self._steering
-        if applied.needs_one_model:
+        if applied.needs_one_model and steering.spec.may_stream:
             steering.spec = steering.spec.as_one_model()
+            if not setting.streams and len(set(self._pods)) > 1:  # So that the tuner hears of it.
+                self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
         self._trained, self._reached = applied.finished, applied.reached
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
