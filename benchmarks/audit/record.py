@@ -8,6 +8,7 @@ from functools import cache, cached_property, partial
 from itertools import product
 
 from benchmarks.audit.plan import PODS, JobPlan
+from benchmarks.audit.samples import MICRO_BATCH
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
@@ -213,13 +214,31 @@ class JobRecord:
 
     def attempts(self, step: int, before: str, pod: int) -> list[dict]:
         """A pod's contributions to a streamed step from these agreed weights, aborted or not."""
-        return self._attempts[step, before, pod]
+        sends = self._streamed_at[step]
+        return [sent for sent in sends if sent["before"] == before and self.pod_of(sent) == pod]
+
+    def spent(self, each: Round) -> set[frozenset[int]]:
+        """Which of a round's samples its first weights may already hold, and so add no gradient.
+
+        They are those of pods that streamed the step before it was aborted. If one pod's weights
+        were taken for all, they are the whole step's.
+        """
+        began, by_pod = each.sends[0]["before"], defaultdict(list)
+        for sent in self._streamed_at[each.step]:
+            if sent["before"] != began and sent["at"] < each.began:
+                by_pod[self.pod_of(sent)].append(sent)
+        choices = product(*({(), *batches_of(sends)} for sends in by_pod.values()))
+        found = {frozenset(sum(choice, ())).intersection(each.samples) for choice in choices}
+        for sent in (sent for sends in by_pod.values() for sent in sends):
+            batch = len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
+            found.add(frozenset(each.samples[:batch]))
+        return found
 
     @cached_property
-    def _attempts(self) -> dict[tuple[int, str, int], list[dict]]:
+    def _streamed_at(self) -> dict[int, list[dict]]:
         found = defaultdict(list)
         for sent in filter(lambda sent: "own" in sent, self.of("sent")):
-            found[sent["step"], sent["before"], self.pod_of(sent)].append(sent)
+            found[sent["step"]].append(sent)
         return found
 
     def was_lost(self, last: dict, until: float) -> bool:
@@ -257,6 +276,13 @@ class JobRecord:
     @cached_property
     def weights_after(self) -> set[tuple[int, str]]:
         return {(got["step"], got["after"]) for life in self.lives for _, got in life.done}
+
+
+def batches_of(sends: list[dict]) -> set[tuple[int, ...]]:
+    """All that one pod may have summed from these contributions."""
+    ranks = {sent["rank"] for sent in sends}
+    choices = [{(), *(tuple(s["samples"]) for s in sends if s["rank"] == r)} for r in ranks]
+    return {sum(choice, ()) for choice in product(*choices)} - {()}
 
 
 def in_force(versions: list[Entry], step: int) -> Entry:

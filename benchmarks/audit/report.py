@@ -1,8 +1,11 @@
 """Judges a record, and then spoiled copies of it, to show that each check can fail."""
 
 import json
+import os
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from benchmarks.audit import spoilers
@@ -14,29 +17,32 @@ from benchmarks.audit.work import steps_done_again
 
 BINDING_SHARE = 0.8
 BREACHES_SHOWN = 3
+MOST_JUDGES = 8
 
 
 def report(folder: Path, as_json: bool) -> bool:
     lines = [line for path in folder.rglob("*.jsonl") for line in path.read_text().splitlines()]
     text = f"[{','.join(lines)}]"
-    record, verdicts = Record(json.loads(text)), {}
-    for promise in (*OF_EACH_JOB, *OF_THE_CLUSTER):
-        evidence, breaches = weigh(promise, record)
-        edits = [edit for name, edit in vars(spoilers).items() if name.startswith(promise.__name__)]
-        noticed = bool(edits)
-        for spoil in edits:
-            spoiled = Record(json.loads(text))
-            with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
-                spoil(spoiled)
-            noticed &= not set(weigh(promise, spoiled)[1]) <= set(breaches)
-        verdicts[promise.__name__] = {
-            "evidence": evidence,
-            "breaches": breaches,
-            "can_fail": noticed,
-        }
-    summary = {"promises": verdicts, **tally(record)}
+    promises = *OF_EACH_JOB, *OF_THE_CLUSTER
+    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_JUDGES)) as pool:
+        found = pool.map(partial(verdict_of, text=text), promises)
+        counts = tally(Record(json.loads(text)))
+    verdicts = {promise.__name__: each for promise, each in zip(promises, found, strict=True)}
+    summary = {"promises": verdicts, **counts}
     print(json.dumps(summary, indent=2)) if as_json else show(**summary)
     return all(each["can_fail"] and not each["breaches"] for each in verdicts.values())
+
+
+def verdict_of(promise, text: str) -> dict:
+    evidence, breaches = weigh(promise, Record(json.loads(text)))
+    edits = [edit for name, edit in vars(spoilers).items() if name.startswith(promise.__name__)]
+    noticed = bool(edits)
+    for spoil in edits:
+        spoiled = Record(json.loads(text))
+        with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
+            spoil(spoiled)
+        noticed &= not set(weigh(promise, spoiled)[1]) <= set(breaches)
+    return {"evidence": evidence, "breaches": breaches, "can_fail": noticed}
 
 
 def weigh(promise, record: Record) -> tuple[int, list[str]]:

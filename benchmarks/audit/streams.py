@@ -10,7 +10,7 @@ from itertools import product
 
 import numpy as np
 
-from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
+from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, batches_of, process_of, unless
 from benchmarks.audit.samples import corner_in, mean_corner
 
 # Rounding in fp32. One sample moves each weight by a 32nd or more.
@@ -56,14 +56,16 @@ def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
     """
     tries = {pod: _attempts_in(job, each, pod) for pod in each.by_pod}
     start = sum(each.shares[pod] * corner_in(sends[0], "own") for pod, sends in tries.items())
-    yield start - mean_corner(each.samples)
+    for spent in job.spent(each):
+        rest = sorted(set(each.samples) - spent)
+        yield start - (mean_corner(rest) * len(rest) / len(each.samples) if rest else 0)
     absent = set(job.plan.pods) - set(each.by_pod)
     before = each.sends[0]["before"]
     # It may have been lost before it began the step, though after the others had.
     earlier = (it for it in job.rounds_at[each.step - 1] if it.got["after"] == before)
     was_there = any(absent & it.by_pod.keys() for it in earlier)
     if was_there or any(job.attempts(each.step, before, pod) for pod in absent):
-        for counted in product(*(_batches(job, sends) for sends in tries.values())):
+        for counted in product(*(batches_of(sends) for sends in tries.values())):
             samples = [sample for batch in counted for sample in batch]
             if len(set(samples)) == len(samples) and set(samples) <= set(each.samples):
                 pairs = zip(tries, counted, strict=True)
@@ -81,13 +83,6 @@ def _attempts_in(job: JobRecord, each: Round, pod: int) -> list[dict]:
         if _holds_agreed(sent) and not (index and _holds_agreed(sends[index - 1]))
     ]
     return sends[max(fresh, default=0) :]
-
-
-def _batches(job: JobRecord, sends: list[dict]) -> set[tuple[int, ...]]:
-    """All that one pod may have summed from these contributions."""
-    ranks = {sent["rank"] for sent in sends}
-    choices = [{(), *(tuple(s["samples"]) for s in sends if s["rank"] == r)} for r in ranks]
-    return {sum(choice, ()) for choice in product(*choices)} - {()}
 
 
 def _holds_agreed(sent: dict) -> bool:
@@ -131,6 +126,7 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
         lost = "with a gateway" if _lost_a_gateway(job, last, each.got["at"]) else None
         if how == "agreed":
             pods = set(last.by_pod) & set(each.by_pod)
+            pods = {pod for pod in pods if not _may_have_added_nothing(job, last, pod)}
             if not each.streams or any(_holds_agreed(_attempts_in(job, each, p)[0]) for p in pods):
                 yield lost and f"dropped {lost}", f"{each} dropped what a pod had not landed"
         elif how == "one pod's":
@@ -140,6 +136,12 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
             yield why and f"one pod's, {why}", f"{each} began from one pod's weights alone"
         elif how != "summed":
             yield how, ""
+
+
+def _may_have_added_nothing(job: JobRecord, each: Round, pod: int) -> bool:
+    sends = each.by_pod[pod]
+    samples = {sample for sent in sends for sample in sent["samples"]}
+    return _holds_agreed(sends[0]) and any(samples <= spent for spent in job.spent(each))
 
 
 def origins_of(
@@ -163,12 +165,20 @@ def _how_it_follows(
         return "agreed"
     if any(sends and sends[0]["own"] == digest for sends in following):
         return "one pod's"
+    # A pod may also hold its update of the next step, if that was aborted.
+    updates = [[mean_corner(batch) for batch in batches_of(sends)] for sends in following]
+    for sends, its in zip(following, updates, strict=True):
+        if any(abs(corner_in(sends[0], "own") - it - corner).max() < EXACT for it in its):
+            return "one pod's"
     # What there is to settle: the pods' distances before the step, and the step.
     left = max(
         np.sqrt(sends[0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
         for pod, sends in each.by_pod.items()
     )
-    error = min(np.sqrt(np.square(corner - right).mean()) for right in right_means(job, each))
+    weighted = zip(each.shares.values(), updates, strict=True)
+    aheads = product(*([0, *(share * it for it in its)] for share, its in weighted))
+    rights = (right - sum(ahead) for right, ahead in product(right_means(job, each), aheads))
+    error = min(np.sqrt(np.square(corner - right).mean()) for right in rights)
     if error <= SETTLED * left:
         return "settled"
     if digest == each.got["after"]:

@@ -29,14 +29,19 @@ def right_sum(job: JobRecord):
     """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
     for summed in job.explained_rounds:
         if (bits := summed.got["setting"][0]) >= 1 and not summed.streams:
-            gots, right = summed.gots, gradient_of(summed.samples)
-            if bits >= 16:
-                holds = all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
-            else:
-                low, high = OWN_SHARE[bits]
-                holds = all(low < each["own_share"] < high for each in gots)
-                holds &= bits < 4 or abs(gots[0]["norm"] / np.linalg.norm(right) - 1) < 0.05
-            yield unless(holds, f"a wrong sum at {bits:g} bits: {gots}")
+            holds = any(_is_sum(summed, bits, spent) for spent in job.spent(summed))
+            yield unless(holds, f"a wrong sum at {bits:g} bits: {summed.gots}")
+
+
+def _is_sum(summed: Round, bits: float, spent: frozenset[int]) -> bool:
+    gots, right = summed.gots, gradient_of(sorted(set(summed.samples) - spent))
+    if bits >= 16:
+        return all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
+    low, high = OWN_SHARE[bits]
+    whole = {sent["rank"] for sent in summed.sends if spent.isdisjoint(sent["samples"])}
+    holds = all(low < each["own_share"] < high for each in gots if each["rank"] in whole)
+    norm = np.linalg.norm(right)
+    return holds and (bits < 4 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)
 
 
 def each_sample_once(job: JobRecord):
