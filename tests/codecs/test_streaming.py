@@ -114,9 +114,9 @@ def test_the_native_kernels_give_the_bits_of_their_statement(seed, monkeypatch):
         monkeypatch.setattr(stream, "kernels", kernels)
         (pods, where), seen = drawn(seed), []
         pods.own[:, pods.live[::50]] = pods.agreed[:, pods.live[::50]] = -0.0
-        for step, rates in enumerate([*RATES, (1, 1), (1, 1), (0.1, 0.1), (0.1, 0.5)]):
+        for step, rates in enumerate([*RATES, *RATES, (1, 1), (1, 1), (0.1, 0.1), (0.1, 0.5)]):
             gradients = pods.train(where) * np.float32(10.0 ** pods.random.integers(-20, 20))
-            if step == len(RATES) + 2:
+            if step == 2 * len(RATES) + 2:
                 odd = pods.random.choice(pods.live, 4)
                 pods.own[0, odd] = gradients[0, :4] = np.nan, -np.inf, 1e25, 1e17
             seen += pods.cross(*rates, gradients if step != 3 else None)
@@ -160,19 +160,49 @@ def test_a_late_piece_moves_nothing_until_it_is_due_and_is_coded_again_after_a_r
 
 
 @pytest.mark.parametrize(
-    ("on_time", "noise_share", "steps"), [(1, 1, 1.03), (1, 0.5, 0.51), (0, 1, 0)]
+    ("bits", "noise_share", "age", "longer"),
+    [
+        ((0.01, 24), 1, 8, 1.25),
+        ((0.01, 24), 0.5, 4, 1.25),
+        ((0.01, 24), 1, 1, 1.6),
+        ((0, 24), 1, 4, 1),
+        ((24, 0), 1, 4, 1),
+    ],
 )
-def test_beside_an_on_time_piece_the_late_one_aims_ahead_of_a_moving_pod(
-    on_time, noise_share, steps
-):
+def test_beside_an_on_time_piece_the_late_one_aims_ahead(bits, noise_share, age, longer):
     pods = Pods(sizes=[2**14])
-    pods.noise_share, velocity = noise_share, pods.train()
-    for _ in range(15):
-        pods.own[:, pods.live] += velocity
-        pods.cross(on_time, 16)
+    pods.noise_share, velocity = noise_share, pods.train() / age
+    for _ in range(age - 1):
+        pods.cross(0, 0, velocity)
+    pods.cross(*bits, velocity)
     pods.cross(0)
-    ahead = (pods.agreed - pods.own)[:, pods.live]
-    np.testing.assert_allclose(ahead, steps * velocity, atol=5e-4)
+    moved = (pods.agreed[0] - pods.start)[pods.live]
+    assert np.median(moved / velocity.mean(axis=0)) == pytest.approx(longer * age, rel=0.01)
+
+
+def test_between_surveys_the_books_keep_up_with_blocks_that_move_unequally():
+    """Against a coder that looks at all blocks in every step."""
+
+    def left(survey_steps, monkeypatch):
+        monkeypatch.setattr(stream, "SURVEY_STEPS", survey_steps)
+        pods, speeds, energies = Pods(sizes=[2**15]), np.repeat(np.geomspace(0.03, 3, 256), 128), []
+        for _ in range(60):
+            pods.train(speeds)
+            pods.cross(0.06, 0.29, np.ones((2, 2**15), np.float32))
+            energies.append(pods.energy())
+        return np.mean(energies[20:])
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        assert left(8, monkeypatch) < 1.03 * left(1, monkeypatch)
+
+
+def test_a_row_that_is_seldom_touched_is_sent_at_once():
+    pods = Pods(sizes=[2**14])
+    for row in pods.random.integers(128, size=40):
+        gradients = pods.train(np.arange(2**14) // 128 == row)
+        before = pods.energy()
+        pods.cross(0.35, 0, gradients)
+        assert pods.energy() < 0.01 * before
 
 
 def test_steep_blocks_go_first():

@@ -20,15 +20,16 @@ enum { RUN = 64, LINE = 16, FETCH_AHEAD = 4 };
 enum { MASKED = 128, NOT_FINITE = 127, SCALE_UNIT = 1 << 21 };
 enum { OCTAVE = 1 << 23, LEVEL = 1 << 18, LEVELS = 3 * 128 * 32, PASS_LEVELS = 47 };
 enum { FLATTEST = 10 * OCTAVE, INFINITE = 0x7F800000 };
-static const float STEEPNESS_GAIN = 0.02f, LEAST_STEEPNESS = 1e-30f, LARGEST_SCALE = 0x1p53f;
+static const float STEEPNESS_GAIN = 0.02f, LEAST_MEAN = 1e-30f, LARGEST_SCALE = 0x1p53f;
+static const float GROWTH_GAIN = 0.5f, LONGEST_AIM = 1.6f, FITFUL = 16, WATCHED_STEPS = 8;
 
 typedef struct { int64_t start, stop, flat, own, agreed; } Tensor;
 typedef struct {
     const Tensor *first, *end;
     int number, shards, blocks;
-    Floats *trail;
-    float gain, reach;
 } Shard;
+typedef struct { float *energy, *surveyed, *growth, *steepness, *age, *unseen, *watched; } Books;
+typedef struct { int first, stop; } Turn;
 typedef struct { float *own, *agreed; const float *gradient; } Place;
 /* Some entries, and how far a pass has come through them. */
 typedef struct {
@@ -155,7 +156,6 @@ INLINE void fetch(const Shard *shard, const Tensor **tensor, uint32_t block,
     UNROLL for (int at = 0; at < BLOCK; at += LINE) {
         __builtin_prefetch(place.own + at), __builtin_prefetch(place.agreed + at);
         if (gradient) __builtin_prefetch(place.gradient + at);
-        if (shard->trail) __builtin_prefetch((float *)shard->trail + (size_t)block * BLOCK + at);
     }
 }
 
@@ -176,72 +176,68 @@ INLINE void add_terms(int32_t block, Term *terms, Term *end, Floats out[ROWS]) {
 }
 
 /* Returns the block's mask. */
-INLINE Bits distance_of(const Shard *shard, Place place, int32_t block, Term *ahead, Term *end,
-                        Floats out[ROWS]) {
+INLINE Bits distance_of(Place place, int32_t block, Term *ahead, Term *end, Floats out[ROWS]) {
     EACH_ROW out[i] = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
     Bits zeros = has_zero(out) ? zeros_in(out) : (Bits){0};
-    if (shard->trail) {
-        const Floats *trail = shard->trail + (size_t)block * ROWS;
-        EACH_ROW out[i] += shard->reach * (out[i] - trail[i]);
-    }
     add_terms(block, ahead, end, out);
     if (any(zeros)) wipe(out, zeros);
     return zeros;
 }
 
-/* Moves the block's trail, and aims `distance` by it. */
-INLINE void follow(const Shard *shard, Place place, int32_t block, Term *landed, Term *end,
-                   Floats distance[ROWS]) {
-    Floats *trail = shard->trail + (size_t)block * ROWS;
-    add_terms(block, landed, end, trail);
-    EACH_ROW {
-        Floats now = ((Floats *)place.own)[i] - ((Floats *)place.agreed)[i];
-        trail[i] += shard->gain * (now - trail[i]);
-        distance[i] += shard->reach * (now - trail[i]);
-    }
+INLINE void move_mean(float *mean, float gain, float now) {
+    float moved = *mean + gain * (now - *mean);
+    if (isfinite(moved)) *mean = moved >= LEAST_MEAN ? moved : 0;
+}
+
+INLINE int is_seen(int32_t block, Turn turn, Books books) {
+    return books.watched[block] > 0 || (turn.first <= block && block < turn.stop);
 }
 
 FOR_EACH_PROCESSOR
-static float measure_blocks(const Shard *shard, Term *ahead, Term *landed, Term *end,
-                            const float *gradient, float *steepness, int32_t *needs,
-                            uint8_t *mask_bytes) {
+static void survey_blocks(const Shard *shard, Term *ahead, Term *end, const float *gradient,
+                          Turn turn, Books books, uint8_t *mask_bytes) {
     const Tensor *tensor = shard->first, *fetched = tensor;
-    Shard unaimed = *shard;
-    unaimed.trail = NULL;
-    int64_t total = 0, steep = 0;
-    int32_t largest = 0, blocks = shard->blocks;
-    for (int32_t block = 0; block < blocks; block++) {
+    for (int32_t block = 0; gradient && block < shard->blocks; block++)
+        books.energy[block] += books.growth[block], books.age[block]++, books.unseen[block]++;
+    for (int32_t block = 0, next = 0, fetches = 0; block < shard->blocks; block++) {
+        if (!is_seen(block, turn, books)) continue;
+        for (; fetches <= FETCH_AHEAD && next < shard->blocks; next++)
+            if (is_seen(next, turn, books)) fetch(shard, &fetched, next, gradient), fetches++;
+        fetches--;
         float spare[3][BLOCK];
         Floats distance[ROWS];
-        fetch(shard, &fetched, block + FETCH_AHEAD, gradient);
         Place place = open_block(shard, &tensor, block, gradient, spare);
+        Bits zeros = distance_of(place, block, ahead, end, distance), changes = changes_of(zeros);
+        float now = energy(distance);
         if (gradient) {
-            float before = steepness[block];
-            float moved = before + STEEPNESS_GAIN * (energy((Floats *)place.gradient) - before);
-            if (isfinite(moved)) steepness[block] = moved >= LEAST_STEEPNESS ? moved : 0;
+            float squares = energy((Floats *)place.gradient), usual = books.steepness[block];
+            float steps = books.unseen[block], grown = (now - books.surveyed[block]) / steps;
+            if (!(squares < FITFUL * usual && usual < FITFUL * squares))
+                books.watched[block] = WATCHED_STEPS;
+            else if (books.watched[block] > 0) books.watched[block]--;
+            move_mean(books.steepness + block, STEEPNESS_GAIN * steps, squares);
+            move_mean(books.growth + block, GROWTH_GAIN, grown < 0 ? 0 : grown);
         }
-        total += bits_of(steepness[block]), steep += steepness[block] != 0;
-        Bits zeros = distance_of(&unaimed, place, block, ahead, landed, distance);
-        Bits changes = changes_of(zeros);
-        needs[block] = bits_of(energy(distance)) & INT32_MAX;
-        if (shard->trail) {
-            follow(shard, place, block, landed, end, distance);
-            if (any(zeros)) wipe(distance, zeros);
-            needs[blocks + block] = bits_of(energy(distance)) & INT32_MAX;
-        }
+        books.energy[block] = books.surveyed[block] = now, books.unseen[block] = 0;
         int bytes = 2 * any(zeros);
         for (int i = 0; bytes && i < BLOCK / 8; i++) bytes += changes.bytes[i] != 0;
         mask_bytes[block] = bytes;
     }
-    int32_t flattest = total / most(steep, 1) - FLATTEST;
-    for (int32_t *row = needs; row < needs + (shard->trail ? 2 : 1) * blocks; row += blocks) {
-        for (int32_t block = 0; block < blocks; block++) {
-            int32_t bits = row[block], weight = bits_of(steepness[block]);
-            uint32_t need = (uint32_t)bits + (weight > flattest ? weight : flattest) / 2;
-            row[block] = bits >= INFINITE ? LEVELS - 1 : bits ? need / LEVEL + 1 : 0;
-            bits = bits < INFINITE ? bits : 0;
-            largest = bits > largest ? bits : largest;
-        }
+}
+
+FOR_EACH_PROCESSOR
+static float find_needs(int32_t blocks, Books books, int32_t *needs) {
+    int64_t total = 0, steep = 0;
+    for (int32_t block = 0; block < blocks; block++)
+        total += bits_of(books.steepness[block]), steep += books.steepness[block] != 0;
+    int32_t flattest = total / most(steep, 1) - FLATTEST, largest = 0;
+    for (int32_t block = 0; block < blocks; block++) {
+        int32_t bits = bits_of(books.energy[block]) & INT32_MAX;
+        int32_t weight = bits_of(books.steepness[block]);
+        uint32_t need = (uint32_t)bits + (weight > flattest ? weight : flattest) / 2;
+        needs[block] = bits >= INFINITE ? LEVELS - 1 : bits ? need / LEVEL + 1 : 0;
+        bits = bits < INFINITE ? bits : 0;
+        largest = bits > largest ? bits : largest;
     }
     return float_of(largest);
 }
@@ -274,13 +270,17 @@ static size_t choose_blocks(int32_t *needs, const uint8_t *mask_bytes, size_t bl
 }
 
 FOR_EACH_PROCESSOR
-static void encode_blocks(const Shard *shard, Term *ahead, Term *end, Term *out) {
+static void encode_blocks(const Shard *shard, Term *ahead, Term *out, float aim, Books books) {
     const Tensor *tensor = shard->first;
     for (int32_t block; (uint32_t)(block = position(out)) < (uint32_t)shard->blocks;) {
         float spare[3][BLOCK];
         Floats left[ROWS], rows[ROWS];
         Place place = open_block(shard, &tensor, block, NULL, spare);
-        Bits zeros = distance_of(shard, place, block, ahead, end, left);
+        Bits zeros = distance_of(place, block, ahead, out, left);
+        float before = energy(left), taken = 0, age = books.age[block];
+        float longer = 1 + aim / (age > 1 ? age : 1);
+        longer = longer < LONGEST_AIM ? longer : LONGEST_AIM;
+        EACH_ROW left[i] *= longer;
         for (;;) {
             Bits flips = flips_of(out);
             fetch_ahead(shard, out);
@@ -298,11 +298,15 @@ static void encode_blocks(const Shard *shard, Term *ahead, Term *end, Term *out)
             int64_t code = ((int64_t)bits_of(scale) + SCALE_UNIT / 2) / SCALE_UNIT - out->floor;
             code = scale < LARGEST_SCALE ? least(most(code, 0), NOT_FINITE - 1) : NOT_FINITE;
             out->scales[out->next] = code + MASKED * any(zeros);
+            taken += sizes * scale;
             if (out->next + 1 == out->count || out->positions[out->next + 1] != block) break;
             decode(out, rows);
             EACH_ROW left[i] -= rows[i];
         }
         out->next++, out->next_mask += any(zeros);
+        taken *= 2 / longer - 1;
+        books.energy[block] = before - taken > 0 ? before - taken : 0;
+        books.surveyed[block] -= taken, books.age[block] = 0;
     }
 }
 
@@ -337,7 +341,7 @@ static void land_blocks(const Shard *shard, Term *terms, Term *end) {
 }
 
 /* What every call but `choose` is given. The last term may be the entries to fill. */
-typedef struct { Shard shard; Py_buffer table, trail; Term *terms, *end; } Call;
+typedef struct { Shard shard; Py_buffer table; Term *terms, *end; } Call;
 
 static void *refused(void) {
     return PyErr_Format(PyExc_ValueError, "the arrays do not fit the shard or each other");
@@ -361,17 +365,12 @@ static int add_term(Call *call, PyObject *entries, const char *format) {
 }
 
 static int begin(Call *call, PyObject *shard, PyObject *terms) {
-    PyObject *own, *agreed, *trail, *entries;
+    PyObject *own, *agreed, *entries;
     Shard *part = &call->shard;
     Py_ssize_t count = PyList_Size(terms);
-    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOOOff)", &call->table, &part->number, &part->shards,
-                                  &part->blocks, &own, &agreed, &trail, &part->gain, &part->reach))
+    if (count < 0 || !PyArg_Parse(shard, "(y*iiiOO)", &call->table, &part->number, &part->shards,
+                                  &part->blocks, &own, &agreed))
         return 0;
-    if (trail != Py_None) {
-        if (PyObject_GetBuffer(trail, &call->trail, PyBUF_WRITABLE)) return 0;
-        if (call->trail.len != (int64_t)part->blocks * 4 * BLOCK) return !!refused();
-        part->trail = call->trail.buf;
-    }
     part->first = call->table.buf, part->end = part->first + call->table.len / sizeof(Tensor);
     if (!(call->end = call->terms = calloc(count + 1, sizeof(Term)))) return !!PyErr_NoMemory();
     for (Term *term = call->terms; term < call->terms + count; term++)
@@ -384,37 +383,46 @@ static int begin(Call *call, PyObject *shard, PyObject *terms) {
 
 static PyObject *ended(Call *call, PyObject *result) {
     for (Term *term = call->terms; term < call->end; term++) release(term->buffers, 4);
-    PyBuffer_Release(&call->table), PyBuffer_Release(&call->trail);
+    PyBuffer_Release(&call->table);
     free(call->terms);
     return result;
 }
 
+static int open_books(const Call *call, const Py_buffer *given, Books *books) {
+    size_t blocks = call->shard.blocks;
+    float *rows = given->buf;
+    *books = (Books){rows, rows + blocks, rows + 2 * blocks, rows + 3 * blocks, rows + 4 * blocks,
+                     rows + 5 * blocks, rows + 6 * blocks};
+    return (size_t)given->len == sizeof *books / sizeof rows * sizeof *rows * blocks;
+}
+
 static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *shard, *ahead, *landed, *result = NULL;
-    Py_buffer given[4], *gradient = given, *steepness = given + 1, *needs = given + 2;
-    Py_buffer *masks = given + 3;
+    PyObject *shard, *ahead, *result = NULL;
+    Py_buffer given[4], *gradient = given, *rows = given + 1, *masks = given + 2;
+    Py_buffer *needs = given + 3;
+    Turn turn;
+    Books books;
     Call call = {0};
-    if (!PyArg_ParseTuple(args, "OOOz*w*w*w*", &shard, &ahead, &landed, gradient,
-                          steepness, needs, masks))
+    if (!PyArg_ParseTuple(args, "OOz*(ii)w*w*w*", &shard, &ahead, gradient, &turn.first,
+                          &turn.stop, rows, masks, needs))
         return NULL;
-    Py_ssize_t count = PyList_Size(ahead);
-    PyObject *terms = count < 0 ? NULL : PySequence_Concat(ahead, landed);
-    if (terms && begin(&call, shard, terms)) {
+    if (begin(&call, shard, ahead)) {
         const Tensor *end = call.shard.end;
         int64_t values = end > call.shard.first ? end[-1].flat + end[-1].stop - end[-1].start : 0;
         int64_t blocks = call.shard.blocks;
-        int valid = (!gradient->buf || gradient->len == 4 * values) && steepness->len == 4 * blocks
-            && needs->len == (call.trail.obj ? 8 : 4) * blocks && masks->len == blocks;
+        int valid = (!gradient->buf || gradient->len == 4 * values)
+            && open_books(&call, rows, &books) && needs->len == 4 * blocks && masks->len == blocks;
         float largest = 0;
         Py_BEGIN_ALLOW_THREADS
-        if (valid)
-            largest = measure_blocks(&call.shard, call.terms, call.terms + count, call.end,
-                                     gradient->buf, steepness->buf, needs->buf, masks->buf);
+        if (valid) {
+            survey_blocks(&call.shard, call.terms, call.end, gradient->buf, turn, books,
+                          masks->buf);
+            largest = find_needs(blocks, books, needs->buf);
+        }
         Py_END_ALLOW_THREADS
         result = valid ? PyFloat_FromDouble(largest) : refused();
     }
     release(given, 4);
-    Py_XDECREF(terms);
     return ended(&call, result);
 }
 
@@ -438,17 +446,22 @@ static PyObject *choose(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyObject *encode(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *shard, *ahead, *entries;
+    PyObject *shard, *ahead, *entries, *result = NULL;
+    Py_buffer rows;
+    Books books;
+    float aim;
     Call call = {0};
-    if (!PyArg_ParseTuple(args, "OOO", &shard, &ahead, &entries)) return NULL;
-    if (!begin(&call, shard, ahead) || !add_term(&call, entries, "(IIy*w*w*w*)"))
-        return ended(&call, NULL);
-    Term *out = call.end - 1;
-    if (out->masks < out->count) return ended(&call, refused());
-    Py_BEGIN_ALLOW_THREADS
-    encode_blocks(&call.shard, call.terms, out, out);
-    Py_END_ALLOW_THREADS
-    return ended(&call, PyLong_FromSize_t(out->next_mask));
+    if (!PyArg_ParseTuple(args, "OOfw*O", &shard, &ahead, &aim, &rows, &entries)) return NULL;
+    if (begin(&call, shard, ahead) && add_term(&call, entries, "(IIy*w*w*w*)")) {
+        Term *out = call.end - 1;
+        int valid = out->masks >= out->count && open_books(&call, &rows, &books);
+        Py_BEGIN_ALLOW_THREADS
+        if (valid) encode_blocks(&call.shard, call.terms, out, aim, books);
+        Py_END_ALLOW_THREADS
+        result = valid ? PyLong_FromSize_t(out->next_mask) : refused();
+    }
+    release(&rows, 1);
+    return ended(&call, result);
 }
 
 static PyObject *land(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -463,9 +476,9 @@ static PyObject *land(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"measure", measure, METH_VARARGS, "measure(shard, ahead, landed, gradient, ...)"},
+    {"measure", measure, METH_VARARGS, "measure(shard, ahead, gradient, turn, ...)"},
     {"choose", choose, METH_VARARGS, "choose(needs, masks, room, entry_bits, most_passes, out)"},
-    {"encode", encode, METH_VARARGS, "encode(shard, ahead, entries)"},
+    {"encode", encode, METH_VARARGS, "encode(shard, ahead, aim, books, entries)"},
     {"land", land, METH_VARARGS, "land(shard, terms)"},
     {NULL, NULL, 0, NULL},
 };

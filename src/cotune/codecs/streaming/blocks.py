@@ -18,8 +18,8 @@ from cotune.core.gradients import Floats
 
 Ints = NDArray[np.int32]
 
-STEEPNESS_GAIN = np.float32(0.02)
-LEAST_STEEPNESS = np.float32(1e-30)
+STEEPNESS_GAIN, GROWTH_GAIN = np.float32(0.02), np.float32(0.5)
+LEAST_MEAN = np.float32(1e-30)
 # A float's bits are about its logarithm, and a level of need is 1/32 of an octave of them.
 OCTAVE, LEVEL = 1 << 23, 1 << 18
 LEVELS = 3 * 128 * OCTAVE // LEVEL
@@ -29,6 +29,19 @@ PASS_LEVELS = 47
 FLATTEST = 10 * OCTAVE
 # From here on a block's energy may overflow, so it counts as not finite.
 LARGEST_SCALE = 2.0**53
+# Aiming ahead lengthens a distance by at most this factor. At 2, what it leaves would not shrink.
+LONGEST_AIM = np.float32(1.6)
+# A block whose squared gradient is this far from its mean, as a table's rows are, moves in fits
+# that no books foresee. It is then surveyed at each of so many steps.
+FITFUL, WATCHED_STEPS = np.float32(16), 8
+# The rows of a coder's books, which have a column for each block:
+#   its energy, less what is in flight, as last seen and then carried forward
+#   its energy at the last survey, less what has been sent since
+#   the energy that a step adds
+#   its mean squared gradient
+#   the steps since it was last sent; and since it was last surveyed
+#   the steps for which it is still to be watched
+ENERGY, SURVEYED, GROWTH, STEEPNESS, AGE, UNSEEN, WATCHED, BOOKS = range(8)
 
 
 class Term(NamedTuple):
@@ -43,36 +56,47 @@ class Term(NamedTuple):
 def measure(
     shard: Shard,
     ahead: list[Term],
-    landed: list[Term],
     gradient: Floats | None,
-    steepness: Floats,
-    needs: Ints,
+    turn: tuple[int, int],
+    books: Floats,
     mask_bytes: Bytes,
+    needs: Ints,
     /,
 ) -> float:
-    """Updates `steepness` and fills the last two. Returns the largest finite energy of a block.
+    """Fills `needs`, and returns the largest finite energy of a block.
 
-    A need is the level of a block's energy times the root of its steepness, or 0 with no energy.
-    A trail takes up `landed` and moves on, and a second row of needs is for the aimed distance.
+    It surveys the blocks in the range `turn`, and those that are watched. A `gradient` moves the
+    books on by a step. A need is the level of a block's energy times the root of its steepness, or
+    0 with no energy.
     """
+    seen = books[WATCHED] > 0
+    seen[slice(*turn)] = True
+    distance, zeros = _distance(shard, ahead)
+    energies = _add_up(np.square(distance))
     if gradient is not None:
-        tensors = np.split(gradient, shard.table[1:, 2])
-        squares = _add_up(np.square(_gather(shard, tensors)))
-        moved = steepness + STEEPNESS_GAIN * (squares - steepness)
-        np.copyto(steepness, moved * (moved >= LEAST_STEEPNESS), where=np.isfinite(moved))
-    distance, zeros = _distance(shard._replace(trail=None), ahead)
-    distances = [distance]
-    if shard.trail is not None:
-        now = _gather(shard, shard.own) - _gather(shard, shard.agreed)
-        trail = _add_terms(shard.trail.reshape(-1, BLOCK), landed)
-        trail += np.float32(shard.gain) * (now - trail)
-        distances.append(np.where(zeros, 0, distance + np.float32(shard.reach) * (now - trail)))
-    energies = np.stack([_add_up(np.square(each)) for each in distances])
-    steep = steepness.view(np.int32).astype(np.int64)
+        books[ENERGY] += books[GROWTH]
+        books[[AGE, UNSEEN]] += 1
+        _, before, growth, steepness, _, steps, watched = books
+        squares = _add_up(np.square(_gather(shard, np.split(gradient, shard.table[1:, 2]))))
+        is_steady = (squares < FITFUL * steepness) & (steepness < FITFUL * squares)
+        np.copyto(
+            watched, np.where(is_steady, np.maximum(watched - 1, 0), WATCHED_STEPS), where=seen
+        )
+        grown = np.maximum((energies - before) / steps, 0)
+        for mean, gain, now in (
+            (steepness, STEEPNESS_GAIN * steps, squares),
+            (growth, GROWTH_GAIN, grown),
+        ):
+            moved = mean + gain * (now - mean)
+            np.copyto(mean, moved * (moved >= LEAST_MEAN), where=seen & np.isfinite(moved))
+    books[ENERGY, seen] = books[SURVEYED, seen] = energies[seen]
+    books[UNSEEN, seen] = 0
+    mask_bytes[seen] = ((2 + np.count_nonzero(_changes(zeros), axis=1)) * zeros.any(axis=1))[seen]
+
+    energies, steep = books[ENERGY], books[STEEPNESS].view(np.int32).astype(np.int64)
     usual = steep.sum() // max(np.count_nonzero(steep), 1)
     levels = (energies.view(np.int32) + np.maximum(steep, usual - FLATTEST) // 2) // LEVEL + 1
     needs[:] = np.where(np.isfinite(energies), levels * (energies > 0), LEVELS - 1)
-    mask_bytes[:] = (2 + np.count_nonzero(_changes(zeros), axis=1)) * zeros.any(axis=1)
     return float(energies.max(initial=0, where=np.isfinite(energies)))
 
 
@@ -90,20 +114,31 @@ def choose(
 
 
 @np.errstate(all="ignore")
-def encode(shard: Shard, ahead: list[Term], entries: Entries, /) -> int:
-    """Fills in the scales, signs and changes of `entries`. Returns how many are masked."""
+def encode(shard: Shard, ahead: list[Term], aim: float, books: Floats, entries: Entries, /) -> int:
+    """Fills in the scales, signs and changes of `entries`. Returns how many are masked.
+
+    A block's distance has built up over its age, so it is taken to go on so for `aim` more steps.
+    """
     distance, zeros = _distance(shard, ahead)
-    flips = _flips(entries)
+    chosen, flips = np.unique(entries.positions), _flips(entries)
+    before, taken = _add_up(np.square(distance)), np.zeros(shard.blocks, np.float32)
+    longer = np.minimum(1 + np.float32(aim) / np.maximum(books[AGE], 1), LONGEST_AIM)
+    distance *= longer[:, None]
     for at in _passes(entries):
         blocks = entries.positions[at]
         turned = _hadamard(distance[blocks] * flips[at])
         entries.signs.reshape(-1, SIGN_BYTES)[at] = _packed(turned < 0)
-        shape = _shape(turned < 0, flips[at], zeros[blocks])
-        scale = _add_up(np.abs(turned)) / np.maximum(_add_up(np.square(shape)), 1)
+        shape, sizes = _shape(turned < 0, flips[at], zeros[blocks]), _add_up(np.abs(turned))
+        scale = sizes / np.maximum(_add_up(np.square(shape)), 1)
         code = (scale.view(np.int32) + SCALE_UNIT // 2) // SCALE_UNIT - entries.floor
         code = np.where(scale < LARGEST_SCALE, code.clip(0, NOT_FINITE - 1), NOT_FINITE)
         entries.scales[at] = code + MASKED * zeros[blocks].any(axis=1)
         distance[blocks] -= _scaled(shape, code, entries.floor, zeros[blocks])
+        taken[blocks] += sizes * scale
+    taken = (taken * (2 / longer - 1))[chosen]
+    books[ENERGY, chosen] = np.fmax(before[chosen] - taken, 0)
+    books[SURVEYED, chosen] -= taken
+    books[AGE, chosen] = 0
     changes = _changes(zeros[entries.positions[entries.scales >= MASKED]])
     entries.changes[: changes.size] = changes.ravel()
     return len(changes)
@@ -145,8 +180,6 @@ def _gather(shard: Shard, tensors: Sequence[Floats]) -> Floats:
 def _distance(shard: Shard, ahead: list[Term]) -> tuple[Floats, NDArray[np.bool_]]:
     distance = _gather(shard, shard.own) - _gather(shard, shard.agreed)
     zeros = distance == 0
-    if shard.trail is not None:
-        distance += np.float32(shard.reach) * (distance - shard.trail.reshape(-1, BLOCK))
     _add_terms(distance, ahead)[zeros] = 0
     return distance, zeros
 

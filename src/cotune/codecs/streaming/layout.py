@@ -31,11 +31,6 @@ class Shard(NamedTuple):
     # These keep the addresses alive.
     own: Sequence[Floats]
     agreed: Sequence[Floats]
-    # A running mean, with this `gain`, of each value's distance. An aimed distance lies further
-    # from there, by `reach` times as much as the true one does.
-    trail: Floats | None = None
-    gain: float = 0.0
-    reach: float = 0.0
 
 
 def lay_out(own: Sequence[Floats], agreed: Sequence[Floats]) -> list[Shard]:

@@ -24,6 +24,8 @@ MASKED, NOT_FINITE = 128, 127
 SCALE_UNIT = 1 << 21
 # From 2^-100, so that decoding meets no subnormal number, to where it could overflow.
 FLOORS = range(4 * 27, 4 * 200)
+# With fewer blocks than this for each entry, plain bits would save under a hundredth.
+_SPARSE = 5
 
 
 class Entries(NamedTuple):
@@ -37,8 +39,9 @@ class Entries(NamedTuple):
 
 
 def low_bits(count: int, blocks: int) -> int:
-    """How many bits of each position are sent plainly. The rest go in unary."""
-    return max((blocks // max(count, 1)).bit_length() - 1, 0)
+    """How many bits of each position are sent plainly. The rest go in unary, which is quicker."""
+    gap = blocks // max(count, 1)
+    return gap.bit_length() - 1 if gap >= _SPARSE else 0
 
 
 def position_bits(count: int, blocks: int) -> int:
@@ -56,11 +59,13 @@ def pack(entries: Entries, blocks: int) -> bytes:
     positions, count = entries.positions, len(entries.positions)
     low = low_bits(count, blocks)
     bits = np.zeros(position_bits(count, blocks), np.uint8)
-    bits[: low * count] = np.ravel(positions >> np.arange(low, dtype=np.int32)[:, None] & 1)
+    if low:
+        bits[: low * count] = np.ravel(positions >> np.arange(low, dtype=np.int32)[:, None] & 1)
     bits[low * count :][(positions >> low) + np.arange(count)] = 1
-    changed = entries.changes != 0
-    masks = _packed(changed), entries.changes[changed]
-    parts = entries.signs, entries.scales, *masks, _packed(bits)
+    parts = [entries.signs, entries.scales, _packed(bits)]
+    if len(entries.changes):
+        changed = entries.changes != 0
+        parts[2:2] = _packed(changed), entries.changes[changed]
     return b"".join([HEADER.pack(entries.seed, count, entries.floor), *(p.data for p in parts)])
 
 
@@ -77,17 +82,19 @@ def unpack(payload: bytes | memoryview, blocks: int) -> Entries:
 
     seed, count, floor = HEADER.unpack(take(HEADER.size).data)
     signs, scales = take(count * SIGN_BYTES), take(count)
-    changed = _unpacked(take(2 * int(np.count_nonzero(scales >= MASKED)))).view(bool)
-    changes = np.zeros(len(changed), np.uint8)
-    changes[changed] = take(int(np.count_nonzero(changed)))
+    changes = scales[:0]
+    if masked := int(np.count_nonzero(scales >= MASKED)):
+        changed = _unpacked(take(2 * masked)).view(bool)
+        changes = np.zeros(len(changed), np.uint8)
+        changes[changed] = take(int(np.count_nonzero(changed)))
     low, bits = low_bits(count, blocks), _unpacked(take(-(-position_bits(count, blocks) // 8)))
-    marks = np.flatnonzero(bits[low * count :].view(bool))
+    (marks,) = bits[low * count :].view(bool).nonzero()
     if len(rest) or len(marks) != count or floor not in FLOORS:
         raise ValueError("a streamed piece is malformed")
     positions = (marks - np.arange(count)) << low
     for bit in range(low):
         positions |= bits[bit * count :][:count].astype(np.int64) << bit
-    if count and (positions[-1] >= blocks or (positions[1:] < positions[:-1]).any()):
+    if count and (positions[-1] >= blocks or (low and (positions[1:] < positions[:-1]).any())):
         raise ValueError("a streamed piece names blocks out of order, or outside its shard")
     return Entries(seed, floor, positions.astype(np.int32), scales, signs, changes)
 

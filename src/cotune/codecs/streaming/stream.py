@@ -8,9 +8,9 @@ import numpy as np
 from xxhash import xxh32_intdigest
 
 from cotune.codecs.streaming import payload
-from cotune.codecs.streaming.blocks import Ints, Term
+from cotune.codecs.streaming.blocks import BOOKS, SURVEYED, Ints, Term
 from cotune.codecs.streaming.kernels import kernels
-from cotune.codecs.streaming.layout import BLOCK, Shard, is_flat, lay_out, shard_count
+from cotune.codecs.streaming.layout import Shard, is_flat, lay_out, shard_count
 from cotune.codecs.streaming.payload import FLOORS, SCALE_UNIT, SIGN_BYTES, Entries
 from cotune.core.gradients import Floats
 
@@ -18,11 +18,10 @@ from cotune.core.gradients import Floats
 LEAST_BYTES = 128
 # They leave less of a block's distance than fp32 can tell.
 MOST_PASSES = 32
-# A pod's velocity is a running mean of its optimizer's updates, with this gain.
-VELOCITY_GAIN = 0.4
-# A late piece aims a step ahead, and further by about how long a block waits for its turn at so
-# many bits. Near 4 steps, some runs diverge. journal/streaming-coder.md has the figures.
-STEP_BITS, MOST_STEPS_AHEAD = 0.45, 2
+# A block that moves steadily is surveyed once in so many steps, and between goes by the books.
+SURVEY_STEPS = 8
+# A late piece aims a step ahead, and further by about how long a block waits for its turn.
+STEPS_AHEAD = 2
 
 
 class Piece(NamedTuple):
@@ -33,7 +32,7 @@ class Piece(NamedTuple):
 
 
 def piece_bytes(values: int, bits: float) -> int:
-    """The most that a pod's pieces of one kind take in a step, for all shards together."""
+    """What a pod's pieces of one kind may take in a step, if no mask has grown since its survey."""
     shards = shard_count(values)
     least = LEAST_BYTES if bits else payload.HEADER.size
     return shards * max(int(values * bits / 8 / shards), least)
@@ -49,12 +48,12 @@ class Stream:
         self._pod, self._shards = pod, lay_out(own, agreed)
         self._values = sum(tensor.size for tensor in own)
         self.shards = len(self._shards)
-        # Each block's mean squared gradient. Only the worker that codes a shard keeps it up.
-        self._steepness = [np.zeros(shard.blocks, np.float32) for shard in self._shards]
+        # Only the worker that codes a shard keeps these up.
+        self._books = [np.zeros((BOOKS, shard.blocks), np.float32) for shard in self._shards]
+        self._mask_bytes = [np.zeros(shard.blocks, np.uint8) for shard in self._shards]
+        self._steps = [0] * self.shards
         # By shard, oldest first: this pod's late pieces that have not landed.
         self._flying: list[list[Entries]] = [[] for _ in self._shards]
-        # Of the shards that this worker aims: the trail, and this pod's pieces that landed since.
-        self._trails: dict[int, tuple[Floats, list[Term]]] = {}
         # By shard and payload: this pod's pieces, until they land, so that none is unpacked twice.
         self._own: list[dict[bytes, Entries]] = [{} for _ in self._shards]
 
@@ -67,7 +66,7 @@ class Stream:
         seed: int,
         noise_share: float = 0.0,
     ) -> list[Piece]:
-        """An on-time piece and, with `late_bits`, a late one of what the first leaves.
+        """An on-time piece, and a late one of what that leaves; each if it is given any bits.
 
         `gradient` is the pod's mean, if there is a new one. Bits are for each value of the whole
         model. Different shards may be coded at once, and the weights do not change.
@@ -79,28 +78,25 @@ class Stream:
             raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
         if not (0 <= on_time_bits < math.inf and 0 <= late_bits < math.inf):
             raise ValueError("bits must be finite, and not negative")
-        part, steepness = self._shards[shard], self._steepness[shard]
-        steps = 0.0
-        if on_time_bits and late_bits:
-            steps = noise_share * min(1 + STEP_BITS / (on_time_bits + late_bits), MOST_STEPS_AHEAD)
-        aimed, landed = self._aimed(part, steps)
+        part, books, masks = self._shards[shard], self._books[shard], self._mask_bytes[shard]
         ahead = [Term(entries, -1) for entries in self._flying[shard]]
-        measured = np.empty((2 if steps else 1, part.blocks), np.int32)
-        masks = np.empty(part.blocks, np.uint8)
-        floor = _floor(kernels.measure(aimed, ahead, landed, gradient, steepness, measured, masks))
-        pieces, needs = [], measured[0].copy()
-        for late, bits in enumerate([on_time_bits, late_bits] if late_bits else [on_time_bits]):
-            if late:  # The on-time passes are taken to lower an aimed need as they did the plain.
-                part, needs = aimed, np.maximum(measured[-1] - (measured[0] - needs), 0)
+        aim = STEPS_AHEAD * noise_share if on_time_bits else 0.0
+        pieces, needs = [], np.empty(part.blocks, np.int32)
+        turn = self._turn(part, has_stepped=gradient is not None)
+        floor = _floor(kernels.measure(part, ahead, gradient, turn, books, masks, needs))
+        for late, bits in (False, on_time_bits), (True, late_bits):
+            if not bits:
+                continue
             size = piece_bytes(self._values, bits) // self.shards
             room, entry_bits = payload.room(size, part.blocks)
-            positions = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
-            count = kernels.choose(needs, masks, room, entry_bits, MOST_PASSES, positions)
-            own_seed = xxh32_intdigest(f"{seed} {self._pod} {shard} {late}".encode())
-            entries = _encoded(part, ahead, own_seed, floor, positions[:count])
+            at = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
+            count = kernels.choose(needs, masks, room, entry_bits, MOST_PASSES, at)
+            entries = _blank(f"{seed} {self._pod} {shard} {late}", floor, at[:count])
+            masked = kernels.encode(part, ahead, late * aim, books, entries)
+            entries = entries._replace(changes=entries.changes[: masked * SIGN_BYTES])
             ahead.append(Term(entries, -1))
             self._own[shard][packed := payload.pack(entries, part.blocks)] = entries
-            pieces.append(Piece(self._pod, shard, bool(late), packed))
+            pieces.append(Piece(self._pod, shard, late, packed))
         return pieces
 
     def land(
@@ -120,34 +116,31 @@ class Stream:
         if any(piece.pod != self._pod or not piece.late for piece in leaving):
             raise ValueError("only this pod's late pieces can leave")
 
-        def plan(part: Shard) -> tuple[list[Term], list[Entries], list[Term]]:
-            terms, sent, flying = [], [], self._flying[part.number]
+        def plan(part: Shard) -> tuple[list[Term], list[Entries]]:
+            terms, flying = [], self._flying[part.number]
             for piece in arriving[part.number]:
                 share, is_own = shares[piece.pod], piece.pod == self._pod
                 flying = flying[1:] if is_own and piece.late else flying
-                terms.append(Term(entries := self._entries(piece, part), share - is_own, share))
-                if is_own and part.number in self._trails:
-                    sent.append(Term(entries, -1))
+                terms.append(Term(self._entries(piece, part), share - is_own, share))
             left = [self._entries(piece, part) for piece in departing[part.number]]
             late = (bytes(piece.payload) for piece in departing[part.number])
             self._own[part.number] = dict(zip(late, left, strict=True))
-            return terms, flying + left, sent
+            return terms, flying + left
 
         plans = list(each(plan, self._shards))
         list(each(lambda part: kernels.land(part, plans[part.number][0]), self._shards))
-        self._flying = [flying for _, flying, _ in plans]
-        for shard, (_, landed) in self._trails.items():
-            landed += plans[shard][2]
+        self._flying = [flying for _, flying in plans]
 
     def recall(self) -> None:
         """The late pieces in flight will never land, so what they hold is to be sent again."""
-        self._flying = [[] for _ in self._shards]
+        self._flying, self._steps = [[] for _ in self._shards], [0] * self.shards
 
     def adopt_agreed(self) -> None:
         """After a settling, drops what is left of the distance, in flight or not."""
         for own, agreed in zip(self._shards[0].own, self._shards[0].agreed, strict=True):
             np.copyto(own, agreed)
-        self._trails.clear()
+        for books in self._books:
+            books[SURVEYED] = 0
         self.recall()
 
     def _entries(self, piece: Piece, part: Shard) -> Entries:
@@ -156,15 +149,13 @@ class Stream:
         packed = bytes(piece.payload)  # These are kept, and the caller's buffers may not last.
         return self._own[part.number].get(packed) or payload.unpack(packed, part.blocks)
 
-    def _aimed(self, part: Shard, steps: float) -> tuple[Shard, list[Term]]:
-        """The trail follows the distance, and a landing moves both. So its step is the velocity."""
-        known = self._trails.pop(part.number, None)
-        if not steps:
-            return part, []
-        trail, landed = known or (np.zeros(part.blocks * BLOCK, np.float32), [])
-        self._trails[part.number] = trail, []
-        reach = steps * VELOCITY_GAIN / (1 - VELOCITY_GAIN)
-        return part._replace(trail=trail, gain=VELOCITY_GAIN if known else 1, reach=reach), landed
+    def _turn(self, part: Shard, has_stepped: bool) -> tuple[int, int]:
+        """The stretch of blocks to survey: all of them at first, and to settle."""
+        steps = self._steps[part.number] = self._steps[part.number] + has_stepped
+        if steps == 1 or not has_stepped:
+            return 0, part.blocks
+        first, stop = (part.blocks * (steps % SURVEY_STEPS + n) // SURVEY_STEPS for n in (0, 1))
+        return first, stop
 
     def _by_shard(self, pieces: Sequence[Piece], shares: Mapping[int, float]) -> list[list[Piece]]:
         """In an order that is the same in every pod."""
@@ -184,8 +175,7 @@ def _floor(largest_energy: float) -> int:
     return max(top - (payload.NOT_FINITE - 1), FLOORS.start)
 
 
-def _encoded(part: Shard, ahead: list[Term], seed: int, floor: int, at: Ints) -> Entries:
+def _blank(name: str, floor: int, at: Ints) -> Entries:
     signs, changes = np.empty((2, len(at) * SIGN_BYTES), np.uint8)
-    entries = Entries(seed, floor, at, np.empty(len(at), np.uint8), signs, changes)
-    masked = kernels.encode(part, ahead, entries)
-    return entries._replace(changes=changes[: masked * SIGN_BYTES])
+    seed = xxh32_intdigest(name.encode())
+    return Entries(seed, floor, at, np.empty(len(at), np.uint8), signs, changes)
