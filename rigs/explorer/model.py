@@ -94,6 +94,7 @@ class StreamingModel(Model):
         super().__init__(world, rank)
         # What the late pieces in flight must say.
         self._flying = ""
+        self._hear: Callable[[Contribution], None] | None = None
         # The steps for which its pod's optimizer stepped twice.
         self.twice: list[int] = []
         # Those that were redone with another batch than its pod had updated with.
@@ -101,6 +102,18 @@ class StreamingModel(Model):
         self._updated_for, self._may_land = 0, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
+
+    def foretell(self, hear: Callable[[Contribution], None]) -> None:
+        self._hear = hear
+
+    async def compute(self, step: int) -> None:
+        """Most steps that may vote early do so, before a part that is never long."""
+        hear, self._hear, world = self._hear, None, self._world
+        await super().compute(step)
+        if hear and self.is_finite(step) and not self.state.updated and world.random.random() < 0.8:
+            hear(Contribution(np.array([1, step], np.float32), True, 0.0))
+            world.early_votes += 1
+            await asyncio.sleep(world.step_s * world.random.random())
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())
@@ -116,9 +129,9 @@ class StreamingModel(Model):
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
             state.own = _mixed(await self.pod_digest(), state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
-        self._may_land = True
+        self._may_land, self._bits = True, (sending.on_time_bits, sending.late_bits)
         self._world.shares[self._step].append(self.shift.by_pod())
-        pieces = self._pieces(sending, False, self._name)
+        pieces = self._pieces(sending, False, self._name) if sending.on_time_bits else []
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         return Contribution(commit.tally, True, 0.0), pieces
 
@@ -132,10 +145,12 @@ class StreamingModel(Model):
             self.wrong.append(self._step)
         if not math.isclose(sum(arrivals.shares.values()), 1):
             self.wrong.append(self._step)
-        self._take(arrivals, self._name)
-        self._flying = self._name if self.configuration.setting.parts()[1] else ""
+        on_time, late = self._bits
+        self._take(arrivals, self._name if on_time else "")
+        self._flying = self._name if late else ""
         self.applied, state.updated = (self.configuration.generation, self._step), 0
-        return replace(self.advance(arrivals.non_finite_ranks), pod_digest=await self.pod_digest())
+        applied, is_calm = self.advance(arrivals.non_finite_ranks), self._step > 8
+        return replace(applied, pod_digest=await self.pod_digest(), rate_share=0.5**is_calm)
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         await asyncio.sleep(self._world.network.delay())
@@ -194,7 +209,7 @@ class StreamingModel(Model):
 
     def _take(self, arrivals: Arrivals, name: str) -> None:
         state, shards = self.state, range(shard_count(self._world.values))
-        names = [(False, name), *[(True, self._flying)] * bool(self._flying)]
+        names = [each for each in ((False, name), (True, self._flying)) if each[1]]
         pods = {self._world.pods[rank] for rank in self.shift.crew}
         right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
         due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)

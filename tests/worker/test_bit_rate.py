@@ -4,21 +4,21 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from cotune.worker.core.bit_rate import BUSY_SHARE, LEAST_SHARE, MOST_SHARE, Arrival, BitRate
+from cotune.worker.core.bit_rate import LEAST_SHARE, MOST_SHARE, BitRate
 
 BITS, OWN_S = 0.4, 0.5
 
 
-def bits_sent(capacities, queues=None, clock_ahead_s=0.0):
-    """A capacity is the bits that cross in a step's own time."""
-    rate, now, sent = BitRate(), 0.0, []
+def bits_sent(capacities, queues=None, clock_ahead_s=0.0, straggling_s=0.0):
+    """A capacity is the bits that cross in a step's own time. They land a step late."""
+    rate, now, sent = BitRate(), 0.0, [0.0]
     for capacity, queued_s in zip(capacities, queues or [0.0] * len(capacities), strict=True):
+        waited_s = straggling_s + 0.01 + max(queued_s, OWN_S * (sent[-1] / capacity - 1))
         sent.append(rate.choose(BITS))
-        first = now + 0.01 + queued_s
-        came = Arrival(first, first + OWN_S * sent[-1] / capacity)
-        rate.observe(OWN_S, {1: now + clock_ahead_s}, {1: came}, is_over=True)
-        now += OWN_S
-    return sent
+        rate.hear({1: now + straggling_s + clock_ahead_s}, now + waited_s)
+        rate.observe(OWN_S, now, now + waited_s)
+        now += waited_s + OWN_S
+    return sent[1:]
 
 
 @given(st.lists(st.floats(0.01, 10), min_size=1, max_size=300))
@@ -29,7 +29,15 @@ def test_no_link_takes_a_run_below_the_bits_of_its_setting(capacities):
 
 
 def test_a_spike_after_calm_is_met_with_what_fits():
-    assert bits_sent([5.0] * 300 + [0.2] * 30)[-1] == pytest.approx(BUSY_SHARE * 0.2, rel=0.01)
+    assert bits_sent([5.0] * 300 + [0.2] * 30)[-20:] == pytest.approx([0.2] * 20, rel=0.15)
+
+
+def test_the_bits_rise_again_soon_after_a_long_spike():
+    assert bits_sent([5.0] * 30 + [0.01] * 500 + [5.0] * 50)[-1] == MOST_SHARE * BITS
+
+
+def test_waiting_for_a_slow_pod_lowers_no_bits():
+    assert set(bits_sent([5.0] * 50, straggling_s=0.3)) == {MOST_SHARE * BITS}
 
 
 def test_a_link_that_stays_slow_gets_the_bits_of_the_setting_once_credit_is_spent():

@@ -29,6 +29,9 @@ Landing = Literal["", "on-time", "split", "late"]
 LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
 # A split landing of 1 bit sends this much on time, and others by their root: 0.06 of 0.45.
 _ON_TIME_OF_ONE_BIT = 0.09
+# Pods drift apart with the learning rate. Under this share of its peak, their bits fall with it, to
+# the second share at least, and only one step in so many waits. journal/streaming-step.md has data.
+_CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 
 
 class Setting(
@@ -62,11 +65,19 @@ class Setting(
         """0 for one model, and from 1 in the order of `LANDINGS`."""
         return 1 + LANDINGS.index(self.landing or "late") if self.streams else 0
 
-    def parts(self, bits: float | None = None) -> tuple[float, float]:
-        """Of the bits that a streaming pod sends after a step, those on time and those late."""
-        bits = self.step_bits if bits is None else bits
-        split = min(_ON_TIME_OF_ONE_BIT * sqrt(bits), bits / 2)
-        on_time = {"on-time": bits, "split": split}.get(self.landing, 0.0)
+    def parts(
+        self, bits: float | None = None, step: int = 0, rate_share: float = 1.0
+    ) -> tuple[float, float]:
+        """Of the bits that a streaming pod sends after a step, those on time and those late.
+
+        `rate_share` is the learning rate over its peak so far.
+        """
+        bits, is_calm = self.step_bits if bits is None else bits, rate_share < _CALM_RATE
+        bits *= max(rate_share / _CALM_RATE, _LEAST_CALM_BITS) if is_calm else 1
+        split = _ON_TIME_OF_ONE_BIT * sqrt(bits)
+        if is_calm:
+            split *= 0 if step % _CALM_ON_TIME_EVERY else 2
+        on_time = {"on-time": bits, "split": min(split, bits / 2)}.get(self.landing, 0.0)
         return on_time, bits - on_time
 
     @property

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic
 
@@ -76,6 +76,8 @@ class Learner(Generic[Batch]):
     _awaits_word: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
     counts_skipped: bool = False
+    # Is told before a step's last backward pass how to get its `account`.
+    foretell: Callable[[Callable[[], tuple[Tally, Offer]]], None] | None = None
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     # Of the step that began last.
@@ -166,6 +168,17 @@ class Learner(Generic[Batch]):
         each_step = self.terms._replace(pods=pods).make_up(setting) * setting.accumulation
         return int((step + 1) * each_step) - int(step * each_step)
 
+    def account(
+        self, count: float, loss: float, micro_batches: int, samples: int
+    ) -> tuple[Tally, Offer]:
+        """All of this worker's part in a step that is not about its gradient."""
+        more = self.batches.more
+        changes = self.buffers.offer_changes() if self.workers > 1 else {}
+        alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
+        votes = more, self.stop_requested, self.claims_target, self.resizer.objects
+        tally = Tally(count, loss, micro_batches, samples, *votes, spread(mix(*alike)))
+        return tally, Offer(changes, {} if more else self.batches.offer())
+
     def contribute(
         self,
         count: float,
@@ -175,26 +188,15 @@ class Learner(Generic[Batch]):
         started: float,
         setting: Setting,
     ) -> Contribution:
-        more = self.batches.more
+        tally, offer = self.account(count, loss, micro_batches, samples)
         compute_s = self.resizer.compute_s = time.perf_counter() - started
-        changes = self.buffers.offer_changes() if self.workers > 1 else {}
-        offer = Offer(changes, {} if more else self.batches.offer())
         # Before the exchange, so that a codec's residual is never in another step's scale.
         self.gradients.end(unscale=1 / self.loss_scale.value)
         step, bits = self.state.progress.step + 1, setting.gradient_bits
         norm, norm_sketch = self.gradients.survey_local(bits, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
-        alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
-        tally = Tally(
-            count=count,
-            loss=loss,
-            micro_batches=micro_batches,
-            samples=samples,
-            more=more,
-            stop=self.stop_requested,
-            reached=self.claims_target,
-            objections=self.resizer.objects,
-            fingerprint=spread(mix(*alike)),
+        tally = msgspec.structs.replace(
+            tally,
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),

@@ -3,6 +3,7 @@
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Generic
 
 from torch import Tensor
@@ -85,7 +86,10 @@ class Step(Generic[Batch]):
         self._loss += loss.item()
         if self._taken - len(self._loaded) - 1 in self._spent:
             return
-        self._engine.backward(self._learner.loss_scale.scale(loss), last=not self.has_more)
+        if (last := not self.has_more) and (foretell := self._learner.foretell):
+            counts = self._count, self._loss, self._taken, self._samples
+            foretell(partial(self._learner.account, *counts))
+        self._engine.backward(self._learner.loss_scale.scale(loss), last)
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""

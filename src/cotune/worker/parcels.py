@@ -8,7 +8,6 @@ from cotune.collective import Exchange
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
-from cotune.worker.core.bit_rate import Arrival
 from cotune.worker.core.crossing import Crossing, Parcel, Payload, Post
 
 
@@ -19,9 +18,6 @@ class Parcels:
         self._awaited: dict[tuple[Stamp, Label], list[asyncio.Future[Parcel]]] = {}
         # Some step of this generation has waited for parcels.
         self.in_use = False
-        self._clock = asyncio.get_running_loop().time
-        # By step and pod.
-        self._arrivals: dict[tuple[int, int], Arrival] = {}
 
     def post(self, stamp: Stamp, parts: Iterable[tuple[Kind, int, Payload]]) -> None:
         """What this worker says for its pod: by kind and shard."""
@@ -34,16 +30,12 @@ class Parcels:
         return (self._crossing.get(parcel.stamp, parcel.label) or parcel).payload
 
     def add(self, parcel: Parcel) -> None:
-        if parcel.label.kind.is_streamed:
-            key, now = (parcel.stamp.step, parcel.label.origin), self._clock()
-            self._arrivals[key] = Arrival(self._arrivals.get(key, (now,))[0], now)
         self._send(self._crossing.add(parcel))
         for waiter in self._awaited.pop(parcel[:2], ()):
             if not waiter.done():
                 waiter.set_result(parcel)
 
     def move_to(self, step: int) -> None:
-        self._arrivals = {key: its for key, its in self._arrivals.items() if key[0] >= step - 1}
         self._send(self._crossing.move_to(step))
 
     def relink(self, peer: int) -> None:
@@ -52,11 +44,6 @@ class Parcels:
     def has_all(self, stamp: Stamp, kind: Kind) -> bool:
         labels = self._labels(kind, self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)
-
-    def arrivals(self, step: int, is_over: bool) -> dict[int, Arrival]:
-        """By pod, of a committed step. Unless its crossing `is_over`, the last is still to come."""
-        came = {pod: self._arrivals[step, pod] for pod in self._plan.pods}
-        return came if is_over else {n: Arrival(it.first, self._clock()) for n, it in came.items()}
 
     async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
         """Waits for all of these pods' streamed parcels of a kind."""

@@ -8,6 +8,7 @@ import asyncio
 import struct
 from collections.abc import Iterable
 from functools import partial
+from operator import itemgetter
 
 import numpy as np
 import xxhash
@@ -31,14 +32,19 @@ from cotune.worker.saving.holdings import Unlanded
 from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import (
+    Applied,
     Arrivals,
     Commit,
     Contribution,
+    Foretells,
     HalvesGradient,
     Sending,
     Shift,
     Streams,
 )
+
+# A longer step gains little by voting early, and the end of a generation could not wait for it.
+_LONGEST_EARLY_STEP_S = 0.25
 
 
 class Streaming:
@@ -61,12 +67,17 @@ class Streaming:
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
         self._rate = BitRate()
-        # The other pods', in the last step.
-        self._ballots: dict[int, Ballot] = {}
+        # The other pods' highest strain, in the last step.
+        self._elsewhere = 0.0
+        self._rate_share = 1.0
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
         # Of the last step. Only the pod's head has it.
         self._pod_vote = Ready(Stamp(0, 0, 0, 0), 0)
+        self._voted_early: Stamp | None = None
+        # Unless it has voted for a step that it has yet to take.
+        self.kept_its_word = asyncio.Event()
+        self.kept_its_word.set()
 
     def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         pod, self._start, self._plan, self._decide = plan.pod(self._rank), start, plan, decide
@@ -78,6 +89,8 @@ class Streaming:
         stamp, setting = rounds.stamp, rounds.configuration.setting
         # No step is applied unless the whole pod takes it under this version, from equal weights.
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
+        if self._may_vote_early(orders) and isinstance(self._trainer, Foretells):
+            self._trainer.foretell(partial(self._vote_early, stamp, digest))
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
 
         bits = self._choose_bits(stamp)
@@ -88,16 +101,18 @@ class Streaming:
         spread = Spread(shift.by_pod(), max(SETTLING_BITS, setting.step_bits))
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
+        self.kept_its_word.set()
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
-        if self.heads and (ballot := self._ballot(stamp, commit, news, digest)):
-            parts.insert(0, (Kind.BALLOT, 0, ballot))
+        if self._voted_early != stamp:
+            parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not bits[0]]
+            parts += self._ballot(stamp, digest, news, commit)
         posted = clock()
-        rounds.parcels.post(stamp, parts)
+        rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))
 
         ballots, due, leaving = await self._gather(stamp, bool(bits[1]))
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
-        self._ballots = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
+        self._rate.observe(self._own_s, posted, self._committed_at)
         verdict, vote = self._count(ballots.values(), waited_s)
         rounds.take(verdict)
         arrivals = Arrivals(
@@ -108,7 +123,7 @@ class Streaming:
             verdict.non_finite_ranks,
             verdict.offer,
         )
-        landing = partial(land, self._trainer, holdings, arrivals)
+        landing = partial(self._land, arrivals)
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
     async def settle(self, spread: Spread) -> int:
@@ -151,19 +166,31 @@ class Streaming:
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
 
+    def _may_vote_early(self, orders: Orders) -> bool:
+        """Its times will be the last step's, which must therefore have been of the same kind."""
+        stamp, last = self._rounds.stamp, self._pod_vote.stamp
+        is_alike = (last.step + 1, last.version) == (stamp.step, stamp.version)
+        setting = self._rounds.configuration.setting
+        on_time_bits, _ = setting.parts(None, stamp.step, self._rate_share)
+        is_short = self._own_s < _LONGEST_EARLY_STEP_S and not orders.timed
+        return len(self._ranks) == 1 and is_alike and is_short and not on_time_bits
+
+    def _vote_early(self, stamp: Stamp, digest: int, news: Contribution) -> None:
+        self._voted_early = stamp
+        self.kept_its_word.clear()
+        self._rounds.parcels.post(stamp, self._ballot(stamp, digest, news))
+
     def _choose_bits(self, stamp: Stamp) -> tuple[float, float]:
-        """Each worker's own choice, for the shards that it codes. A pin means its bits exactly."""
-        configuration, parcels = self._rounds.configuration, self._rounds.parcels
-        setting, others = configuration.setting, self._ballots
-        if len(self._context.spec.offered) == 1 or configuration.warrant == "pin":
-            return setting.parts()
-        if others:
-            is_over = not self._late or parcels.has_all(self._late, Kind.LATE)
-            sent_at = {pod: ballot.sent_at for pod, ballot in others.items()}
-            came = parcels.arrivals(stamp.step - 1, is_over)
-            self._rate.observe(self._own_s, sent_at, came, is_over)
-        elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
-        return setting.parts(self._rate.choose(setting.step_bits, elsewhere))
+        """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""
+        configuration, setting = self._rounds.configuration, self._rounds.configuration.setting
+        is_pinned = len(self._context.spec.offered) == 1 or configuration.warrant == "pin"
+        bits = None if is_pinned else self._rate.choose(setting.step_bits, self._elsewhere)
+        return setting.parts(bits, stamp.step, self._rate_share)
+
+    async def _land(self, arrivals: Arrivals) -> Applied:
+        applied = await land(self._trainer, self._context.holdings, arrivals)
+        self._rate_share = applied.rate_share
+        return applied
 
     def _decide_in_pod(self, vote: Ready) -> Sequel:
         if vote.digest is None:
@@ -175,34 +202,44 @@ class Streaming:
         return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits)
 
     def _ballot(
-        self, stamp: Stamp, commit: Commit, news: Contribution, digest: int
-    ) -> bytes | None:
+        self, stamp: Stamp, digest: int, news: Contribution, commit: Commit | None = None
+    ) -> list[tuple[Kind, int, bytes]]:
+        """The pod's, if this worker gives it. It is early if the pod's sum has no `commit` yet."""
+        if not self.heads:
+            return []
+        to_blame = commit.non_finite_ranks if commit else ()
         vote = replace(
             self._pod_vote,
             stamp=stamp,
             digest=digest,
             tally=news.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-            non_finite_ranks=commit.non_finite_ranks or (() if news.finite else self._ranks),
+            non_finite_ranks=to_blame or (() if news.finite else self._ranks),
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
-        return pack(Ballot(vote, self._rounds.clock(), self._rate.strain), self._decide)
+        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain, is_early=not commit)
+        return [(Kind.BALLOT, 0, packed)] if (packed := pack(ballot, self._decide)) else []
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool
     ) -> tuple[dict[int, Ballot], list[Piece], list[Piece]]:
         """The pods' ballots, the pieces that land, and this pod's that are to land a step later."""
         pods, late = self._plan.pods, stamp if sends_late else None
-        due = await self._pieces(self._late, Kind.LATE, pods)
-        due += await self._pieces(stamp, Kind.ON_TIME, pods)
-        leaving = await self._pieces(late, Kind.LATE, [self._pod])
         parcels = await self._rounds.parcels.gather(stamp, Kind.BALLOT, pods)
+        ballots = {it.label.origin: unpack(it.payload) for it in parcels}
+        others = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
+        self._rate.hear({pod: it.sent_at for pod, it in others.items()}, self._rounds.clock())
+        self._elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
+        due = await self._pieces(self._late, Kind.LATE, pods)
+        on_time = (pod for pod, ballot in ballots.items() if not ballot.is_early)
+        due += await self._pieces(stamp, Kind.ON_TIME, on_time)
+        leaving = await self._pieces(late, Kind.LATE, [self._pod])
         self._late = late
-        return {it.label.origin: unpack(it.payload) for it in parcels}, due, leaving
+        return ballots, due, leaving
 
     async def _pieces(self, stamp: Stamp | None, kind: Kind, pods: Iterable[int]) -> list[Piece]:
         parcels = await self._rounds.parcels.gather(stamp, kind, pods) if stamp else ()
-        return list(map(_piece, parcels))
+        return [_piece(parcel) for parcel in parcels if parcel.payload]
 
     def _count(self, ballots: Iterable[Ballot], waited_s: float) -> tuple[Committed, Ready]:
         commit, vote = count([replace(it, vote=replace(it.vote, tally=b"")) for it in ballots])

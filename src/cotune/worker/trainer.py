@@ -94,6 +94,8 @@ class Applied(Struct, frozen=True):
     pod_digest: int = 0
     # The script has done something that only one model can serve, so the job must stream no more.
     needs_one_model: bool = False
+    # Of a streamed step: its learning rate, over the highest that this worker has seen.
+    rate_share: float = 1.0
 
 
 class Sending(Struct, frozen=True):
@@ -212,6 +214,17 @@ class Resizes(Protocol):
     @property
     def resizable(self) -> int:
         """The samples in a micro-batch, while a `Shift` may have other `sizes`; else 0."""
+
+
+@runtime_checkable
+class Foretells(Protocol):
+    """A streaming trainer that knows a step's counts and loss before its backward pass."""
+
+    def foretell(self, hear: Callable[[Contribution], None]) -> None:
+        """During the next `accumulate`, `hear` may be given what stands for `update`'s news.
+
+        Only a worker that is alone in its pod is asked, and only if it sends nothing on time.
+        """
 
 
 @runtime_checkable

@@ -16,6 +16,7 @@ from cotune.lab.simulator.crew import DEAD_S, SILENT_S
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision
+from cotune.worker.core.bit_rate import HARMLESS_WAIT
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_health import REPEAT_LIMIT
 from tests.lab.scenario.samples import background, fault, sample, write
@@ -75,8 +76,8 @@ def test_a_streaming_job_rides_out_a_spike_on_fewer_bits(tmp_path):
     spike = background((0, 0.0), (60, 0.94), (70, 0.0))
     scenario = sample(tmp_path, recording=recording, rest=spike)
     measured = (each for each in simulate(scenario, "untuned") if isinstance(each, ev.StepMeasured))
-    in_spike = [each.measurement for each in measured if 67 < each.at < 70]
-    assert len(in_spike) == 3 and all(step.parts.spine_s < 0.01 for step in in_spike)
+    in_spike = [each.measurement for each in measured if 67 < each.at < 70.1]
+    assert len(in_spike) == 3 and all(step.parts.spine_s < HARMLESS_WAIT for step in in_spike)
 
 
 def test_jobs_that_fill_a_link_end_when_it_has_carried_all_their_bytes(tmp_path):

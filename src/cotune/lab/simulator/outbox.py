@@ -12,16 +12,8 @@ class Outbox:
         self._clock, self._gateways = clock, gateways
         # Sizes, each with what to call once it has crossed. The first is crossing.
         self._posted: deque[tuple[float, Callable[[], None] | None]] = deque()
-        self._since = self._crossed_at = 0.0
+        self._since = 0.0
         self._sent = self._busy_s = self._capped_s = 0.0
-
-    @property
-    def is_empty(self) -> bool:
-        return not self._posted
-
-    @property
-    def busy_until(self) -> float:
-        return self._clock.now if self._posted else self._crossed_at
 
     def post(self, size: float, crossed: Callable[[], None] | None = None) -> None:
         self._posted.append((size, crossed))
@@ -46,9 +38,8 @@ class Outbox:
             self._gateways.cross(self._posted[0][0], self._crossed)
 
     def _crossed(self) -> None:
-        self._crossed_at = self._clock.now
         self._sent += self._posted[0][0]
-        self._busy_s += self._crossed_at - self._since
+        self._busy_s += self._clock.now - self._since
         self._capped_s += self._gateways.end_crossing()
         self._tell()
         self._go_on()

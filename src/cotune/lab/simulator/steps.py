@@ -15,7 +15,7 @@ from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.gateways import Gateways
 from cotune.lab.simulator.outbox import Outbox
 from cotune.lab.simulator.world import World
-from cotune.worker.core.bit_rate import Arrival, BitRate
+from cotune.worker.core.bit_rate import BitRate
 
 # The votes go up the tree, and the verdict comes down. On a busy link they wait in its queue too.
 VERDICT_S = 0.005
@@ -42,9 +42,8 @@ class Steps:
         self._computed_at = self._ready_at = 0.0
         # When the step would have been settled, on a link without limit.
         self._unhindered_at = 0.0
-        # Of the last streamed step: its time apart from the spine, when it posted its bytes, and
-        # how long the first of them waited in the link's queue.
-        self._own_s = self._posted_at = self._queued_s = 0.0
+        # Of the last streamed step: its time apart from the spine, and when it posted its bytes.
+        self._own_s = self._posted_at = 0.0
         self._setting: Setting | None = None
         self._is_uniting = False
         self._cost: StepCost
@@ -100,10 +99,7 @@ class Steps:
     def _stream(self, stream: StreamCost) -> None:
         setting, outbox = self._setting, self._outbox
         assert setting
-        now, first = self._clock.now, self._posted_at + self._queued_s
-        if self._own_s:
-            came = Arrival(first, max(first, outbox.busy_until))
-            self._rate.observe(self._own_s, {0: self._posted_at}, {0: came}, outbox.is_empty)
+        now = self._clock.now
         on_time, late = setting.parts(self._rate.choose(setting.bits))
         self._own_s, self._posted_at = now - self.began + stream.landing_s, now
         bytes_a_bit = WIRE_OVERHEAD * (stream.on_time_bytes + stream.late_bytes) / setting.bits
@@ -114,9 +110,10 @@ class Steps:
         sent, busy_s, capped_s = self._outbox.take_usage()
         pods = self._pods if sent else ()
         self.transfers = tuple([Transfer(pod, int(sent), busy_s, capped_s) for pod in pods])
-        self._queued_s = self._queue_s * self._gateways.meets_a_queue
-        verdict_s = VERDICT_S + self._queued_s
+        verdict_s = VERDICT_S + self._queue_s * self._gateways.meets_a_queue
         settled_at = max(self._clock.now + after_s, self._unhindered_at) + verdict_s
+        if self._cost.stream:
+            self._rate.observe(self._own_s, self._posted_at + VERDICT_S, settled_at)
         self._timer = self._clock.at(settled_at + self._closing_s, self._done)
 
     @property

@@ -149,7 +149,7 @@ class EmulatedJob:
         self.model, self.optimizer = first.script.model, first.script.optimizer
         self.shapes = first.learner.gradients.shapes
         self.spine = EmulatedSpine(self.shapes, pods)
-        self.steps = 0
+        self.steps, self._rate_share = 0, 1.0
         # The late pieces in flight; None while the pods hold one model.
         self._late: list[Piece] | None = None
         self._shares = dict.fromkeys(range(pods), 1 / pods)
@@ -172,7 +172,7 @@ class EmulatedJob:
             pod.script.note(result)
         result, applied = outcomes[0]
         self.spine.scale_residuals(applied.residual_share)
-        self.signals = applied.signals
+        self.signals, self._rate_share = applied.signals, applied.rate_share
         self.codec_errors.update(self.signals.codec_errors)
         return result
 
@@ -206,7 +206,7 @@ class EmulatedJob:
         setting, news, pieces = self.setting, [], []
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
-            sending = pod.sending(*setting.parts())
+            sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
             told, sent = pod.streamed.update(commit, setting, sending)
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent

@@ -18,10 +18,11 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
-from cotune.torch.learner import Learner
+from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.methods.summed import apply_sum
 from cotune.torch.saving import snapshots
+from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
 from cotune.worker.core.handover import shard_count
@@ -55,6 +56,7 @@ class _Compute:
     shift: Shift
     ready: Callable[[int], None]
     answer: Future[Contribution]
+    hear_early: Callable[[Contribution], None] | None
 
 
 @dataclass(frozen=True)
@@ -100,6 +102,7 @@ class _Trainer:
         self.elastic, self._shift = learner.batches.elastic, learner.shift
         self._keepsake: bytes | None = None
         self._order_kept: object = None
+        self._hear_early: Callable[[Contribution], None] | None = None
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
 
@@ -114,10 +117,14 @@ class _Trainer:
     def assign(self, shift: Shift) -> None:
         self._shift = shift
 
+    def foretell(self, hear: Callable[[Contribution], None]) -> None:
+        self._hear_early = hear
+
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
-        request = _Compute(configuration.setting, self._shift, ready, Future())
+        hear, self._hear_early = self._hear_early, None
+        request = _Compute(configuration.setting, self._shift, ready, Future(), hear)
         self.requests.put(request)
         return await request.answer
 
@@ -230,6 +237,7 @@ class Tuned:
         self._learner = learner
         self._trainer = trainer = _Trainer(learner, placement.pod)
         learner.batches.keeps_marks = True
+        learner.foretell = self._foretell
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: _Request | None = None
         self._computing: _Compute | None = None
@@ -290,6 +298,13 @@ class Tuned:
         # A scaled gradient is final only once it has been unscaled.
         streams = last and not self._learner.loss_scale.scaler
         self._learner.gradients.backward(loss, self._computing.ready if streams else None, last)
+
+    def _foretell(self, account: Callable[[], tuple[Tally, Offer]]) -> None:
+        request = self._computing
+        assert request
+        if (hear := request.hear_early) and (news := self._streamed.foretell(*account())):
+            # The loop's own thread sends it, as the backward pass leaves the interpreter free.
+            self._loop.tell(lambda: None if request.answer.done() else hear(news))
 
     def end_backward(self) -> None:
         pass

@@ -8,49 +8,29 @@ import math
 import struct
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import replace
 from itertools import chain
-from statistics import fmean
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
-import numpy as np
 
 from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
-from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.data.places import Places, Span
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.methods import moments
+from cotune.torch.methods import moments, news
+from cotune.torch.methods.forecast import Forecasts
+from cotune.torch.methods.news import Heard, Readings, Update
 from cotune.torch.methods.weights import PodWeights
-from cotune.torch.update.statistics import streams_sketch
-from cotune.torch.update.tally import COUNTS, Tally
+from cotune.torch.update.buffers import Offered
+from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 # A piece begins with the length of what rides with it: second moments, or else spent spans.
 _RIDER = struct.Struct("<I")
 _decode_spans = msgspec.msgpack.Decoder(list[Span]).decode
-
-
-class _Update(NamedTuple):
-    """What a pod's optimizer made of a step."""
-
-    applied: float
-    grad_norm: float
-    lr: float
-    lr_factor: float
-    needs_one_model: float
-
-    def pack(self) -> Floats:
-        """Whole, in the type of a tally."""
-        return np.array(self, np.float64).view(np.float32)
-
-    @classmethod
-    def unpack(cls, packed: Floats) -> "_Update":
-        return cls(*packed.view(np.float64).tolist())
 
 
 class Streamed:
@@ -73,10 +53,13 @@ class Streamed:
         self._weights = None
         self._match = Match(len(self._learner.gradients.local))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
-        self._update: _Update | None = None
+        self._update: Update | None = None
         # If that was applied: the step's micro-batches, and the ranks that took the pod's.
         self._spent: tuple[Places, tuple[int, ...]] | None = None
-        self._sample: Floats = np.empty(0, np.float32)
+        # Of the step before, and of the step under way.
+        self._last_readings = self._readings = Readings()
+        self._forecasts = Forecasts()
+        self._untold: Offered = {}
         self._needs_one_model = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
@@ -86,6 +69,16 @@ class Streamed:
         self._take_writes()
         self._glance = weights.glance()
         weights.use_own()
+
+    def foretell(self, tally: Tally, offer: Offer) -> Contribution | None:
+        """Before the last backward pass of a worker that is alone in its pod."""
+        learner = self._learner
+        # A scaler's next scale depends on whether this gradient overflows.
+        if self._update or self._needs_one_model or learner.loss_scale.scaler:
+            return None
+        if not (update := self._forecasts.make(tally, offer)):
+            return None
+        return self._news(update, tally, offer)
 
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
@@ -97,38 +90,35 @@ class Streamed:
         gradients.take_pods_for_total()
         is_redone, step = self._update is not None, learner.state.progress.step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
+        self._untold = self._forecasts.check(update, tally, offer)
         if not update.applied:
             offer.buffers = {}
         elif not is_redone:
             self._spent = learner.places, sending.ranks
         has_gradient = update.applied and not is_redone
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
-        sketch = tally.sketch if streams_sketch(step) else ()
-        news = np.concatenate(
-            [update.pack(), tally.counts(), sketch, self._sample], dtype=np.float32
-        )
-        is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
-        return Contribution(news, is_finite, 0.0, offer.pack() if offered else None), pieces
+        return self._news(update, tally, offer), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
         learner, weights = self._learner, self._started()
         result = learner.skipped_step(setting, arrivals.non_finite_ranks)
-        tally, updates = self._hear(arrivals, result.step)
-        offer = Offer.unpack(arrivals.offer)
-        self._will_unite = needs_one_model = any(
-            update.needs_one_model for update, _ in updates.values()
-        )
+        heard, offer = Heard(result.step, arrivals.tallies), Offer.unpack(arrivals.offer)
+        self._match.observe(heard.samples, arrivals.shares)
+        tally, needs_one_model = heard.tally, heard.needs_one_model
+        self._will_unite = needs_one_model
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
         else:
             learner.check_agreement(tally, offer, len(learner.shift.crew))
         self._land(arrivals)
         weights.show_agreed()
-        if applied := {pod: each for pod, each in updates.items() if each[0].applied}:
-            result = self._outcome(result, applied)
+        if heard.is_applied:
+            result = heard.outcome(result, *self._rates(setting))
         if len(tally.sketch) and tally.count and not arrivals.non_finite_ranks:
             learner.estimate_noise(tally)
         result, signals = learner.conclude(result, tally, offer)
+        learner.buffers.keep(self._untold)
+        self._last_readings, self._readings = self._readings, Readings()
         self._update, self._spent, self._digest = None, None, learner.state.digest()
         self.owes_settling = learner.has_ended
         return result, Applied(
@@ -138,6 +128,7 @@ class Streamed:
             learner.reached_target,
             pod_digest=0 if self._is_alone else weights.own_digest(),
             needs_one_model=needs_one_model,
+            rate_share=learner.updater.schedule.share_of_peak,
         )
 
     def send_rest(self, sending: Sending) -> list[Piece]:
@@ -186,7 +177,7 @@ class Streamed:
         if not self._weights:
             return None
         self._take_writes()
-        update = self._update and (tuple(self._update), self._sample, self._spent)
+        update = self._update and (tuple(self._update), self._spent)
         weights, match = self._weights.hidden(), self._match.state()
         return {"pod": self._pod, "weights": weights, "match": match, "update": update}
 
@@ -198,13 +189,14 @@ class Streamed:
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
         elif state["update"]:
-            update, self._sample, spent = state["update"]
-            self._update, self._spent = _Update(*update), spent and (Places(*spent[0]), spent[1])
+            update, spent = state["update"]
+            self._update, self._spent = Update(*update), spent and (Places(*spent[0]), spent[1])
 
     @property
     def _compared_digest(self) -> int:
         """None is compared until pods have united, as what the script wrote may differ by pod."""
-        return 0 if self._will_unite and not self._learner.has_ended else self._digest
+        may_differ = self._will_unite or self._needs_one_model
+        return 0 if may_differ and not self._learner.has_ended else self._digest
 
     @property
     def _is_written(self) -> bool:
@@ -226,18 +218,19 @@ class Streamed:
             self._digest = self._learner.state.digest()
         return self._weights
 
-    def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> _Update:
-        learner, self._sample = self._learner, self._sample[:0]
+    def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> Update:
+        learner = self._learner
         result = learner.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0 and not commit.non_finite_ranks:
-            self._sample = self._match.sample(learner.gradients.total, result.step) / tally.count
+            sample = self._match.sample(learner.gradients.total, result.step) / tally.count
+            self._readings = Readings(tally.sketch, sample)
             match = self._match.rate(self._pod)
             result = learner.updater.update(learner.state.progress, tally, result, match)
             self._started().take_update()
         self._needs_one_model |= learner.updater.needs_one_model
         self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
-        return _Update(result.applied, result.grad_norm, result.lr, result.lr_factor, one_model)
+        return Update(result.applied, result.grad_norm, one_model, result.lr, result.lr_factor)
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
@@ -264,35 +257,18 @@ class Streamed:
             if rider and piece.pod != self._pod:
                 self._moments.take(rider, arrivals.shares[piece.pod])
 
-    def _hear(
-        self, arrivals: Arrivals, step: int
-    ) -> tuple[Tally, dict[int, tuple[_Update, Tally]]]:
-        """The whole job's tally, and each pod's update and tally."""
-        start = 2 * len(_Update._fields)
-        stop = start + COUNTS + SKETCH_LENGTH * streams_sketch(step)
-        by_pod = sorted(arrivals.tallies.items())
-        self._match.observe({pod: news[stop:] for pod, news in by_pod}, arrivals.shares)
-        with np.errstate(invalid="ignore", over="ignore"):
-            total = np.sum([news[start:stop] for _, news in by_pod], axis=0)
-        return Tally.unpack(total, FULL_BITS), {
-            pod: (_Update.unpack(news[:start]), Tally.unpack(news[start:stop], FULL_BITS))
-            for pod, news in by_pod
-        }
+    def _rates(self, setting: Setting) -> tuple[float, float]:
+        """A pod that has left the step to the others follows the schedule all the same."""
+        if self._update and self._update.applied:
+            return self._update.lr, self._update.lr_factor
+        with self._learner.updater.rates(self._learner.state.progress, setting) as rates:
+            return rates
 
-    def _outcome(
-        self, skipped: StepResult, applied: Mapping[int, tuple[_Update, Tally]]
-    ) -> StepResult:
-        """A pod that could not take the step leaves it to the others."""
-        count = sum(tally.count for _, tally in applied.values()) or math.nan
-        rates, _ = applied[min(applied)]
-        return replace(
-            skipped,
-            outcome="applied",
-            loss=sum(tally.loss for _, tally in applied.values()) / count,
-            grad_norm=fmean(update.grad_norm for update, _ in applied.values()),
-            lr=rates.lr,
-            lr_factor=rates.lr_factor,
-        )
+    def _news(self, update: Update, tally: Tally, offer: Offer) -> Contribution:
+        step = self._learner.state.progress.step + 1
+        packed = news.pack(step, update, tally, self._last_readings)
+        is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
+        return Contribution(packed, is_finite, 0.0, offer.pack() if offered else None)
 
 
 def _with_rider(piece: Piece, rider: bytes) -> Piece:

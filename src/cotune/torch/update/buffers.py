@@ -1,7 +1,8 @@
 """Keeps buffers and frozen parameters equal on all workers, as DDP does."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TypeAlias
+from math import inf
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 import torch
@@ -27,9 +28,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, tensor: Tensor, room: float) -> "Value":
-        data, dtype = raw(tensor), str(tensor.dtype).removeprefix("torch.")
-        digest = xxhash.xxh3_64_intdigest(data)
-        return cls(dtype, tuple(tensor.shape), digest, bytes(data) if len(data) <= room else None)
+        return _View.of(tensor).value(room)
 
     def equals(self, other: "Value | None") -> bool:
         return other is not None and self.digest == other.digest and self.is_shaped_as(other)
@@ -46,6 +45,23 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
         if self.data:
             tensor.view(-1).view(torch.uint8).copy_(as_tensor(self.data))
         return tensor
+
+
+class _View(NamedTuple):
+    """Finding a small tensor's bytes costs more than reading them, so this is kept."""
+
+    data: memoryview
+    dtype: str
+    shape: tuple[int, ...]
+
+    @classmethod
+    def of(cls, tensor: Tensor) -> "_View":
+        return cls(raw(tensor), str(tensor.dtype).removeprefix("torch."), tuple(tensor.shape))
+
+    def value(self, room: float) -> Value:
+        data, dtype, shape = self
+        kept = bytes(data) if len(data) <= room else None
+        return Value(dtype, shape, xxhash.xxh3_64_intdigest(data), kept)
 
 
 # By name; or the bytes alone, by its place in the first offer, if type and shape are still those.
@@ -72,6 +88,8 @@ class Buffers:
         self._places: dict[str, int] = {}
         # By the prefix of their buffers' names; and their children, which show any change.
         self._modules: dict[str, nn.Module] = {}
+        # By name, of the flat buffers: each with where and how it lay.
+        self._views: dict[str, tuple[Tensor, object, _View]] = {}
         self._children: list[nn.Module | None] | None = None
 
     def offer_all(self) -> Offered:
@@ -80,7 +98,7 @@ class Buffers:
         return dict(self._fit(self._read() | frozen).items())
 
     def adopt_all(self, offered: Offered) -> None:
-        values = self._in_full(offered)
+        values, self._modules, self._children = self._in_full(offered), {}, None
         self._write(values)
         self._agreed = self._read()
         self._first = [(name, value.without_data()) for name, value in values.items()]
@@ -117,6 +135,10 @@ class Buffers:
         self._write(kept | values)
         self._agreed |= values
 
+    def keep(self, own: Offered) -> None:
+        """Changes that came too late for the offer. As under DDP, the next step shares them."""
+        self._write(self._in_full(own))
+
     def undo(self) -> None:
         """A skipped step may have put NaN into running statistics."""
         self._write(self._before)
@@ -152,12 +174,22 @@ class Buffers:
     def _children_now(self) -> list[nn.Module | None]:
         return [child for module in self._modules.values() for child in module._modules.values()]
 
-    def _read(self, largest: float = float("inf")) -> dict[str, Value]:
-        return {
-            name: Value.of(buffer, self.room)
-            for name, buffer in self._named_buffers()
-            if name not in self._caches and _is_plain(buffer) and buffer.nbytes <= largest
-        }
+    def _read(self, largest: float = inf) -> dict[str, Value]:
+        buffers = (each for each in self._named_buffers() if each[0] not in self._caches)
+        views = ((name, self._view(name, buffer, largest)) for name, buffer in buffers)
+        return {name: view.value(self.room) for name, view in views if view}
+
+    def _view(self, name: str, buffer: Tensor, largest: float = inf) -> _View | None:
+        kept, place, view = self._views.get(name, (None, None, None))
+        if kept is buffer and place == _place(buffer) and view:
+            return view if len(view.data) <= largest else None
+        self._views.pop(name, None)
+        if not _is_plain(buffer) or buffer.nbytes > largest:
+            return None
+        view = _View.of(buffer)
+        if is_flat(buffer):
+            self._views[name] = buffer, _place(buffer), view
+        return view
 
     def _fit(self, values: Mapping[str, Value]) -> dict[str, Value]:
         room, fitted = self.room - sum(len(name) + ENTRY_BYTES for name in values), {}
@@ -173,12 +205,13 @@ class Buffers:
             # By name each time, since a module may replace its buffer rather than write to it.
             module, attribute = self._owner(name)
             held = getattr(module, attribute, None)
-            if held is not None and value.equals(now := Value.of(held, 0)):
+            view = None if held is None else self._view(name, held)
+            if value.equals(now := view and view.value(0)):
                 continue
             if value.data is None:
                 raise refuse_differing([name])
-            if held is not None and is_flat(held) and value.is_shaped_as(now):
-                raw(held)[:] = value.data
+            if view and now and name in self._views and value.is_shaped_as(now):
+                view.data[:] = value.data
                 continue
             new = value.tensor()
             if held is None:
@@ -193,8 +226,9 @@ class Buffers:
         return attribute not in module._non_persistent_buffers_set
 
     def _owner(self, name: str) -> tuple[nn.Module, str]:
-        path, _, attribute = name.rpartition(".")
-        return self._model.get_submodule(path), attribute
+        path, dot, attribute = name.rpartition(".")
+        known = self._modules.get(path + dot)
+        return self._model.get_submodule(path) if known is None else known, attribute
 
 
 def refuse_differing(names: Iterable[str]) -> InputError:
@@ -207,6 +241,10 @@ def refuse_differing(names: Iterable[str]) -> InputError:
 
 def _is_unsent(value: Value | bytes) -> bool:
     return isinstance(value, Value) and value.data is None
+
+
+def _place(tensor: Tensor) -> object:
+    return tensor.data_ptr(), tensor.shape, tensor.dtype, tensor.is_contiguous()
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from dataclasses import dataclass
+from itertools import zip_longest
 from operator import lt
 from typing import Any, Literal, TypeAlias, get_args
 
@@ -37,6 +38,7 @@ class Schedule:
     # Each group's rate in the last update; and as the job left it, with its value at the time.
     _used: tuple[float, ...] = ()
     _left: tuple[tuple[Any, float], ...] = ()
+    _peaks: tuple[float, ...] = ()
 
     def __post_init__(self) -> None:
         if self.lr is not None and self.scheduler is not None:
@@ -85,6 +87,12 @@ class Schedule:
         )
 
     @property
+    def share_of_peak(self) -> float:
+        """Of the group whose rate is nearest to the highest that it has had."""
+        rates = zip(self._used, self._peaks, strict=False)
+        return max((rate / peak for rate, peak in rates if peak > 0), default=1.0)
+
+    @property
     def _groups(self) -> list[dict[str, Any]]:
         """An optimizer that chooses its own rate has None."""
         return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
@@ -119,6 +127,7 @@ class Schedule:
         bases = [group["lr"] for group in groups]
         before, self._used = self._used, tuple(map(float, bases))
         self.has_fallen = any(map(lt, self._used, before))
+        self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
         factors = {"lr": factor * match, "weight_decay": 1 / match}
         scaled = []
         for group in groups:

@@ -1,9 +1,9 @@
 """The short vector that a step sums over workers with no codec."""
 
-from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
 import numpy as np
+from msgspec import Struct
 
 from cotune.collective.core.norms import sketch_length
 from cotune.collective.core.shadow import sample_length
@@ -15,10 +15,10 @@ SCALARS = 8
 DIGIT_BASE = 16
 DIGITS = 4
 COUNTS = SCALARS + 2 * DIGITS
+_NONE: Floats = np.empty(0, np.float32)
 
 
-@dataclass(frozen=True)
-class Tally:
+class Tally(Struct, frozen=True):
     count: float
     loss: float
     micro_batches: float
@@ -32,11 +32,11 @@ class Tally:
     objections: float
     # From `spread`.
     fingerprint: Floats
-    sketch: Floats
-    norm_sketch: Floats
-    sample: Floats
+    sketch: Floats = _NONE
+    norm_sketch: Floats = _NONE
+    sample: Floats = _NONE
     # For each parameter, how many workers used it.
-    used: Floats
+    used: Floats = _NONE
 
     def counts(self) -> Floats:
         """All that is not about the gradient."""

@@ -1,6 +1,8 @@
 """Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
@@ -97,17 +99,8 @@ class Updater:
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
-
-        own = self.own_accumulation
-        noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
-        accumulation = skipped.setting.accumulation * self.share
-        factor = self.schedule.factor(accumulation / own, noise_scale)
-        progress.counts_steps |= self.script_may_count and self.schedule.is_set_by_script
-        with self.schedule.applied(
-            progress.samples_seen - progress.extra_seen, factor, match
-        ) as lr:
+        with self.rates(progress, skipped.setting, match) as (lr, factor):
             self._step(bits, skipped.step)
-        progress.rate_has_fallen |= self.schedule.has_fallen
         self.gradients.take_back()
         return replace(
             skipped,
@@ -117,6 +110,19 @@ class Updater:
             lr=lr,
             lr_factor=factor,
         )
+
+    @contextmanager
+    def rates(
+        self, progress: Progress, setting: Setting, match: float = 1.0
+    ) -> Iterator[tuple[float, float]]:
+        """Sets them for one update, and gives a result's `lr` and `lr_factor`."""
+        own, schedule = self.own_accumulation, self.schedule
+        noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
+        factor = schedule.factor(setting.accumulation * self.share / own, noise_scale)
+        progress.counts_steps |= self.script_may_count and schedule.is_set_by_script
+        with schedule.applied(progress.samples_seen - progress.extra_seen, factor, match) as lr:
+            yield lr, factor
+        progress.rate_has_fallen |= schedule.has_fallen
 
     def _step(self, bits: float, step: int) -> None:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters

@@ -96,6 +96,8 @@ class Crossing:
             return parcel.stamp.step > self._step
         if parcel.label.kind is not Kind.LATE or self._plan.pod_of[peer] == self._pod:
             return False
+        if len(self._plan.pods[self._pod].ranks) == 1:  # It adds them in order.
+            return False
         every = self._plan.gateways_per_pod
         shards = range(parcel.label.chunk % every, self._plan.shards, every)
         labels = (Label(Kind.ON_TIME, self._pod, 0, shard) for shard in shards)

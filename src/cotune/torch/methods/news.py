@@ -1,0 +1,78 @@
+"""What a streaming pod tells the others of a step, and what all make of it."""
+
+import math
+import struct
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from cotune.collective.core.statistics import SKETCH_LENGTH
+from cotune.core.gradients import Floats
+from cotune.torch.update.statistics import streams_sketch
+from cotune.torch.update.tally import COUNTS, SCALARS, Tally
+from cotune.torch.update.updater import StepResult
+
+_UPDATE = struct.Struct("<3d")
+_COUNTS_AT = _UPDATE.size // 4
+_SKETCH_AT = _COUNTS_AT + COUNTS
+_NO_SKETCH = np.zeros(SKETCH_LENGTH, np.float32)
+
+
+class Update(NamedTuple):
+    """What a pod's optimizer made of a step."""
+
+    applied: float
+    grad_norm: float
+    needs_one_model: float
+    # These are not told, as every pod knows them.
+    lr: float = math.nan
+    lr_factor: float = math.nan
+
+
+class Readings(NamedTuple):
+    """Of a step's gradient. They are told with the next step, whose news may leave early."""
+
+    sketch: Floats = _NO_SKETCH
+    sample: Floats = _NO_SKETCH[:0]
+
+
+def pack(step: int, update: Update, tally: Tally, last: Readings) -> Floats:
+    """In the type of a tally."""
+    sketch = last.sketch[: _sketch_length(step)]
+    parts = _UPDATE.pack(*update[:3]), tally.counts().data, sketch.data, last.sample.data
+    return np.frombuffer(b"".join(parts), np.float32)
+
+
+class Heard:
+    """All pods' news of a step."""
+
+    def __init__(self, step: int, by_pod: Mapping[int, Floats]) -> None:
+        stop, pods = _SKETCH_AT + _sketch_length(step), sorted(by_pod.items())
+        self.samples = {pod: news[stop:] for pod, news in pods}
+        updates = {pod: Update(*_UPDATE.unpack_from(news.data)) for pod, news in pods}
+        self.needs_one_model = any(update.needs_one_model for update in updates.values())
+        # A pod that could not take the step leaves it to the others.
+        self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
+        self.is_applied = bool(self._norms)
+        # In Python's numbers, which are quicker for so few, and overflow without a word.
+        self._counts = {pod: news[_COUNTS_AT:stop].tolist() for pod, news in pods}
+        sums: list[Any] = [sum(each) for each in zip(*self._counts.values(), strict=True)]
+        sums[SCALARS:] = np.array(sums[SCALARS:COUNTS]), np.array(sums[COUNTS:])
+        self.tally = Tally(*sums)
+
+    def outcome(self, skipped: StepResult, lr: float, lr_factor: float) -> StepResult:
+        count, loss = (sum(self._counts[pod][field] for pod in self._norms) for field in (0, 1))
+        return replace(
+            skipped,
+            outcome="applied",
+            loss=loss / (count or math.nan),
+            grad_norm=sum(self._norms.values()) / len(self._norms),
+            lr=lr,
+            lr_factor=lr_factor,
+        )
+
+
+def _sketch_length(step: int) -> int:
+    return SKETCH_LENGTH * streams_sketch(step - 1)
