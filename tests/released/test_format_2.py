@@ -44,6 +44,25 @@ def restored(tmp_path):
     shutil.rmtree(tmp_path / "old")
 
 
+# First, as on two cores its own cluster would starve beside the one that the rest share.
+@pytest.mark.parametrize("backup", ["before.backup", "midway.backup"])
+def test_after_a_restore_its_checkpoints_wait_for_an_operator(restored, backup, tmp_path):
+    cluster, end = restored(backup)
+    assert cluster.export("long", tmp_path / "export") == (LAST_STEP, False, end)
+    made = json.loads(cluster("fork", "long", "--out", tmp_path / "fork", "--json"))
+    assert cluster.export(made["job"], tmp_path / "forked") == (LAST_STEP, True, end)
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster("fork", "stopped", "--name", "long", "--out", tmp_path / "clash")
+
+    launcher, longer = cluster.launcher(tmp_path, "long"), EXACT | {"epochs": EPOCHS + 1}
+    with pytest.raises(RuntimeError, match=f"holds its step {LAST_STEP}.*cotune adopt"):
+        launcher.run(train, longer)
+    assert json.loads(cluster("adopt", "long", "--json"))["checkpoint"] == LAST_STEP
+    lead, _ = launcher.run(train, longer)
+    assert lead["steps"] == list(range(LAST_STEP + 1, LAST_STEP + STEPS_AN_EPOCH + 1))
+    assert cluster.export("long", tmp_path / "again", "--step", LAST_STEP) == (LAST_STEP, True, end)
+
+
 def test_a_stopped_job_and_its_export_resume(old, cluster, tmp_path):
     after = cluster.job("stopped")["checkpoints"][-1]
     assert 13 <= after < LAST_STEP
@@ -79,24 +98,6 @@ def test_a_tuned_job_keeps_its_story_and_goes_on(cluster, tmp_path, job):
     assert lead["weights"] == other["weights"] and all(map(math.isfinite, lead["weights"]))
     logs = "".join(path.read_text() for path in cluster.folder.glob("nodes/controller-*/*.log"))
     assert "entry_saved" in logs and "policy_failed" not in logs and "controller_failed" not in logs
-
-
-@pytest.mark.parametrize("backup", ["before.backup", "midway.backup"])
-def test_after_a_restore_its_checkpoints_wait_for_an_operator(restored, backup, tmp_path):
-    cluster, end = restored(backup)
-    assert cluster.export("long", tmp_path / "export") == (LAST_STEP, False, end)
-    made = json.loads(cluster("fork", "long", "--out", tmp_path / "fork", "--json"))
-    assert cluster.export(made["job"], tmp_path / "forked") == (LAST_STEP, True, end)
-    with pytest.raises(subprocess.CalledProcessError):
-        cluster("fork", "stopped", "--name", "long", "--out", tmp_path / "clash")
-
-    launcher, longer = cluster.launcher(tmp_path, "long"), EXACT | {"epochs": EPOCHS + 1}
-    with pytest.raises(RuntimeError, match=f"holds its step {LAST_STEP}.*cotune adopt"):
-        launcher.run(train, longer)
-    assert json.loads(cluster("adopt", "long", "--json"))["checkpoint"] == LAST_STEP
-    lead, _ = launcher.run(train, longer)
-    assert lead["steps"] == list(range(LAST_STEP + 1, LAST_STEP + STEPS_AN_EPOCH + 1))
-    assert cluster.export("long", tmp_path / "again", "--step", LAST_STEP) == (LAST_STEP, True, end)
 
 
 @pytest.mark.parametrize(
