@@ -79,18 +79,3 @@ def test_the_compiled_fold_gives_the_bits_of_its_definition(count):
     native.fold(values, ours, 7)
     reference.fold(values, expected, 7)
     assert ours.tobytes() == expected.tobytes()
-
-
-@pytest.mark.parametrize("count", [0, 1, 512, 35_001])
-def test_the_compiled_sum_of_pairs_gives_the_bits_of_its_definition(count):
-    native = pytest.importorskip("cotune.codecs._native")
-    terms = [
-        each.data
-        for each in np.random.default_rng(0).integers(256, size=(5, 4 * count), dtype="u1")
-    ]
-    ours, expected = np.ones((2, count), np.float32)
-    native.add_pairs(terms, ours)
-    reference.add_pairs(terms, expected)
-    assert ours.tobytes() == expected.tobytes()
-    with pytest.raises(ValueError, match="a term does not have"):
-        native.add_pairs([*terms, bytes(3)], ours)

@@ -19,7 +19,7 @@ OPEN = Grant(ceiling=inf, floor=0.0)
 
 
 class Member:
-    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1", paired=False):
+    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1", paired=None):
         self.shapes = shapes
         size = sum(map(prod, shapes))
         # Whole numbers, so that every order of summing gives the same fp32 result.
@@ -27,7 +27,11 @@ class Member:
         self.result = np.zeros(size, np.float32)
         self.messages, self.links, self.troubles = [], [], []
         exchange = partial(StandInExchange, stand_in) if stand_in else TreeExchange
-        buffers = Paired(shapes, self.gradient, self.result) if paired else self
+        buffers = (
+            self
+            if paired is None
+            else Paired(shapes, self.gradient, self.result, paired == "exact")
+        )
         self.exchange = exchange(ticket, rank, host, buffers, self)
 
     def on_message(self, peer, message):
@@ -72,7 +76,7 @@ async def until(condition):
 
 
 @contextlib.asynccontextmanager
-async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=False):
+async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=None):
     """`detour(address)` may give another address by which to reach rank 0."""
     members = Crew(Member(rank, shapes, stand_in, paired=paired) for rank in range(len(pod_of)))
     size = stand_in.gradient_bytes if stand_in else members[0].gradient.nbytes

@@ -222,9 +222,10 @@ def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
 
 @pytest.mark.parametrize("workers", [2, 5, 18])
 @pytest.mark.parametrize("live", [1, 0.002])
-def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live):
+@pytest.mark.parametrize("way", ["exact", "squeezed"])
+def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live, way):
     async def run():
-        async with crew([0] * workers, SHAPES, paired=True) as members:
+        async with crew([0] * workers, SHAPES, paired=way) as members:
             for step in 1, 2:
                 draw = np.random.default_rng(step)
                 size = workers, 2 * members[0].gradient.size
@@ -232,9 +233,10 @@ def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live
                 for member, own in zip(members, torch.tensor(values).bfloat16(), strict=True):
                     member.gradient[:] = own.view(torch.float32).numpy()
                 await members.round(step)
-                for member in members:
-                    summed = torch.from_numpy(member.result).view(torch.bfloat16)
-                    assert summed.long().equal(torch.tensor(values.sum(axis=0)))
+                assert len({member.result.tobytes() for member in members}) == 1
+                summed = torch.from_numpy(members[0].result).view(torch.bfloat16).float().numpy()
+                error = np.linalg.norm(summed - values.sum(axis=0)) / np.linalg.norm(summed)
+                assert error <= (0.04 if way == "squeezed" else 0)
 
     torch.set_flush_denormal(True)
     try:

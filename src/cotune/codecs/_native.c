@@ -226,18 +226,93 @@ static PyObject *fold(PyObject *Py_UNUSED(module), PyObject *args) {
     return valid ? Py_NewRef(Py_None) : NULL;
 }
 
-/* One pass over each term, a stretch at a time, whose sums stay in the cache. */
+/* A pod's sum, on values in bfloat16. pairs.py states the format. */
+enum { RUN = 64, ZEROS = 0, WHOLE = 255, OCTAVES = 15, LARGEST_ROUNDED = 0x7F70 };
+
+INLINE size_t run_bytes(uint8_t head) { return head == ZEROS ? 0 : head == WHOLE ? 2 * RUN : RUN; }
+
+INLINE uint16_t rounded(uint16_t magnitude) {
+    return (uint16_t)(magnitude + 7 + (magnitude >> 4 & 1)) >> 4;
+}
+
+INLINE uint8_t squeeze_run(const uint16_t *restrict halves, uint8_t *restrict body, int exact) {
+    uint16_t most = 0, least = 0xFFFF; /* The least is one under that of those that are not zero. */
+    for (int i = 0; i < RUN; i++) {
+        uint16_t magnitude = halves[i] & 0x7FFF, under = magnitude - 1;
+        most = magnitude > most ? magnitude : most;
+        least = under < least ? under : least;
+    }
+    if (!most) return ZEROS;
+    int head = rounded(most) >> 3, base = 8 * (head - OCTAVES);
+    if (exact || most > LARGEST_ROUNDED || base < 8 || rounded(least + 1) <= base) {
+        memcpy(body, halves, 2 * RUN);
+        return WHOLE;
+    }
+    for (int i = 0; i < RUN; i++) {
+        uint16_t magnitude = halves[i] & 0x7FFF;
+        body[i] = (magnitude ? rounded(magnitude) - (uint16_t)base : 0) | (halves[i] >> 8 & 0x80);
+    }
+    return head;
+}
+
 FOR_EACH_PROCESSOR
-static void add_terms(const Py_buffer *terms, Py_ssize_t count, char *out, size_t values) {
+static size_t squeeze_runs(const char *halves, size_t count, uint8_t *payload, int exact) {
+    size_t runs = (count + RUN - 1) / RUN, size = runs;
+    for (size_t run = 0; run < runs; run++) {
+        uint16_t padded[RUN];
+        const void *whole = halves + 2 * RUN * run;
+        if (count - run * RUN < RUN)
+            whole = memcpy(memset(padded, 0, sizeof padded), whole, 2 * (count % RUN));
+        size += run_bytes(payload[run] = squeeze_run(whole, payload + size, exact));
+    }
+    return size;
+}
+
+typedef struct {
+    Py_buffer buffer;
+    const uint8_t *heads; /* NULL unless it is squeezed */
+    const char *body;
+} Term;
+
+INLINE void add_run(float *restrict sums, uint8_t head, const char *restrict body) {
+    if (head == WHOLE) {
+        for (int i = 0; i < RUN; i++) sums[i] += from_bfloat16(body + 2 * i);
+    } else if (head != ZEROS) {
+        uint16_t halves[RUN], base = 8 * (head - OCTAVES);
+        for (int i = 0; i < RUN; i++) {
+            uint16_t byte = (uint8_t)body[i], code = byte & 0x7F;
+            halves[i] = (code ? (uint16_t)(code + base) << 4 : 0) | (byte & 0x80) << 8;
+        }
+        for (int i = 0; i < RUN; i++) sums[i] += from_bfloat16((char *)&halves[i]);
+    }
+}
+
+/* One pass over each term, a stretch at a time, whose sums stay in the cache. */
+FOR_EACH_PROCESSOR static void add_terms(Term *terms, Py_ssize_t count, char *out, size_t values) {
     for (size_t start = 0; start < values; start += FOLDED) {
         size_t length = values - start < FOLDED ? values - start : FOLDED;
         float sums[FOLDED] = {0};
-        for (Py_ssize_t term = 0; term < count; term++) {
-            char *halves = (char *)terms[term].buf + 2 * start;
-            code_bfloat16((Work){(char *)sums, length, halves, .decoding = 1, .sign = 1});
+        for (Term *term = terms; term < terms + count; term++) {
+            char *halves = (char *)term->buffer.buf + 2 * start;
+            if (!term->heads)
+                code_bfloat16((Work){(char *)sums, length, halves, .decoding = 1, .sign = 1});
+            for (size_t at = 0; term->heads && at < length; at += RUN) {
+                add_run(sums + at, *term->heads, term->body);
+                term->body += run_bytes(*term->heads++);
+            }
         }
         code_bfloat16((Work){(char *)sums, length, out + 2 * start, .decoding = 0});
     }
+}
+
+static int holds(Term *term, size_t values) {
+    size_t length = term->buffer.len, runs = (values + RUN - 1) / RUN, size = runs;
+    if (length == 2 * values) return 1;
+    if (length < runs) return 0;
+    term->heads = term->buffer.buf;
+    term->body = (char *)term->heads + runs;
+    for (size_t run = 0; run < runs; run++) size += run_bytes(term->heads[run]);
+    return size == length;
 }
 
 static PyObject *add_pairs(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -245,22 +320,39 @@ static PyObject *add_pairs(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_buffer out;
     if (!PyArg_ParseTuple(args, "O!w*", &PyList_Type, &list, &out)) return NULL;
     Py_ssize_t count = PyList_Size(list), held = 0;
-    Py_buffer *terms = PyMem_Malloc(count * sizeof *terms);
+    Term *terms = PyMem_Calloc(count, sizeof *terms);
     if (!terms) PyErr_NoMemory();
     while (!PyErr_Occurred() && held < count) {
-        if (PyObject_GetBuffer(PyList_GetItem(list, held), &terms[held], PyBUF_SIMPLE)) break;
-        if (terms[held++].len != out.len)
-            PyErr_Format(PyExc_ValueError, "a term does not have %zd bytes", out.len);
+        if (PyObject_GetBuffer(PyList_GetItem(list, held), &terms[held].buffer, PyBUF_SIMPLE)) break;
+        if (!holds(&terms[held++], out.len / 2))
+            PyErr_Format(PyExc_ValueError, "a term does not hold %zd values", out.len / 2);
     }
     if (!PyErr_Occurred()) {
         Py_BEGIN_ALLOW_THREADS
         add_terms(terms, count, out.buf, out.len / 2);
         Py_END_ALLOW_THREADS
     }
-    while (held) PyBuffer_Release(&terms[--held]);
+    while (held) PyBuffer_Release(&terms[--held].buffer);
     PyMem_Free(terms);
     PyBuffer_Release(&out);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *squeeze(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer pairs, payload;
+    int exact;
+    if (!PyArg_ParseTuple(args, "y*w*p", &pairs, &payload, &exact)) return NULL;
+    size_t count = pairs.len / 2, size = 0;
+    if ((size_t)payload.len >= (count + RUN - 1) / RUN * (1 + 2 * RUN)) {
+        Py_BEGIN_ALLOW_THREADS
+        size = squeeze_runs(pairs.buf, count, payload.buf, exact);
+        Py_END_ALLOW_THREADS
+    } else {
+        PyErr_Format(PyExc_ValueError, "%zd bytes may not hold %zu values", payload.len, count);
+    }
+    PyBuffer_Release(&pairs);
+    PyBuffer_Release(&payload);
+    return PyErr_Occurred() ? NULL : PyLong_FromSize_t(size);
 }
 
 static PyObject *run(Py_buffer *values, Py_buffer *payload, int bits, Work work) {
@@ -304,6 +396,7 @@ static PyMethodDef methods[] = {
     {"encode", encode, METH_VARARGS, "encode(values, payload, bits, seed)"},
     {"decode", decode, METH_VARARGS, "decode(payload, out, bits, seed, sign)"},
     {"add_pairs", add_pairs, METH_VARARGS, "add_pairs(terms, out)"},
+    {"squeeze", squeeze, METH_VARARGS, "squeeze(pairs, payload, exact)"},
     {"fold", fold, METH_VARARGS, "fold(values, out, seed)"},
     {NULL, NULL, 0, NULL},
 };

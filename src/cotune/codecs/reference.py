@@ -9,14 +9,12 @@ A block is 32 rows of 8 lanes. Its payload is `bits` rows of 32-bit words, each 
 codes of consecutive rows of one lane, and then the scale in bfloat16.
 """
 
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes
-from cotune.codecs.interface import Payload
 from cotune.core.gradients import Floats
 
 LANES, ROWS = 8, 32
@@ -59,15 +57,6 @@ def decode(payload: Bytes, out: Floats, bits: int, seed: int, sign: int, /) -> N
     else:
         values = _decode_blocks(payload, bits, seed)[: len(out)]
     out[:] = out + sign * values if sign else values
-
-
-@np.errstate(all="ignore")
-def add_pairs(terms: Sequence[Payload], out: Floats, /) -> None:
-    """All hold bfloat16, two to a float. They are added in order, in fp32, and rounded once."""
-    total = np.zeros(2 * len(out), np.float32)
-    for term in terms:
-        decode(np.frombuffer(term, np.uint8), total, 16, 0, 1)
-    encode(total, out.view(np.uint8), 16, 0)
 
 
 @np.errstate(all="ignore")

@@ -1,14 +1,14 @@
 """One worker's coders for one chunk, at each stage of a round. journal/inside-a-pod.md says why."""
 
-from collections.abc import Sequence
-from typing import cast
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from cotune.codecs import ladder
+from cotune.codecs import ladder, pairs
 from cotune.codecs.chunks import Chunk
 from cotune.codecs.interface import Coder, Payload
-from cotune.codecs.kernels import add_pairs
+from cotune.codecs.kernels import add_pairs, squeeze
+from cotune.codecs.sparse import GLANCE_STRIDE
 from cotune.codecs.summing import SummingCoder
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
@@ -69,24 +69,28 @@ class Stages:
 
 
 class PairedStages(Stages):
-    """Inside one pod, at 32 bits, where each float is really two values in bfloat16."""
+    """Inside one pod, where each float is a pair. Unless `exact`, a value moves as one byte."""
+
+    def __init__(self, chunk: Chunk, exact: bool, take: Callable[[int], memoryview]) -> None:
+        super().__init__(FULL_BITS, chunk, 0, 0)
+        self._exact, self._take = exact, take
 
     def add(self, own: Floats, partials: Sequence[Payload], out: Floats) -> Floats:
-        add_pairs([own.data, *(self._with_zeros(each, out) for each in partials)], out)
+        add_pairs([own.data, *partials], out)
         return out
 
-    # As a float, a pair may be subnormal, and a script may have those read as zero.
     def partial(self, values: Floats, step: int) -> Payload:
-        return super().partial(cast(Floats, values.view(np.int32)), step)
+        if self._exact and values.view(np.int32)[::GLANCE_STRIDE].all():
+            return values.data
+        payload = np.frombuffer(self._take(pairs.room(len(values))), np.uint8)
+        size = squeeze(values, payload, self._exact)
+        return payload[:size].data if size < values.nbytes else values.data
 
-    def result(self, total: Floats, step: int) -> Payload:
-        return super().result(cast(Floats, total.view(np.int32)), step)
+    result = partial
 
-    def _with_zeros(self, partial: Payload, like: Floats) -> Payload:
-        if len(partial) == like.nbytes:
-            return partial
-        self._up.finish([partial], whole := np.empty_like(like))
-        return whole.data
+    def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
+        if not is_in_place(payloads, out):
+            add_pairs(list(payloads), out)
 
 
 def is_in_place(payloads: Sequence[Payload], out: Floats) -> bool:

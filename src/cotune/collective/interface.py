@@ -40,7 +40,10 @@ class Arrays(Struct, frozen=True):
 
 
 class Paired(Arrays, frozen=True):
-    """Each float is really two values in bfloat16. They move as they lie, at 32 bits."""
+    """Each float is really two values in bfloat16. It needs the rung of 32 bits."""
+
+    # Or else they are rounded to a byte each as they move.
+    exact: bool = True
 
 
 class Report(Struct, frozen=True):

@@ -32,9 +32,10 @@ class Spine:
         self.payloads = 2 if len(plan.pods) == 2 and not self.is_plain else 1
         pod_index = list(plan.pods).index(plan.pod_of[rank])
         replaced = before.stages if before else {}
-        kind = PairedStages if isinstance(seat.buffers, Paired) else Stages
         self.stages: dict[int, Stages] = {
-            number: kind(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
+            number: PairedStages(chunk, seat.buffers.exact, seat.memory.take)
+            if isinstance(seat.buffers, Paired)
+            else Stages(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
             for chunk, number, *_ in seat.duties
         }
         # Of the chunks that this worker owns. They hold its residuals.

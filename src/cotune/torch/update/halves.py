@@ -1,6 +1,6 @@
 """A streaming worker's gradient and its pod's sum, in bfloat16, in the memory of one in fp32.
 
-The exchange then moves both as they lie, and codes nothing. journal/large-step.md has the gains.
+journal/large-step.md says what that gains.
 """
 
 from itertools import accumulate, pairwise
@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 from cotune.collective.interface import Paired
 from cotune.core.gradients import Floats, Shapes
 
+# With fewer values, moving a byte less for each gains no time.
+LEAST_SQUEEZED = 1 << 23
 _WIDENED_AT_ONCE = 1 << 16
 
 
@@ -24,8 +26,8 @@ class Halves:
         self.whole: Floats = memory[:size]
         # A pair that two tensors share counts for the later one.
         edges = pairwise([*(end // 2 for end in ends), pairs])
-        in_pairs = map(_in_rows, shapes, (stop - start for start, stop in edges))
-        self.paired = Paired(tuple(in_pairs), memory[:pairs], memory[pairs:])
+        lengths = tuple((stop - start,) for start, stop in edges)
+        self.paired = Paired(lengths, memory[:pairs], memory[pairs:], size < LEAST_SQUEEZED)
         halves = torch.from_numpy(memory).view(torch.bfloat16).view(2, -1)
         self.own, self._summed, self._padding = halves[0, :size], halves[1, :size], halves[0, size:]
 
@@ -44,10 +46,3 @@ class Halves:
             whole[start:stop] = self._summed[start:stop]
             start = stop
         whole[start:] = self._summed[start:].float()
-
-
-def _in_rows(shape: tuple[int, ...], pairs: int) -> tuple[int, ...]:
-    """The exchange leaves out a table's idle rows sooner if it knows them."""
-    return (
-        (shape[0], pairs // shape[0]) if shape[1:] and pairs and not pairs % shape[0] else (pairs,)
-    )
