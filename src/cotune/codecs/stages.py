@@ -86,7 +86,8 @@ class PairedStages(Stages):
         size = squeeze(values, payload, self._exact)
         return payload[:size].data if size < values.nbytes else values.data
 
-    result = partial
+    def result(self, total: Floats, step: int) -> Payload:
+        return self.partial(total, step)
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
         if not is_in_place(payloads, out):

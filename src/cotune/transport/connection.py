@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import socket
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache
@@ -16,6 +17,8 @@ from cotune.transport.tls import Session
 
 # A write this large is sealed and sent by a second thread, while the loop receives and adds.
 _HANDED_OVER_BYTES = 1 << 19
+# Beside several threads of a backward pass, a reader wakes for no less of a record than this.
+_AWAITED_BYTES = 1 << 19
 
 
 @cache
@@ -44,7 +47,7 @@ class Connection:
         on_broken: Callable[[str], None],
         helped: bool,
     ) -> None:
-        self._helped = helped
+        self._helped, self._awaited = helped, 1
         self._loop = asyncio.get_running_loop()
         sock = session.socket
         self._socket, self._outbox, self.reader, self._scratch = sock, outbox, reader, scratch
@@ -91,6 +94,11 @@ class Connection:
         """Stop reading from payloads, which may now change."""
         self._take_back(self._sending)
         self._unsent = [bytes(piece) for piece in self._unsent]
+
+    def catch_up(self) -> None:
+        """Reads what was too little to wake it, so that a slow peer is not taken for silent."""
+        if self._awaited > 1 and not self._closed:
+            self._read()
 
     def heed_cut(self) -> None:
         """What the kernel holds from before a cut must leave soon or never.
@@ -200,7 +208,14 @@ class Connection:
         if placed:
             self.reader.filled(placed)
         self.reader.feed(self._scratch[: size - placed])
+        if self._helped and not self._closed:
+            self._await(min(len(self.reader.room() or b"!"), _AWAITED_BYTES))
         return size
+
+    def _await(self, size: int) -> None:
+        if size != self._awaited:
+            self._awaited = size
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
 
     def _receive_sealed(self, opener: Opener) -> int:
         size = self._socket.recv_into(opener.space)

@@ -117,6 +117,7 @@ class Link:
     def tick(self) -> None:
         if (connection := self.connection) is None:
             return
+        connection.catch_up()
         self._silent_ticks = 0 if connection.heard else self._silent_ticks + 1
         idle = not connection.spoke and not len(self._outbox)
         connection.heard = connection.spoke = False
