@@ -22,12 +22,12 @@ class Cable:
     def __init__(self):
         self.open = asyncio.Event()
         self.open.set()
-        self.damage = False
+        self.damage, self.most = False, 1 << 16
 
     async def __call__(self, address):
         async def carry(reader, writer, to_lead):
             try:
-                while data := await reader.read(1 << 16):
+                while data := await reader.read(self.most):
                     await self.open.wait()
                     if self.damage and to_lead and len(data) > 1000:
                         data, self.damage = data[:-1] + bytes([data[-1] ^ 1]), False
@@ -291,3 +291,25 @@ def test_bytes_stuck_in_a_socket_are_dropped_after_a_cut_and_never_burst_out():
             assert "new grant" in members[0].troubles[0][2] and sock.fileno() < 0
 
     asyncio.run(run())
+
+
+def test_a_trickle_too_thin_to_wake_a_large_jobs_reader_is_not_silence(impatient, monkeypatch):
+    monkeypatch.setattr("cotune.collective.cores.help_with", lambda _: True)
+
+    async def trickle(cable):
+        """One read of the cable's for each tick, until that would have been silence twice."""
+        for _ in range(2 * mesh.SILENT_TICKS):
+            cable.open.set()
+            cable.open.clear()
+            await asyncio.sleep(mesh.TICK_S)
+        cable.open.set()
+
+    async def run():
+        cable = Cable()
+        cable.most = 2000
+        async with crew([0, 0], ((1000, 1000),), detour=cable) as members:
+            await asyncio.gather(trickle(cable), members.round(1))
+            assert not members[0].troubles
+            assert np.array_equal(members[0].result, members.plain_sum())
+
+    asyncio.run(asyncio.wait_for(run(), 60))
