@@ -182,9 +182,12 @@ def evaluate_for_ever(folder, job, model, step):
         time.sleep(600)
 
 
-def test_a_signal_saves_the_last_step_and_the_job_resumes_at_another_size(cotune, tmp_path):
-    launch = launcher(cotune, tmp_path, "pre-empted", 3)
-    arguments = tmp_path, "strided", {"mode": "rate-only"}
+@pytest.mark.parametrize("options", [{"mode": "rate-only"}, {"pin": (0.5, 1, "split")}])
+def test_a_signal_saves_the_last_step_and_the_job_resumes_at_another_size(
+    cotune, tmp_path, options
+):
+    launch = launcher(cotune, tmp_path, f"pre-empted-{min(options)}", 3)
+    arguments = tmp_path, "strided", options
     workers = [launch.start(rank, script, *arguments, evaluate_for_ever) for rank in range(3)]
     try:
         while sum(note[0] == 11 for note in notes_of(tmp_path)) < 3:
@@ -307,12 +310,13 @@ def diverge_once_coded(folder):
         time.sleep(0.02)
 
 
-def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, tmp_path):
-    launch = launcher(cotune, tmp_path, "diverging")
+@pytest.mark.parametrize("landing", [(), ("--landing", "split")])
+def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, tmp_path, landing):
+    launch = launcher(cotune, tmp_path, job := f"diverging-{len(landing)}")
     workers = [launch.start(rank, diverge_once_coded, tmp_path) for rank in (0, 1)]
     try:
         await_steps(tmp_path, lambda m: True, 1)
-        cotune("pin", "diverging", "--bits", 8, "--accumulation", 1)
+        cotune("pin", job, "--bits", 8, "--accumulation", 1, *landing)
         for worker in workers:
             worker.result()
     finally:
