@@ -28,6 +28,7 @@ from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source, Stashed
 from cotune.worker.saving import relay
+from cotune.worker.saving.room import Room
 from cotune.worker.saving.stash import Label
 from rigs.explorer.loop import CURRENT, Process
 from rigs.explorer.network import CONTROLLER, STORE, Network
@@ -358,8 +359,10 @@ class Folder:
 class Relay(relay.Relay):
     """Takes shards straight from its source's memory, if it can reach it."""
 
-    def __init__(self, network: Network, directory: list[Relay], context: Context) -> None:
-        super().__init__(context)
+    def __init__(
+        self, network: Network, directory: list[Relay], context: Context, room: Room
+    ) -> None:
+        super().__init__(context, room)
         self._network, self._directory = network, directory
         self._process, self._closed = CURRENT.get(), False
 

@@ -228,6 +228,12 @@ class Foretells(Protocol):
 
 
 @runtime_checkable
+class TakesRoom(Protocol):
+    # About how much `restore` will fetch.
+    state_bytes: int
+
+
+@runtime_checkable
 class ShowsSteps(Protocol):
     def measured(self, step: Measurement) -> None:
         """Only the lead's trainer hears this, once it has applied the step."""

@@ -43,6 +43,8 @@ from cotune.worker.trainer import (
 T = TypeVar("T")
 
 CLOSING_S = 5.0
+# The weights, two moments and a streaming pod's own weights; and some slack for the rest.
+_COPIES_IN_A_STATE, _SLACK_BYTES = 4, 1 << 22
 # A script may raise because another worker has died, just before torchrun ends this one.
 SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
@@ -96,7 +98,10 @@ class _Trainer:
         self.gradient, self.result = learner.gradients.local, learner.gradients.summed
         self.paired = learner.gradients.halves.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
-        self._own_step = 0
+        self._own_step, self.state_bytes = (
+            0,
+            _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES,
+        )
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
         self.elastic, self._shift = learner.batches.elastic, learner.shift

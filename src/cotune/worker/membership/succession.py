@@ -13,6 +13,7 @@ from cotune.worker.core.pulse import Doubt
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
 from cotune.worker.membership.meeting import Door
+from cotune.worker.trainer import TakesRoom
 
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -67,6 +68,9 @@ class Succession:
             if chosen and chosen.door == self.door.address and not self.lead:
                 self._take_the_lead()
             elif chosen and chosen.role == "leads":
+                trainer = self._context.trainer
+                if chosen.running and not self._start and isinstance(trainer, TakesRoom):
+                    await self._context.holdings.room.prepare(trainer.state_bytes)
                 with contextlib.suppress(OSError):
                     channel = await self.door.call(chosen.door)
                     self._followed, self._last = (chosen.rank, chosen.door), chosen.rank

@@ -11,6 +11,7 @@ from typing import IO, NamedTuple
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Held, OwnPart
+from cotune.worker.saving.room import Room
 from cotune.worker.saving.stash import Stash
 from cotune.worker.trainer import Arrivals, Shift
 
@@ -30,7 +31,7 @@ class Unlanded(NamedTuple):
 
 class Holdings:
     def __init__(self, stash: Stash) -> None:
-        self.stash = stash
+        self.stash, self.room = stash, Room()
         self.unlanded: Unlanded | None = None
         self.landed: tuple[Position, Arrivals] | None = None
         # What the trainer holds. None while it may be loading another state.

@@ -20,7 +20,7 @@ class Opening:
     def __init__(self, context: Context) -> None:
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._recorder = context.holdings, context.recorder
-        self.relay = Relay(context)
+        self.relay = Relay(context, self._holdings.room)
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
 
@@ -76,6 +76,7 @@ class Opening:
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
         self.relay.close()
+        self._holdings.room.clear()
         self._holdings.stash.unload()
         if not keeps_copy:
             self._holdings.drop_copy()

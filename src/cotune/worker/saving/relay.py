@@ -9,8 +9,6 @@ import contextlib
 import struct
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 
-import numpy as np
-
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
@@ -20,6 +18,7 @@ from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
+from cotune.worker.saving.room import Room
 from cotune.worker.trainer import Blob
 
 # Few, so that the first shards are far down the tree while the store still sends the last.
@@ -38,7 +37,8 @@ Read = Callable[[int], Awaitable[Sequence[Blob]]]
 class Relay:
     """Holds what it has fetched until `close`, which is due once every worker has restored."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, room: Room | None = None) -> None:
+        self._room = room or Room()
         self._placement, self._tasks = context.placement, context.tasks
         self._loop = asyncio.get_running_loop()
         self._listener: Listener | None = None
@@ -114,8 +114,8 @@ class Relay:
             if not count:
                 raise ConnectionResetError("the source hung up")
             for _, record in opener.records(count):
-                if data is None:  # NumPy asks for large pages, which are far quicker to fault in.
-                    data = np.empty(_HEADER.unpack(opener.open(record)), np.uint8).data
+                if data is None:
+                    data = self._room.take(*_HEADER.unpack(opener.open(record)))
                 else:
                     filled += len(opener.open(record, data[filled:]))
         return data
