@@ -362,7 +362,7 @@ def oldest_state_carried() -> Build:
 
 
 def carried_behind_checkpoint() -> Build:
-    return mock.patch.object(origins, "descends", lambda held, checkpoint: True)
+    return mock.patch.object(origins, "descends", lambda *_: True)
 
 
 def both_sides_go_on() -> Build:
@@ -467,8 +467,8 @@ def naps_unnoticed() -> Build:
 def saved_steps_orphan_later_ones() -> Build:
     descends = origins.descends
 
-    def strict(held: Any, checkpoint: Manifest | None) -> bool:
-        return descends(held, checkpoint and replace(checkpoint, since=0))
+    def strict(held: Any, checkpoint: Manifest | None, carried: Any) -> bool:
+        return descends(held, checkpoint and replace(checkpoint, since=0), carried)
 
     return mock.patch.object(origins, "descends", strict)
 

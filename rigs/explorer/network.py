@@ -48,8 +48,9 @@ class Network:
             self.carry(*journey)
 
     @property
-    def is_whole(self) -> bool:
-        return not self._cuts
+    def is_bad(self) -> bool:
+        """It is cut, or holds up many messages for a second."""
+        return bool(self._cuts) or self.latency * self.straggle >= 0.01
 
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)

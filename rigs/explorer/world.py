@@ -50,7 +50,7 @@ class Worker:
         self._disk = world.disks.setdefault(Path(str(rank)), {})
         if (before := world.ranks.get(rank)) and before.has_stashed:
             self.model.applied = before.model.applied
-        self.returned = False
+        self._inherited, self.returned = self.model.applied, False
         self.error: Exception | None = None
         placement = Placement(
             ticket=world.ticket,
@@ -88,12 +88,13 @@ class Worker:
         self._exit()
 
     def _on_released(self) -> None:
-        self._note_unsaved(may_stash=self._world.cluster.refused_at >= self._signalled_at)
+        # A refusal may be on its way to the worker as the signal comes.
+        self._note_unsaved(may_stash=self._world.cluster.refused_at >= self._signalled_at - 2)
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
     def _note_unsaved(self, may_stash: bool) -> None:
         """A stash will do only if the store has refused, or a fault has used up the grace."""
-        may_stash |= not self.model.has_joined  # The step is the process's before it.
+        may_stash |= self.model.applied == self._inherited
         cluster, applied = self._world.cluster, self.model.applied
         checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
         is_calm = applied and not self._world.may_not_save(applied[0])
@@ -236,7 +237,7 @@ class World:
         cluster, processes = self.cluster, (worker.process for worker in self.workers)
         is_paused = any(each.alive and not each.running for each in processes)
         lacks_ledger = not cluster.leader or cluster.doubt or cluster.loss
-        return bool(is_paused or lacks_ledger or cluster.store_is_full or not self.network.is_whole)
+        return bool(is_paused or lacks_ledger or cluster.store_is_full or self.network.is_bad)
 
     def _count_bytes(self) -> None:
         for pod in self._sent:

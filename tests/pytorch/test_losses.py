@@ -292,10 +292,10 @@ def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
     assert saved == [first - 1, first] == [second - 1, second]
 
 
-def diverge_once_coded(folder):
+def diverge_once_coded(folder, bits):
     copies.COPY_EVERY_S = 0.2
     model = Line(4096)
-    job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=8, epochs=1)
+    job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=bits, epochs=1)
     coded, spoiled, last = 0, False, 0
     for step in job.steps():
         for value in step:
@@ -305,18 +305,18 @@ def diverge_once_coded(folder):
             spoiled = False
             job.stop()
         last = result.step
-        coded += step.setting.bits == 8
+        coded += step.setting.bits == bits and step.setting.streams == (bits < 8)
         spoiled |= coded == 40 and result.applied and once(folder, f"spoiled {job.rank}")
         time.sleep(0.02)
 
 
-@pytest.mark.parametrize("landing", [(), ("--landing", "split")])
-def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, tmp_path, landing):
-    launch = launcher(cotune, tmp_path, job := f"diverging-{len(landing)}")
-    workers = [launch.start(rank, diverge_once_coded, tmp_path) for rank in (0, 1)]
+@pytest.mark.parametrize("pin", [(8,), (0.5, "--landing", "split")])
+def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, tmp_path, pin):
+    launch = launcher(cotune, tmp_path, job := f"diverging-{len(pin)}")
+    workers = [launch.start(rank, diverge_once_coded, tmp_path, pin[0]) for rank in (0, 1)]
     try:
         await_steps(tmp_path, lambda m: True, 1)
-        cotune("pin", job, "--bits", 8, "--accumulation", 1, *landing)
+        cotune("pin", job, "--accumulation", 1, "--bits", *pin)
         for worker in workers:
             worker.result()
     finally:

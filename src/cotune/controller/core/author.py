@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import origin_of
-from cotune.controller.core.records import KEPT_CHECKPOINTS, JobRecord
+from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
 from cotune.controller.core.rules import within_limits
 from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, Manifest
@@ -112,6 +112,9 @@ class Author:
             return None
         job.generation_opened(now, step)
         record = _appended(job, "generation", configuration, carried=origin.carried)
+        if origin.carried:
+            carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
+            record = replace(record, carried=carried)
         return replace(record, spec=spec, token=request.token, doors=request.doors)
 
 

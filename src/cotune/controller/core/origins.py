@@ -1,5 +1,6 @@
 """Which state a new generation starts from: one that workers hold, or else the checkpoint."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from cotune.controller.core.job import Job
@@ -22,7 +23,7 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     if stashed and not (stashed[0] <= job.generation and stashed[1] > saved_step):
         stashed = None
     stashed, live, copy = (
-        held if held and descends(held, checkpoint) else None
+        held if held and descends(held, checkpoint, dict(job.latest.carried)) else None
         for held in (stashed, request.live, request.copy)
     )
     # A stash is offered only if it is ahead of `live`.
@@ -30,12 +31,16 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     return Origin(cause, carried, carried[1] if carried else saved_step)
 
 
-def descends(held: Position, checkpoint: Manifest | None) -> bool:
+def descends(held: Position, checkpoint: Manifest | None, carried: Mapping[int, Position]) -> bool:
     """A state of an earlier generation may have a later step, on a path that the job has left."""
     generation, step = held
-    if checkpoint is None or (generation == checkpoint.since and step > checkpoint.step):
+    if checkpoint is None or (generation >= checkpoint.generation and step >= checkpoint.step):
         return True
-    return generation >= checkpoint.generation and step >= checkpoint.step
+    if step <= checkpoint.step:
+        return False
+    while generation > checkpoint.since and generation in carried:
+        generation, step = carried[generation]
+    return generation == checkpoint.since and step >= checkpoint.step
 
 
 def _cause(job: Job, request: GenerationRequest) -> StartCause:

@@ -33,6 +33,7 @@ from cotune.core.tickets import Address
 
 FORMAT = 1
 KEPT_ENTRIES = 64
+KEPT_HANDOVERS = 8
 KEPT_CHECKPOINTS = 3
 
 STATE = "state/"
@@ -94,6 +95,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     # How it ended before it was launched again, until it has trained another step.
     concluded: Ending | None = None
     silent_launch: SilentLaunch | None = None
+    # Of the last few generations, the state that each took over from the workers.
+    carried: tuple[tuple[int, Position], ...] = ()
 
     @property
     def number(self) -> int:

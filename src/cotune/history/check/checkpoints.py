@@ -44,7 +44,9 @@ def _restore_fault(
         (step, generation) for generation, step in acknowledged if generation < entered.generation
     ]
     step, generation = max(earlier, default=(0, 0))
-    goes_on = entered.after_step > step and entered.carried_from in _origins(job, generation, step)
+    goes_on = entered.after_step > step and bool(
+        _forebears(job, entered.carried_from, step) & _origins(job, generation, step)
+    )
     if 0 < entered.carried_from < generation and not goes_on:
         return f"from generation {entered.carried_from}, though a later one saved step {step}"
     if entered.after_step < step:
@@ -54,6 +56,13 @@ def _restore_fault(
     if then is not None and then.digest != entered.digest and not of_a_pod:
         return f"with other weights than the job had after step {entered.after_step}"
     return None
+
+
+def _forebears(job: JobEvidence, generation: int, step: int) -> set[int]:
+    """This generation, and those whose state it went on from, back to `step`."""
+    began = (it for it in job.entered if it.generation == generation and it.after_step >= step)
+    before = {each.carried_from for each in began if 0 < each.carried_from < generation}
+    return {generation}.union(*(_forebears(job, each, step) for each in before))
 
 
 def _origins(job: JobEvidence, generation: int, step: int) -> set[int]:

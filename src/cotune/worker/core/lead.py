@@ -123,6 +123,13 @@ class Lead:
         return known == self._generation and not self._stopped
 
     @property
+    def finished_in(self) -> int:
+        """The generation that trained the job to its end, if one is known to have."""
+        entry = self._entry
+        is_over = entry and entry.ending and entry.ending.outcome not in ("failed", "cancelled")
+        return entry.configuration.generation if entry and is_over else 0
+
+    @property
     def _witnessed(self) -> int:
         return self._entry.number if self._entry else 0
 
@@ -163,9 +170,9 @@ class Lead:
         """Why workers that were last in generation `after` of `launch` must not go on."""
         entry, token = self._entry, self._token
         generation = entry.configuration.generation if entry else 0
-        if not (entry and token and launch and 0 < after < generation) or token in self._tokens:
+        if not (entry and token and launch and 0 < after <= generation) or token in self._tokens:
             return None
-        if token >> TOKEN_BITS != launch:
+        if token >> TOKEN_BITS != launch and after < generation:
             return Reason("fenced", f"another lead has begun generation {generation} of this job")
         is_over = entry.ending and entry.ending.outcome != "failed"
         return Reason("too-late", "the job has already finished") if is_over else None

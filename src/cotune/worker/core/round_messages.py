@@ -287,6 +287,8 @@ class Stop(Message, frozen=True):
     why: str
     # It goes on under another lead, to which a process that has not yet trained may belong.
     is_fenced: bool = False
+    # It has ended well, and so has the crew of this generation.
+    finished_in: int = 0
 
 
 class Ping(Message, frozen=True):

@@ -147,7 +147,9 @@ class JobLead:
 
     def _dismiss(self, reason: Reason) -> None:
         well = reason.code == "finished" and self._roster.closed
-        self.end_job(Finished() if well else Stop(reason.text, reason.code == "fenced"))
+        finished_in = self._lead.finished_in if reason.code == "too-late" else 0
+        stop = Stop(reason.text, reason.code == "fenced", finished_in)
+        self.end_job(Finished() if well else stop)
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay

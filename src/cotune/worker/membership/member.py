@@ -100,6 +100,7 @@ class Member:
         ending: Finished | Stop | None = None
         while ending is None:
             self._channel = None
+            self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
         if isinstance(ending, Stop):
@@ -152,6 +153,8 @@ class Member:
                     channel.close()
                     await asyncio.sleep(_LOOK_AGAIN_S)
                     return None
+                case Stop(finished_in=last) if last and last == self._last_generation:
+                    return Finished()
                 case Finished() | Stop():
                     return order
 
@@ -320,8 +323,8 @@ class Member:
                 self._channel.abort()
             self._crew_is_short &= doubt is Doubt.TROUBLE
             if self._generation:
-                is_stuck = self._crew_is_short or self._pulse.is_faint or not self._channel
-                self._generation.hold_back(is_stuck and doubt is Doubt.TROUBLE)
+                is_stuck = (self._crew_is_short or self._pulse.is_faint) and doubt is Doubt.TROUBLE
+                self._generation.hold_back(is_stuck or not self._channel)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())
 
