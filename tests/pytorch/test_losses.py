@@ -325,8 +325,10 @@ def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, t
     history = read_history(tmp_path / "history")
     (back,) = regroups(history)
     entered = [event for event in history if isinstance(event, GenerationEntered)]
-    assert back.causes == ("diverged",) and 0 < back.steps_done_again < 40
-    assert [event.carried_from for event in entered] == [0, 0, 1, 1]
+    # Streaming pods each go back, and then unite for a summed setting.
+    unites = len(pin) > 1
+    assert back.causes == ("diverged", *["rejoined"] * unites) and 0 < back.steps_done_again < 40
+    assert [event.carried_from for event in entered] == [0, 0, 1, 1, *[2, 2] * unites]
     assert check(history).violations == []
 
 

@@ -341,6 +341,33 @@ def test_a_side_that_is_left_behind_leaves_the_grant_to_the_other(monkeypatch, l
     assert_no_step_again(world)
 
 
+def test_survivors_of_a_lost_lead_leave_the_grant_to_a_relaunch(monkeypatch):
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e6, 1e5))
+    world = World(0, [0, 1, 2, 1], 40)
+    world.network.latency, world.network.straggle, world.quorum = 0.002, 0, 1
+    world.at(
+        2.1, world.network.cut, blocks := lambda *ends: len({1, 2} & {*ends}) == 1 and 3 in ends
+    )
+    world.at(2.1, world.kill, 0, 60)
+    world.at(2.11, Faults(world).relaunch)
+    world.at(10, world.network.heal, blocks)
+    finish(world)
+
+
+def test_a_worker_that_is_cut_off_after_the_last_step_ends_well():
+    world = calm()
+
+    def cut_off_once_it_ends():
+        if not any(entry.ending for entry in world.cluster.entries):
+            return world.at(0.0001, cut_off_once_it_ends)
+        cut_off(world, 2, 0, 20)
+        for connection in world.network.connections:
+            connection.reset()
+
+    world.at(5, cut_off_once_it_ends)
+    finish(world)
+
+
 def test_pods_that_unite_just_after_a_fault_settle_first(monkeypatch):
     world = streaming(monkeypatch, steps=40, checkpoint_every=600)
     summed = Decision(JOB, Setting(32, 1), Grant(1e7, 1e7), Reason("fixed", ""))

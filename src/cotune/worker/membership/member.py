@@ -66,6 +66,8 @@ class Member:
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
         self._is_unsure = self._crew_is_short = False
+        # The lead that it follows has it in a generation. Another's may be using the grant.
+        self._is_led = False
         self._departure: Departure | None = None
         notice.on_change = self._on_notice
 
@@ -99,7 +101,7 @@ class Member:
         self._context.tasks.start(self._look_for_stash())
         ending: Finished | Stop | None = None
         while ending is None:
-            self._channel = None
+            self._channel, self._is_led = None, False
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
@@ -208,7 +210,10 @@ class Member:
         if not self._call:  # It has just walked out.
             return
         assert generation and self._present and self._present.call == start.call
-        if not generation.training:  # It comes again after each reconnection.
+        self._is_led = True
+        if generation.training:  # It comes again after each reconnection.
+            self._doubting.set()
+        else:
             self._start, self._setback = start, Setback(())
             self._hello = replace(self._hello, is_spare=False)
             self._succession.started(start)
@@ -324,7 +329,7 @@ class Member:
             self._crew_is_short &= doubt is Doubt.TROUBLE
             if self._generation:
                 is_stuck = (self._crew_is_short or self._pulse.is_faint) and doubt is Doubt.TROUBLE
-                self._generation.hold_back(is_stuck or not self._channel)
+                self._generation.hold_back(is_stuck or not self._is_led)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())
 
