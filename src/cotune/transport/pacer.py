@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from copy import copy
 from math import ceil, inf
 
@@ -57,6 +58,8 @@ class Pacer:
         self.floor, self.priority = 0.0, share
         self.usage = Usage(RoundBytes(0))
         self._uploads = TokenBucket(inf)
+        # For each connection with bytes in flight: charges what its kernel has sent again.
+        self.audits: set[Callable[[float], None]] = set()
 
     def obey(self, grant: Grant) -> None:
         self.bucket.rate = grant.ceiling * self.share

@@ -74,6 +74,7 @@ class Throttle:
         now, usage = time.monotonic(), self._pacer.usage
         if not self._writes:
             self._heard_at = now
+            self._pacer.audits.add(self._audit)
         self._paid = None
         self.written += size
         self._writes.append(_Write(self.written, now, time.time()))
@@ -107,6 +108,10 @@ class Throttle:
         return offset - (self.written - tcp.unacknowledged(self._socket))
 
     def close(self) -> None:
+        self._pacer.audits.discard(self._audit)
+        self._stop_waiting()
+
+    def _stop_waiting(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
 
@@ -129,7 +134,9 @@ class Throttle:
         return self._heard_at + _STAMP_PATIENCE_S - now if self._writes else inf
 
     def _pay(self, size: int, now: float) -> tuple[int, float]:
-        self._audit(now)
+        # A stalled connection pays for nothing new, but its retransmissions must hold up the rest.
+        for audit in {self._audit, *self._pacer.audits}:
+            audit(now)
         leaves_at = self._pacer.bucket.take(wire_bytes(size, self._counts.segment), now)
         if leaves_at > now:
             self._pacer.usage.capped.cover(now, leaves_at)
@@ -167,6 +174,8 @@ class Throttle:
         progress.delivered += size
         while self._writes and self._writes[0].end <= offset:
             last = self._writes.popleft()
+        if not self._writes:
+            self._pacer.audits.discard(self._audit)
         # The peer may delay the acknowledgement of a lone packet, so that says little.
         if last is None or size <= min(self._segment, self._pacer.quantum // 2):
             return
@@ -182,6 +191,6 @@ class Throttle:
         self._window.trail(progress.lag)
 
     def _wait(self, seconds: float) -> int:
-        self.close()
+        self._stop_waiting()
         self._timer = asyncio.get_running_loop().call_later(seconds, self._wake)
         return 0
