@@ -13,6 +13,7 @@ from benchmarks.audit.samples import MICRO_BATCH
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
 CLOCKS_AGREE_S = 0.1
+LARGEST_ACCUMULATION = 4
 
 
 @dataclass
@@ -223,16 +224,18 @@ class JobRecord:
         They are those of pods that streamed the step before it was aborted. If one pod's weights
         were taken for all, they are the whole step's.
         """
-        began, by_pod = each.sends[0]["before"], defaultdict(list)
-        for sent in self._streamed_at[each.step]:
-            if sent["before"] != began and sent["at"] < each.began:
-                by_pod[self.pod_of(sent)].append(sent)
+        began, by_pod, found = each.sends[0]["before"], defaultdict(list), set()
+        # A smaller batch takes several steps to get through them.
+        for step in range(each.step - LARGEST_ACCUMULATION + 1, each.step + 1):
+            for sent in self._streamed_at[step]:
+                if sent["at"] < each.began and (step, sent["before"]) != (each.step, began):
+                    batch = len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
+                    ends = (it.samples[0] + batch for it in self.rounds_at[step])
+                    found |= {frozenset(n for n in each.samples if n < end) for end in ends}
+                    if sent["samples"][-1] >= each.samples[0]:
+                        by_pod[self.pod_of(sent)].append(sent)
         choices = product(*({(), *batches_of(sends)} for sends in by_pod.values()))
-        found = {frozenset(sum(choice, ())).intersection(each.samples) for choice in choices}
-        for sent in (sent for sends in by_pod.values() for sent in sends):
-            batch = len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
-            found.add(frozenset(each.samples[:batch]))
-        return found
+        return found | {frozenset(sum(each_pod, ())) & {*each.samples} for each_pod in choices}
 
     @cached_property
     def _streamed_at(self) -> dict[int, list[dict]]:

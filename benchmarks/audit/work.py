@@ -46,19 +46,20 @@ def _is_sum(summed: Round, bits: float, spent: frozenset[int]) -> bool:
 
 def each_sample_once(job: JobRecord):
     """A round takes the samples that follow those in its weights, but for any that were skipped."""
-    taken = {digest(np.zeros((SIDE, SIDE), np.float32)): {0}}
+    taken = {digest(np.zeros((SIDE, SIDE), np.float32)): {(0, 0)}}
     skipped = {s for sent in job.of("sent") if np.isnan(sent["loss"]) for s in sent["samples"]}
     for each in job.explained_rounds:
         samples, sent = each.samples, each.sends[0]
         state = each.step - 1, sent["before"], corner_in(sent, "shown"), sent["at"]
-        ends = taken.get(sent["before"]) or {
+        # A step whose samples were all spent may leave the weights as they were.
+        ends = {end for step, end in taken.get(sent["before"], ()) if step < each.step} or {
             it.samples[-1] + 1 for it, _ in origins_of(job, *state)
         }
         first = samples[0]
         follows = any(end <= first and skipped.issuperset(range(end, first)) for end in ends)
         whole = samples == list(range(first, first + len(samples)))
         yield unless(follows and whole, f"after {ends} samples, {each} took {samples}")
-        taken.setdefault(each.got["after"], set()).add(samples[-1] + 1)
+        taken.setdefault(each.got["after"], set()).add((each.step, samples[-1] + 1))
 
 
 def no_step_done_again(job: JobRecord):
