@@ -65,6 +65,7 @@ class Stream:
         late_bits: float,
         seed: int,
         noise_share: float = 0.0,
+        settles: bool = False,
     ) -> list[Piece]:
         """An on-time piece, and a late one of what that leaves; each if it is given any bits.
 
@@ -73,6 +74,8 @@ class Stream:
 
         Beside an on-time piece, the late one aims at where the pod will be, as far as the `Match`'s
         `noise_share` allows. Without noise to damp them, the pods would swing against each other.
+
+        What a piece that `settles` leaves is dropped, so its masks come on top of its bits.
         """
         if gradient is not None and not is_flat(gradient, self._values):
             raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
@@ -90,7 +93,8 @@ class Stream:
             size = piece_bytes(self._values, bits) // self.shards
             room, entry_bits = payload.room(size, part.blocks)
             at = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
-            count = kernels.choose(needs, masks, room, entry_bits, MOST_PASSES, at)
+            charged = np.zeros_like(masks) if settles else masks
+            count = kernels.choose(needs, charged, room, entry_bits, MOST_PASSES, at)
             entries = _blank(f"{seed} {self._pod} {shard} {late}", floor, at[:count])
             masked = kernels.encode(part, ahead, late * aim, books, entries)
             entries = entries._replace(changes=entries.changes[: masked * SIGN_BYTES])

@@ -135,7 +135,12 @@ class Streamed:
         self._started()
         self._stream.recall()
         spent = msgspec.msgpack.encode(self._spent[0].spans(self._spent[1]) if self._spent else [])
-        pieces, _ = _apart(self._code(sending, None, -self._learner.state.progress.step))
+        seed, bits = -self._learner.state.progress.step, sending.on_time_bits
+        coded = cores.each(
+            lambda shard: self._stream.code(shard, None, bits, 0, seed, settles=True),
+            sending.shards,
+        )
+        pieces = chain.from_iterable(coded)
         return [_with_rider(piece, b"" if piece.shard else spent) for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
