@@ -67,3 +67,21 @@ def test_a_stash_is_dropped_only_once_its_step_is_saved(tmp_path):
     assert loaded(tmp_path).found
     asyncio.run(stash(tmp_path).drop(7))
     assert not any(tmp_path.iterdir())
+
+
+def test_a_new_process_waits_for_one_that_may_yet_leave_a_step(tmp_path):
+    async def make(index):
+        return b"shard"
+
+    async def main():
+        leaving, coming = stash(tmp_path), stash(tmp_path, rank=1)
+        with leaving.claimed():
+            loading = asyncio.create_task(coming.load())
+            await asyncio.sleep(0.05)
+            await leaving.keep(Stashed((1, 7), (1, 7), 2), False, make)
+        await loading
+        await leaving.drop()
+        return coming.found
+
+    assert asyncio.run(main()).position == (1, 7)
+    assert not any(tmp_path.iterdir())

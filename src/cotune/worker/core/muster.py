@@ -48,6 +48,7 @@ class Muster:
         if self._would_save_in_doubt:
             return None, None
         live, copy = self._inventory.live, self._inventory.copy
+        copy = None if copy and copy.in_doubt and self.saving else copy
         return live.position if live else None, copy.position if copy else None
 
     @property

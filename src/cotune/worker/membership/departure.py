@@ -32,6 +32,7 @@ class Departure:
         self._context, self._holdings = context, context.holdings
         self._steady, self._is_in_doubt, self._on_done = steady, is_in_doubt, on_done
         self._saved_step, self._released = 0, asyncio.Event()
+        self._has_asked_again = False
         # The state that has been stashed, or could not be.
         self._tried: Held | None = None
         self._task = context.tasks.start(self._run())
@@ -40,9 +41,15 @@ class Departure:
     def is_released(self) -> bool:
         return self._released.is_set()
 
-    def release(self, saved_step: int | None) -> None:
-        self._saved_step = saved_step or 0
+    def release(self, saved_step: int | None) -> bool:
+        """False, once, if an earlier step was saved: this worker may have come too late."""
+        self._saved_step, live = saved_step or 0, self._holdings.live
+        is_ahead = saved_step is not None and live and live.position[1] > saved_step
+        if is_ahead and not (self._has_asked_again or self.is_released):
+            self._has_asked_again = True
+            return False
         self._released.set()
+        return True
 
     def cancel(self) -> None:
         self._task.cancel()

@@ -140,8 +140,8 @@ class Member:
                     self._setback = order
                 case Released():
                     self._saved_step = order.saved_step
-                    if self._departure:
-                        self._departure.release(order.saved_step)
+                    if self._departure and not self._departure.release(order.saved_step):
+                        self._send(Leaving())
                 case Ping(nap, is_short):
                     self._crew_is_short = is_short
                     self._send(Pong(nap))
@@ -328,7 +328,7 @@ class Member:
                 self._channel.abort()
             self._crew_is_short &= doubt is Doubt.TROUBLE
             if self._generation:
-                is_stuck = (self._crew_is_short or self._pulse.is_faint) and doubt is Doubt.TROUBLE
+                is_stuck = self._crew_is_short or self._pulse.is_faint
                 self._generation.hold_back(is_stuck or not self._is_led)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())

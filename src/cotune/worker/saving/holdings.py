@@ -60,7 +60,9 @@ class Holdings:
             _log.warning("going back will need a checkpoint, as a copy does not fit: %s", error)
             return self.drop_copy()
         self._files[index] = file
-        self.copy = Held(of.position, of.apart, tuple(self._files), spread=of.spread)
+        self.copy = Held(
+            of.position, of.apart, tuple(self._files), spread=of.spread, in_doubt=of.in_doubt
+        )
 
     def read_copy(self, index: int) -> bytes:
         self._files[index].seek(0)
