@@ -65,6 +65,9 @@ class Switchboard:
         self._bad_messages = 0
         self._callers: dict[str, _Caller] = {}
         self.leader: Leader | None = None
+        # One message for each turn of the event loop. All leads send their backlogs to a new leader
+        # at once, which would hold up its heartbeats until it was deposed, and so the next one's.
+        self._turn = asyncio.Lock()
 
     def lead(self, leader: Leader | None) -> None:
         """Tell every caller that this replica now leads, or stands by."""
@@ -129,16 +132,20 @@ class Switchboard:
         identity = channel.identity
         while True:
             data = await channel.receive()
-            began = caller.channels[channel] = now()
+            caller.channels[channel] = now()
             if len(data) > MAX_MESSAGE_BYTES:
                 raise BadMessage(f"a message of {len(data)} bytes is over {MAX_MESSAGE_BYTES}")
-            if identity.startswith(JOB):
-                self._from_lead(channel, caller, data)
-            elif identity.startswith(MONITOR):
-                self._from_monitor(identity, caller, data)
-            else:
+            if not identity.startswith((JOB, MONITOR)):
                 await self._from_operator(channel, data)
                 continue
+            caller.channels[channel] = inf  # It is not silent while it waits for its turn.
+            async with self._turn:
+                await asyncio.sleep(0)
+                began = caller.channels[channel] = now()
+                if identity.startswith(JOB):
+                    self._from_lead(channel, caller, data)
+                else:
+                    self._from_monitor(identity, caller, data)
             cost = max(now() - began, _LEAST_COST * self._interval)
             caller.paid_up_at = max(caller.paid_up_at, began) + cost / _TIME_SHARE
             if (wait := caller.paid_up_at - began - _BURST_S / _TIME_SHARE) > 0:
