@@ -26,18 +26,22 @@ MOST_CROPPED_SHARE = 0.25
 # What the live values of a rung with feedback may get, out of the bytes that its zeros save.
 FINER_BITS = (8, 4, 2)
 # A prime, so that a glance at every so many values meets all columns.
-GLANCE_STRIDE = 4099
+GLANCE_STRIDE = 1021
+# A glance at so many tells the live share to about a sixth of `MOST_PACKED_SHARE_OF_FLOATS`.
+SURE_GLANCE = 256
 
 
 def needs_patterns(part: Part, values: Floats) -> bool:
-    if part.codec.keeps_zeros and _live_share(values[::GLANCE_STRIDE]) > MOST_PACKED_SHARE:
-        return False
-    live = int(np.count_nonzero(values != 0))
-    return live < len(values) * (MOST_PACKED_SHARE_OF_FLOATS if part.codec.keeps_zeros else 1)
+    if not part.codec.keeps_zeros:
+        return _live_share(values) < 1
+    glance = values[::GLANCE_STRIDE]
+    if len(glance) < SURE_GLANCE and _live_share(glance) <= MOST_PACKED_SHARE:
+        glance = values
+    return _live_share(glance) < MOST_PACKED_SHARE_OF_FLOATS
 
 
 def _live_share(values: Floats) -> float:
-    return np.count_nonzero(values) / len(values)
+    return int(np.count_nonzero(values != 0)) / len(values)
 
 
 def sparing_zeros(part: Part, bits: float, patterns: Sequence[Pattern]) -> Codec:
