@@ -92,13 +92,22 @@ def test_serial_trips_between_two_steps(monkeypatch, pods, keeps, trips):
     assert began_at[14] - began_at[4] == 10 * trips
 
 
-@pytest.mark.parametrize("bits", [32, 2])
-@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1, 1], [0, 0, 1, 2, 2]])
-def test_links_that_break_and_lose_frames_change_no_weight(monkeypatch, tmp_path, pods, bits):
-    """A pod that has committed has overwritten its gradient by the time that it sends again."""
+class Alternating(Toy):
+    alternates = True
+
+    async def apply(self, commit):
+        applied = await super().apply(commit)
+        self.gradient, self.result = self.result, self.gradient
+        return applied
+
+
+@pytest.mark.parametrize(("bits", "kind"), [(32, Toy), (32, Alternating), (2, Toy)])
+@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1, 1], [0, 0, 1, 2]])
+def test_links_that_break_and_lose_frames_change_no_weight(monkeypatch, tmp_path, pods, bits, kind):
+    """A pod that has committed has computed its next gradient by the time that it sends again."""
 
     def run(**options):
-        trainers = [Toy(n, len(pods), 12, values=300_000, tolerance=1) for n in range(len(pods))]
+        trainers = [kind(n, len(pods), 12, values=300_000, tolerance=1) for n in range(len(pods))]
         asyncio.run(train(pods, trainers, bits, **options))
         return {each.state.weights for each in trainers}
 

@@ -48,8 +48,9 @@ class Scratch:
         with contextlib.suppress(AttributeError, OSError):
             self._pages.madvise(mmap.MADV_HUGEPAGE)
         self.values: Floats = np.frombuffer(self._pages, np.float32, count)
+        self.is_large = len(self._pages) >= _LEAST_RELEASED_BYTES
 
     def release(self) -> None:
         """The values may then be anything."""
-        if len(self._pages) >= _LEAST_RELEASED_BYTES:
+        if self.is_large:
             self._pages.madvise(mmap.MADV_DONTNEED)

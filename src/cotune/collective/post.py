@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 from msgspec import Struct
@@ -19,6 +20,17 @@ from cotune.core.measurements import Transfer
 from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
+
+
+@runtime_checkable
+class Alternating(Protocol):
+    """`Buffers` whose `gradient` and `result` may change places after each summed step.
+
+    Only the next result then overwrites a gradient, and that takes every pod's next payload. So the
+    gradient lasts until all have committed, and need not be copied to be sent again.
+    """
+
+    alternates: bool
 
 
 class Seat(Struct, frozen=True):
@@ -73,8 +85,9 @@ class Post:
     def send_across(self, targets: Iterable[int], chunk: int, payload: Payload) -> Payload:
         """To the chunk's owners in other pods. Returns what they get."""
         rank, courier, buffers = self.seat.rank, self.courier, self.seat.buffers
-        lent = buffers.gradient, buffers.result
-        if courier and any(np.may_share_memory(memoryview(payload), each) for each in lent):
+        lasts = isinstance(buffers, Alternating) and buffers.alternates
+        changing = (buffers.result,) if lasts else (buffers.result, buffers.gradient)
+        if courier and any(np.may_share_memory(memoryview(payload), each) for each in changing):
             source = memoryview(payload).cast("B")
             payload = self.seat.memory.take(len(source))
             payload[:] = source

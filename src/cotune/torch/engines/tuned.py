@@ -15,6 +15,7 @@ from torch import Tensor
 
 from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.gradients import Floats
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
@@ -95,7 +96,7 @@ class _Trainer:
         self.requests: SimpleQueue[_Request | _Released] = SimpleQueue()
         self._learner = learner
         self.shapes = learner.gradients.shapes
-        self.gradient, self.result = learner.gradients.local, learner.gradients.summed
+        self.alternates = learner.gradients.alternates
         self.paired = learner.gradients.halves.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self._own_step, self.state_bytes = (
@@ -110,6 +111,14 @@ class _Trainer:
         self._hear_early: Callable[[Contribution], None] | None = None
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
+
+    @property
+    def gradient(self) -> Floats:
+        return self._learner.gradients.local
+
+    @property
+    def result(self) -> Floats:
+        return self._learner.gradients.summed
 
     @property
     def resizable(self) -> int:
@@ -134,7 +143,9 @@ class _Trainer:
         return await request.answer
 
     async def apply(self, commit: Commit) -> Applied:
-        return await self._in_commit(partial(apply_sum, self._learner, commit))
+        applied = await self._in_commit(partial(apply_sum, self._learner, commit))
+        self._learner.gradients.alternate()
+        return applied
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         return await self._in_commit(lambda at: (None, self.streamed.update(commit, at, sending)))

@@ -46,6 +46,7 @@ class Gradients:
         self._own_views = self._local_views
         # Where the exchange writes its sum.
         self.summed, self._summed_views = self.total, self._total_views
+        self.alternates = not self._total_memory.is_large
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
@@ -78,6 +79,8 @@ class Gradients:
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         if not (halved and self._waits_in_fp32):
             self._total_memory.release()
+        if halved and self.local is not self.halves.whole:
+            self.alternate()
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
         if halved:
             self.halves.begin()
@@ -140,6 +143,12 @@ class Gradients:
         if self.is_halved:
             self.halves.widen()
         self.total, self._total_views = self.local, self._local_views
+
+    def alternate(self) -> None:
+        """After a summed step, if it `alternates`: the next adds up where this one's sum is."""
+        if self.alternates:
+            self.local, self.summed = self.summed, self.local
+            self._local_views, self._summed_views = self._summed_views, self._local_views
 
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
         """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
