@@ -8,7 +8,6 @@ import numpy as np
 
 from cotune.codecs.interface import Payload
 from cotune.codecs.stages import Stages, is_in_place
-from cotune.collective import native_loop
 from cotune.collective.core.duties import Duty
 from cotune.collective.interface import Courier, Report
 from cotune.collective.post import Post, Seat
@@ -55,7 +54,7 @@ class TreeAttempt:
     async def departed(self) -> Transfer | None:
         seat, courier = self._seat, self.post.courier
         assert courier
-        for duty in seat.duties if seat.pacer and not native_loop.MODE else ():
+        for duty in seat.duties if seat.pacer else ():
             for ends in seat.plan.crossings(seat.rank, duty.number):
                 await courier.receive(Label(Kind.POD_SUM, *ends, duty.number))
         await self._drain_spine()

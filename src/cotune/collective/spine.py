@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from cotune.codecs.floating import FLOAT_BITS
 from cotune.codecs.interface import Coder, Payload
 from cotune.codecs.stages import PairedStages, Stages
-from cotune.collective import native_loop
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
 from cotune.collective.interface import Paired
@@ -53,10 +52,6 @@ class Spine:
         stages, step, code = self.stages[duty.number], post.stamp.step, post.work.code
         if len(post.seat.plan.pods) == 1:
             return [await code(duty.chunk, lambda: stages.result(add_up(), step))]
-        if native_loop.MODE:
-            with post.work.waiting("spine"):
-                await native_loop.swap(post.seat, add_up(), out, duty is post.seat.duties[-1])
-            return [out.data]
         payload = await code(duty.chunk, lambda: stages.across.encode(add_up(), step))
         with post.work.waiting("spine"):
             payloads = await self._swap(post, duty, payload)
