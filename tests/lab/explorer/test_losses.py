@@ -501,3 +501,11 @@ def test_a_launch_that_starts_while_the_last_is_still_stashing_finds_its_step():
     pre_empt_all(world, 3.1)
     world.at(4, Faults(world).relaunch)
     assert_no_step_again(world)
+
+
+def test_a_worker_that_stays_answers_the_roll_call_that_came_while_it_was_let_go():
+    world = calm(steps=5)
+    world.at(1e-6, world.kill, 3, 3)
+    world.at(1, lambda: [each.reset() for each in world.network.connections])
+    world.at(1, lambda: world.ranks[1].pre_empt(stays=True))
+    finish(world)

@@ -251,7 +251,7 @@ class Member:
         elif not self._notice.given:
             self._send(Leaving(False))
         self._doubting.set()
-        if self._call and not self._present:
+        if self._call:  # A roll call goes unanswered while it is let go.
             self._called.set()
 
     @property
