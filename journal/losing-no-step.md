@@ -43,5 +43,5 @@ Importing `ml_dtypes` took 0.8 to 1.3 s of every start, live, and is now put off
 - Followers learned that the crew was short only from answers to their pings. In a one-way partition they get none, but hear
   the lead's own pings, and so thought all was well.
 - A lead that gave way reported its checkpoint once more, after the trial in it had been undone.
-- Still open: a second launch takes no state from the first one's survivors, and its start deletes their stash (seed 9243).
+- A second launch that began while the first was saving deleted its stash. It [now waits](counting-once.md).
 - `minutely` ran the calm job first. On a shared machine it gave 1.73 for a run that stood still for 19% of its time.

@@ -66,3 +66,16 @@ def test_one_pods_own_state_stands_for_the_whole_step_or_for_none_of_it(giver, l
     assert (weights(job.model) == before).all() == (not left)
     assert {state["step"].item() for state in job.optimizer.state.values()} == {5}
     assert first.pods[giver].learner.state.progress.spent == ()
+
+
+def test_a_first_streamed_step_that_is_aborted_early_does_not_keep_the_job_from_streaming():
+    job = EmulatedJob(WORKLOAD, SUMMED, seed=0)
+    for pod in job.pods:
+        pod.learner.batches.keeps_marks = True
+        pod.contribute(STREAMED)
+        pod.streamed.drop_step()
+        pod.learner.resume()
+    job.step()
+    job.setting = STREAMED
+    job.step()
+    assert not any(pod.streamed._needs_one_model for pod in job.pods)

@@ -50,7 +50,7 @@ class Streamed:
     def reset(self) -> None:
         """Before a restore. The model keeps the agreed weights."""
         self.drop_step()
-        self._weights = None
+        self._weights, self._is_apart = None, False
         self._match = Match(len(self._learner.gradients.local))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: Update | None = None
@@ -86,7 +86,7 @@ class Streamed:
         learner, gradients = self._learner, self._learner.gradients
         tally, offer = Tally.unpack(commit.tally, FULL_BITS), Offer.unpack(commit.offer)
         learner.check_agreement(tally, offer, len(sending.ranks))
-        self._is_alone = len(sending.ranks) == 1
+        self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         is_redone, step = self._update is not None, learner.state.progress.step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
@@ -162,6 +162,8 @@ class Streamed:
             self._stream.recall()
             if self._weights.holds_own:
                 self._weights.show_agreed()
+            if not self._is_apart:  # Summed steps may follow, with no restore between.
+                self._weights = None
 
     @contextmanager
     def pod_weights(self) -> Iterator[None]:
@@ -191,6 +193,7 @@ class Streamed:
         for tensor, saved in zip(self._started().hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
+        self._is_apart = True
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
         elif state["update"]:
