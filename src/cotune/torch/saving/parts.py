@@ -25,7 +25,8 @@ class OptimizerPart:
                 # Loading has cast all state to the parameter's type, fp32 master weights too.
                 for name, value in saved["state"].get(number, {}).items():
                     is_like = isinstance(value, Tensor) and value.shape == parameter.shape
-                    if is_like and group.get("fused"):
+                    is_flat = is_like and value.is_contiguous() and parameter.is_contiguous()
+                    if is_like and group.get("fused") and not is_flat:
                         # A fused step reads it in the parameter's order, whatever its strides.
                         value = torch.empty_like(parameter, dtype=value.dtype).copy_(value)
                     optimizer.state[parameter][name] = value
