@@ -83,7 +83,9 @@ class Worker:
 
 def _work(environment, pipe, train, arguments):
     os.environ.update({name: str(value) for name, value in environment.items()})
-    # A shell has what it starts in the background ignore Ctrl-C.
+    # A shell has what it starts in the background ignore these, and nohup a hang-up.
+    signal.signal(signal.SIGQUIT, signal.SIG_DFL)
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     torch.set_num_threads(1)
     gc.freeze()  # Or each collection would walk all that the server has imported.
