@@ -14,12 +14,18 @@ def _job(record: Record, name: str) -> JobRecord:
     return JobRecord(record, next(job for job in JOBS if job.name == name))
 
 
+def _summed(record: Record, name: str, rank: int) -> dict:
+    """An early contribution that was part of a round, as an aborted one is not."""
+    sends = (sent for each in _job(record, name).explained_rounds[9:] for sent in each.sends)
+    return next(sent for sent in sends if sent["rank"] == rank and sent["samples"])
+
+
 def one_configuration_a_round_streamed(record):
-    record.of("sent", job="thin", rank=2)[9]["setting"] = [0.5, 1, "late"]
+    _summed(record, "thin", 2)["setting"] = [0.5, 1, "late"]
 
 
 def one_configuration_a_round(record):
-    record.of("sent", job="exact", rank=2)[9]["setting"] = [16.0, 1, ""]
+    _summed(record, "exact", 2)["setting"] = [16.0, 1, ""]
 
 
 def right_sum(record):
@@ -28,13 +34,11 @@ def right_sum(record):
 
 
 def each_sample_once(record):
-    sends = record.of("sent", job="exact", rank=1)
-    sends[9]["samples"] = sends[8]["samples"]
+    _summed(record, "exact", 1)["samples"][0] -= 8
 
 
 def each_sample_once_streamed(record):
-    sends = record.of("sent", job="thin", rank=1)
-    sends[9]["samples"] = sends[8]["samples"]
+    _summed(record, "thin", 1)["samples"][0] -= 8
 
 
 def one_model_between_steps(record):
@@ -43,7 +47,7 @@ def one_model_between_steps(record):
 
 
 def one_model_between_steps_in_a_pod(record):
-    record.of("sent", job="thin", rank=1)[9]["own"] = "other"
+    _summed(record, "thin", 1)["own"] = "other"
 
 
 def pods_count_each_sample_once(record):

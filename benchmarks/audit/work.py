@@ -83,11 +83,12 @@ def steps_done_again(job: JobRecord) -> Counter:
 
 def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
-    if process_of(last.got) in job.ousted and process_of(following.got) not in job.ousted:
+    left = {process_of(got) for got in last.gots if not job.was_lost(got, until)}
+    if left and left <= job.ousted and process_of(following.got) not in job.ousted:
         return "second launch"
     if any(since < sent["at"] < until and np.isnan(sent["loss"]) for sent in job.of("sent")):
         return "divergence"
-    if all(job.was_lost(got, until) for got in last.gots):
+    if not left:
         return "all holders lost"
     cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
     is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
