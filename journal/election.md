@@ -34,3 +34,10 @@ With one writer, a transaction's conditions can be judged in memory, and waiting
 The first run beside six spinning processes on two cores showed a longest gap between writes of 0.08 s, which was
 too good. Linux shares the CPU between sessions first, and the spinners were all in one. The benchmark now gives
 each its own.
+
+## Leaders that deposed each other for ever
+
+With 400 jobs on a busy machine, one failover never ended: two replicas took the seat in turn every 4 to 5 s, and on another machine
+none answered for 300 s. All leads send their backlogs to a new leader at once. Its event loop handled every ready report before the next
+step of a heartbeat, so the standby deposed it, and meanwhile the backlogs grew. Loading the ledger was the first suspect, but takes 0.6 s.
+The loop now takes one report in each turn.

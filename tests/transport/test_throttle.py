@@ -1,0 +1,25 @@
+import asyncio
+import socket
+from contextlib import ExitStack
+
+from cotune.core.configuration import Grant
+from cotune.transport import tcp
+from cotune.transport.pacer import Pacer
+from cotune.transport.throttle import Throttle
+
+
+def test_what_a_stalled_connection_sends_again_holds_up_the_others(monkeypatch):
+    async def run(stalled, healthy):
+        pacer, info = Pacer(1.0, 1.0, 0.005), tcp.info
+        pacer.obey(Grant(1e5, 1e4))
+        first, second = (Throttle(each, pacer, int) for each in (stalled, healthy))
+        first.wrote(100, of_frames=True)
+        monkeypatch.setattr(
+            tcp, "info", lambda sock: info(sock)._replace(payload_bytes=90_000 * (sock is stalled))
+        )
+        assert second.allowance(100) == 0
+        assert pacer.usage.capped.seconds > 0.5
+
+    with ExitStack() as stack:
+        address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
+        asyncio.run(run(*(stack.enter_context(socket.create_connection(address)) for _ in "ab")))
