@@ -116,6 +116,13 @@ def pruning_once():
     return ends | {"regrown": sum(regrown)}
 
 
+def aliasing():
+    model, other = classifier(), torch.zeros(32)
+    bias = model[0].bias
+    ends = fit(model, after=lambda step: step == 4 and setattr(bias, "data", other))
+    return ends | {"is_shared": other.any() and bias.data_ptr() == other.data_ptr()}
+
+
 class Viewing(torch.optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {"lr": 0.1})
@@ -156,7 +163,7 @@ PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32"
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
-CASES |= {each.__name__: (each,) for each in (*WRITERS, rprop, lion, unpinned)}
+CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
 
 
 def run_all(ports, folder):
@@ -194,6 +201,10 @@ def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
 @pytest.mark.parametrize("how", [*PRUNINGS, "pruning_once"])
 def test_weights_that_are_masked_end_as_zeros(ranks, how):
     assert ranks[0][how]["regrown"] == 0
+
+
+def test_memory_that_the_script_gives_a_parameter_stays_its_memory(ranks):
+    assert all(each["aliasing"]["is_shared"] for each in ranks)
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

@@ -65,8 +65,8 @@ class Streamed:
         self._will_unite = False
 
     def begin(self) -> None:
-        weights = self._started()
         self._take_writes()
+        weights = self._started()
         self._glance = weights.glance()
         weights.use_own()
 
@@ -144,7 +144,6 @@ class Streamed:
         return [_with_rider(piece, b"" if piece.shard else spent) for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
-        weights = self._started()
         if not self._take_writes():  # What the script wrote is newer than the pieces.
             due, riders = _apart(arrivals.due)
             self._stream.land(due, (), arrivals.shares, cores.each)
@@ -152,7 +151,7 @@ class Streamed:
             self._learner.state.progress.spend(spans)
         self._update = self._spent = None
         self._stream.adopt_agreed()
-        weights.show_agreed()
+        self._started().show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
         return self._compared_digest
 
@@ -213,9 +212,10 @@ class Streamed:
 
     def _take_writes(self) -> bool:
         if is_written := self._is_written:
-            self._started().take_writes()
-            self._stream.adopt_agreed()
-            self._digest, self._needs_one_model = self._learner.state.digest(), True
+            # Anew, as the script may have given a parameter memory that it also uses otherwise.
+            del self._stream
+            self._weights, self._needs_one_model = None, True
+            self._started()
         return is_written
 
     def _started(self) -> PodWeights:

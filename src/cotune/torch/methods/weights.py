@@ -88,15 +88,6 @@ class PodWeights:
         for parameter, _, agreed in self._copied:
             parameter.data.copy_(agreed)
 
-    def take_writes(self) -> None:
-        """Whatever the script has put in a parameter, in any way, is then in `agreed`."""
-        for parameter, _, agreed in self._pointed:
-            if parameter.data_ptr() != agreed.data_ptr():
-                parameter.data = agreed.copy_(parameter.data)
-        for parameter, _, agreed in self._copied:
-            if not torch.equal(parameter.data, agreed.to(parameter.dtype)):
-                agreed.copy_(parameter.data)
-
     @contextmanager
     def holding_own(self) -> Iterator[None]:
         held_own = self.holds_own
