@@ -25,6 +25,21 @@ rounds need anyway.
 A ballot leaves once the pod's payloads have, and not with its gradient. On a slow link the lead would otherwise fix the next
 configuration a whole crossing earlier, and every switch would come a step late.
 
+At 32 bits a pod of one sends the gradient itself. Copying it to send again cost 1 to 1.7 ms of `lion-lm`'s 38. Instead a small gradient and its
+sum now change places after each step: only the next sum overwrites it, and that takes every pod's next payload.
+
+## What it gains
+
+Live training of `resnet` between two machines with a round trip of 100 ms, in mean ms a step of the slower worker, for three runs.
+On loopback the two ways [take the same time](step.md#a-native-loop).
+
+| | two trips | one |
+| --- | --- | --- |
+| 32 bits | 274, 293, 294 | 246, 279, 254 |
+| 4 bits | 176, 198, 204 | 157, 152, 170 |
+
+Rank 0's own means fell by 37 to 64 ms, of the 50 that a trip takes.
+
 ## What had to change with it
 
 A pod can now be a step ahead of the lead, or behind it, when a step of two trips begins. The first prototype probably hung on that.
@@ -41,4 +56,5 @@ counts 1 trip a step for two pods and 2 for four, against 2 and 4 before.
 
 The exhaustive model has steps of one and two trips in each order: 1.6 million states with no breach. Of 6,000 random schedules, with
 218,000 workers' attempts in one trip and 3,540 redone by one pod, two failed. One was a false alarm: a pod with no micro-batch committed in
-the instant that it had applied the step before. The other hung before any round, in the roll call. Six broken builds of this protocol are caught.
+the instant that it had applied the step before. The other hung before any round, on a roll call that a signalled worker had left
+unanswered, and is fixed. Six broken builds of this protocol are caught.

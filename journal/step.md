@@ -87,8 +87,55 @@ The guess that these hand-offs were the root was wrong. Inline gains up to 6% in
 is kept because real pods are large. A second thread that ignores the sockets gained a further 1 to 4 ms when streaming, but the
 sender and the choice of bits both need to see bytes as they come. It was not compared on a large model.
 
-**A native loop** was not built. Sealing, sending and opening are native already, and their Python is about a third of what the
-interpreter does in a round. It might save 1 to 2 ms.
+## A native loop
+
+Commit 02b4aba has one for two pods of one at 32 bits. It seals, paces, sends, receives, opens and adds 256 kB at a time, on a thread
+of its own or on the caller's, and never takes the interpreter's lock. It neither yields to a queue nor redoes anything, so its gain is an
+upper bound. Means of three runs of `lion-lm` in ms, in two sittings, on two cores in all and on four:
+
+| | first: two cores, four | second |
+| --- | --- | --- |
+| DDP | 33.7, 34.0 | 37.0, 32.9 |
+| inline, with a copy of the gradient to send again | 38.2, 39.4 | 41.6, 38.8 |
+| **inline, with no copy** | 36.5, 38.3 | 40.6, 37.4 |
+| native, on its thread, with OpenSSL 4.0 | 35.4, 37.6 | 39.1, 36.5 |
+| native, on the caller's | 35.9, 37.3 | |
+| native, with Debian's OpenSSL 3.0 | 39.6, 39.8 | 43.9, 39.6 |
+
+A step of 110M values, with two threads a worker, took 2.80 s inline, 2.94 native and 3.26 with Debian's, in one run on a busy machine; DDP took 2.36.
+
+**It was taken out.** It gains about 1 ms, or 3%, and only with a newer OpenSSL than the system's, which `cryptography` brings for itself
+but does not export. Pacing and redo would take some of that back. At first it seemed to gain 4 to 5 ms: that was one noisy run, and the copy.
+
+Each of these was tried alone in the first sitting, against the row with the copy:
+
+| | two cores, four |
+| --- | --- |
+| two trips, which need no copy | 36.8, 38.5 |
+| chunks of 2 MB, to start earlier in the backward pass | 39.2, 39.6 |
+| writes of 4 MB | 38.2, 40.0 |
+| records of 256 kB | 38.3, 39.9 |
+| a second thread to seal and send | 40.0, 42.4 |
+
+Leaving the last chunk to the script's thread changed nothing. Judging by a glance whether floats are sparse saves a pass, of 0.35 ms for
+`deliveries` and 1 ms for `ratings` by the profile; that is under the noise of a timing.
+
+## A whole run on an idle link
+
+Runs with default options had taken up to 1.76 times DDP's time. Live, one run of each:
+
+| cause | what it cost |
+| --- | --- |
+| the tuner took a busy machine for a slow link, and streamed | `lion-lm` needed 15% more steps. It now stays at 32 bits |
+| the lead probes the codecs in every sixteenth step | 3.5 ms, or 0.7% |
+| the first two steps | under 0.12 s |
+| before the first step and after the last, which the limit leaves out | 1.5 to 4.6 s more than DDP |
+| checkpoints | none fell due before the last step, in runs of up to 72 s |
+| each step | all the rest: `lion-lm` 33 ms against 27, and `ratings` 26 against 15 |
+
+Of `lion-lm`'s 36 ms in one traced step, 10 pass between the end of the backward pass and the update. The exchange takes about 13 ms of processor time for
+7 MB: 2.7 for the cipher, 3.3 for the kernel's copies, 1.4 to add and check, 1 for the copy that has since gone, and the rest in the interpreter.
+DDP has no cipher, no hash of the weights and no statistics. Even the native loop left this model at 1.05 to 1.11, so the limit needs fewer passes as well.
 
 ## The sum inside a pod
 
@@ -145,7 +192,7 @@ With few activations, streaming's 1.27 misses the limit of 1.2. Nothing was chan
 
 ## Not done
 
-- **One trip for a summed step.** It still takes two. A pod that commits by itself must be able to resend its payload, which at 32
-  bits is the memory that the next backward pass overwrites.
+- **A small step at 32 bits within 1.05 of DDP's.** Six later unseen models, with [one trip](one-trip.md), take
+  [1.05 to 1.19](../docs/figures.md#a-steps-cost).
 - **A step of 100M parameters** was not timed.
 - **A slow worker at accumulation 1** needs micro-batches of unequal size, and so another way to deal and count the data.

@@ -72,13 +72,13 @@ drop halves it again, and bars learning for 10 s. Live, one run each; the emulat
 
 | | before | after | told the truth |
 | --- | --- | --- | --- |
-| two machines, UDP at 80%: seconds for 1 MB, of at least 4.2 | 14.6 to 15.0 | 13.6, then 5.6 to 6.1 | |
+| two machines, UDP at 80%: seconds for 1 MB, of at least 4.2 | 14.6 to 15.0 | 10.6, 7.2, then 4.6 to 5.4 | |
 | emulated, 130 ms of buffer, load 0.2 and 1.3 by turns: used | 0.46 | 0.53 | 0.55 |
 | the same with 0.2 and 1.5, which overflows | 0.18 | 0.18 | 0.24 |
 | TCP tenants keep that buffer full: share of `min_share` taken | 0.20 | 0.22 | |
 
-Tenants kept 1.00 in all of these. `sharing.py --buffer 0.13 --stated 0.01` gives the last three. The first row is of before drops were
-counted as below. What failed on the way:
+Tenants kept 1.00 in all of these. `sharing.py --buffer 0.13 --stated 0.01` gives the last three.
+What failed on the way:
 
 - **Every retransmission as a drop.** A queue that grows quickly sets off needless ones, twice a second, and nothing was learnt.
   A drop now counts only if no duplicate has been reported half a second later.
