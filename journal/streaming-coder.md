@@ -7,6 +7,8 @@ anywhere, at any number of bits, in shards that do not talk, with zeros kept, an
 
 ## The design
 
+Surveying and aiming have since [changed](streaming-step.md).
+
 - **An entry is one pass over one block**, and takes 139 bits at 0.5 bits a value: 128 signs, a byte of scale, and about 3 of position.
   The live prototype spent 176. A repeated position is a further pass, so one format serves from 0.015 bits to a settling.
 - **Choosing** fills by levels of need, a pass taking 47/32 of an octave. In C that is one histogram; numpy sorts, and gets the same.

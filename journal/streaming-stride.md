@@ -16,7 +16,9 @@ A constant rate was given a final decay unless a table says otherwise. The last 
 Every model here counts as seen. `denoiser` sometimes collapses, in exact training too, and collapses are left out of its means.
 `f` is the share of the gradient that is noise.
 
-## What was chosen
+## What it recommended
+
+[The product](streaming-step.md) took the first two and most of the fourth, and has rules of its own for the others.
 
 1. **Still 0.06 bits on time and 0.29 one step late.** Neither a longer stride nor a smaller on-time part was harmless.
 2. **Score all blocks at every eighth step only.** In between, a block's energy is predicted: it grows by its measured growth

@@ -18,7 +18,7 @@ behind takes the agreed weights. A worker that holds every ballot waits up to a 
 that rare. The explorer has eight broken builds for these rules, and catches each.
 
 Votes could land late too, which would hide the last half round trip. Then `loss`, the data position and `stop()` would lag by
-a step, as they did under local steps. We kept the script's view exact.
+a step, as they did under local steps. We kept the script's view exact. They can instead [leave early](streaming-step.md).
 
 ## Which weights the script sees
 
@@ -129,7 +129,7 @@ them. It is also all that a job that must hold one model has below 1 bit. No job
 - Coding and landing take several times what their benchmark does. The micro-batch has just emptied the caches, which is the
   likely reason.
 - We guessed that the micro-batch is slower because each packet wakes the loop's thread, which takes the interpreter. Making that
-  thread nap for 1 to 10 ms changed nothing. Nor did spinning in place of sleeping. The cause is not known.
+  thread nap for 1 to 10 ms changed nothing. Nor did spinning in place of sleeping. Most of it [was our own work](streaming-step.md#what-else-was-tried).
 - Telling glibc to keep freed memory took a fifth off `lstm-lm`'s time, in one run, but as much or more off its compute alone. It
   has nothing to do with the exchange, and would only flatter our ratios, so the job leaves the allocator alone.
 - We estimate that BatchNorm's buffers are a quarter of this model's bytes, and they cross on time.
