@@ -38,7 +38,7 @@ On loopback the two ways [take the same time](step.md#a-native-loop).
 | 32 bits | 274, 293, 294 | 246, 279, 254 |
 | 4 bits | 176, 198, 204 | 157, 152, 170 |
 
-Rank 0's own means fell by 37 to 64 ms, of the 50 that a trip takes.
+Rank 0's own means fell by 36 to 64 ms, of the 50 that a trip takes.
 
 ## What had to change with it
 

@@ -131,6 +131,7 @@ Runs with default options had taken up to 1.76 times DDP's time. Live, one run o
 | the first two steps | under 0.12 s |
 | before the first step and after the last, which the limit leaves out | 1.5 to 4.6 s more than DDP |
 | checkpoints | none fell due before the last step, in runs of up to 72 s |
+| one pause in a plain dictionary's making, so probably Python's full collection of garbage | 0.3 s, in `step.py` and not in these runs |
 | each step | all the rest: `lion-lm` 33 ms against 27, and `ratings` 26 against 15 |
 
 Of `lion-lm`'s 36 ms in one traced step, 10 pass between the end of the backward pass and the update. The exchange takes about 13 ms of processor time for
@@ -194,5 +195,3 @@ With few activations, streaming's 1.27 misses the limit of 1.2. Nothing was chan
 
 - **A small step at 32 bits within 1.05 of DDP's.** Six later unseen models, with [one trip](one-trip.md), take
   [1.05 to 1.19](../docs/figures.md#a-steps-cost).
-- **A step of 100M parameters** was not timed.
-- **A slow worker at accumulation 1** needs micro-batches of unequal size, and so another way to deal and count the data.
