@@ -204,6 +204,7 @@ def test_a_job_that_has_gone_far_past_its_familys_last_fit_still_knows_what_is_l
         ([(1, 4)], [(2, 4), (2, 4)], {(1, 4), (2, 4)}),
         ([(1, 4)], [(1, 4), (8, 1)], {(1, 4)}),
         ([(8, 4)], [(1, 4), (1, 4)], {(1, 4)}),
+        ([(4, 8)], [(1, 4), (1, 4)], {(1, 4)}),
         ([(1, 4), (2, 4)], [(2, 4)], {(2, 4)}),
         ([], [(8, 4), (8, 2)], {(8, 4), (8, 2)}),
         ([(32, 4)], [(8, 4), (8, 2)], {(8, 4), (8, 2)}),
@@ -235,11 +236,13 @@ def test_a_slow_start_or_a_rest_is_no_stall(rests_at, steps):
     assert [each.kind for each in student.belief.memory.failures][:1] == ["stalled"]
 
 
-@pytest.mark.parametrize(("noise_scale", "grows"), [(math.nan, False), (1, False), (500, True)])
-def test_the_critical_batch_of_a_long_run_grows_only_on_evidence(noise_scale, grows):
-    def critical_batch(batches):
-        columns = np.array([[0, math.log(batches), noise_scale, math.nan, 2]]).T
+@pytest.mark.parametrize(
+    ("early", "late", "grows"), [(math.nan, math.nan, False), (1, 1, False), (1, 500, True)]
+)
+def test_the_critical_batch_of_a_long_run_grows_only_on_evidence(early, late, grows):
+    def critical_batch(batches, noise_scale=early):
+        columns = np.array([[0, math.log(batches), noise_scale, 2]]).T
         return math.exp(-Prior(Points(knobs([SAFE]), *columns)).mean[BATCHING, 0])
 
     assert critical_batch(500) > critical_batch(50)
-    assert (critical_batch(100_000) > 1.01 * critical_batch(500)) == grows
+    assert (critical_batch(100_000, late) > 1.01 * critical_batch(500)) == grows

@@ -122,11 +122,11 @@ def test_a_trial_that_blows_the_loss_up_is_undone_and_not_made_again():
 def test_a_family_remembers_a_divergence_after_its_last_job_has_ended(tmp_path):
     model = Model(steps=20, diverges=lambda setting: 0.2 if setting.bits <= 2 else math.inf)
     first = {"gradient": "20 GB", "max_accumulation": 2, "family": "toy"}
-    later = first | {"start": "900 s"}
-    restart = {"at": "880 s", "do": "kill", "target": "controller:all", "duration": "3 s"}
+    later = first | {"start": "1200 s"}
+    restart = {"at": "1180 s", "do": "kill", "target": "controller:all", "duration": "3 s"}
     groups = (first, later, later | {"family": "other"})
     _, jobs = play(tmp_path, model=model, loads=((0, 0.94),), jobs=groups, faults=[restart])
-    assert jobs["a"].failed and jobs["a"].ended < 880
+    assert jobs["a"].failed and jobs["a"].ended < 1180
     assert not set(settings_of(jobs["b"])) & jobs["a"].failed.keys()
     assert jobs["c"].failed
 

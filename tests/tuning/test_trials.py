@@ -6,8 +6,9 @@ import pytest
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
+from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import LONGEST_TRIAL_S
-from tests.tuning.toy import Bench, spec
+from tests.tuning.toy import FLEET, Bench, spec
 
 LADDER = tuple(Setting(bits, 1) for bits in (32.0, 4.0, 2.0, 1.0, 0.5, 0.25, 0.125))
 
@@ -44,12 +45,31 @@ def test_trials_are_protected_to_their_end_and_let_checkpoints_through(calm_step
 def test_a_trial_that_lasts_minutes_is_undone_when_it_blows_the_loss_up():
     bench, on_trial_s = Bench(spec(offered=LADDER[:3])), 0.0
     for step in range(2000):
+        bench.views["job"].pinned = LADDER[1] if step < 1500 else None
         is_bad = on_trial_s > 100
         on_trial_s += bench.step_s * (bench.views["job"].current.setting.bits == 2)
         signals = {"job": Signals(9.0)}.get if is_bad else falling(step)
         if undos := [each for each in bench.step(signals, 0.001 + (step > 1500)) if each.undo]:
             break
     assert is_bad and [each.setting.bits >= 4 for each in undos] == [True]
+
+
+@pytest.mark.parametrize(
+    ("gigabytes", "finite", "cause", "opening"),
+    [
+        (400, False, "first", (1, True)),
+        (400, True, "first", (4, False)),
+        (400, False, "undone", (4, False)),
+        (40, False, "first", (4, False)),
+    ],
+)
+def test_only_a_new_job_with_time_to_make_up_opens_on_trial_and_only_on_a_very_slow_link(
+    gigabytes, finite, cause, opening
+):
+    policy = make_policy("joint", FLEET)
+    policy.admit(0.0, spec(offered=LADDER, gradient_bytes=gigabytes * 10**9, finite=finite), None)
+    decision = policy.start(0.0, "job", cause, 0, {})
+    assert (decision.setting.bits, decision.risky) == opening
 
 
 @pytest.mark.parametrize("cause", ["lost-worker", "rejoined", "pre-empted"])

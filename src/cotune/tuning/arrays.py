@@ -45,8 +45,9 @@ class Grid:
         self.streams: Mask = np.array([each.streams for each in self.settings])
         # Of a streamed step's bits, the share that the next step waits for.
         self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
-        # The logarithms of the two ways to send less.
-        self.thrift: Reals = np.log(np.c_[1 / self.bits, self.accumulation])
+        # The ways to ask less of a link: the logarithms of two, and a later landing.
+        lateness = [each.lateness for each in self.settings]
+        self.thrift: Reals = np.c_[-np.log(self.bits), np.log(self.accumulation), lateness]
         summed_bits = [each.gradient_bits for each in self.settings]
         self.rungs, self.rung_of = np.unique(summed_bits, return_inverse=True)
 

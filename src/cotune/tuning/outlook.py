@@ -10,7 +10,7 @@ class Outlook(NamedTuple):
 
     # The logarithm of the rounds that a unit of progress is expected to take.
     log_rounds: Reals
-    # Added to it for doubt, for the chance of a failure, and for leaving the owner's recipe.
+    # Added to it for the chance of a failure.
     reluctance: Reals
     # And for what it costs to get there.
     switching: Reals

@@ -11,7 +11,7 @@ from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
 from cotune.tuning.grants import spine_pods
-from cotune.tuning.learning.belief import LEAST_GAIN, REUNION_GAIN, Belief
+from cotune.tuning.learning.belief import LEAST_GAIN, Belief
 from cotune.tuning.learning.family import Heritage
 from cotune.tuning.learning.knowledge import Knowledge, decode, encode
 from cotune.tuning.learning.timing import is_free
@@ -76,22 +76,28 @@ class SearchPolicy:
     def start(
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
-        belief, view = self._beliefs[job], jobs.get(job)
+        belief, seat, view = self._beliefs[job], self._seats[job], jobs.get(job)
         failure = belief.restart(cause, step, view.current if view else None)
         if view:
             self._restarted.add(job)
-        self._seats[job].outlook, self._is_reseated = self._outlook(belief), True
+        seat.outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view)
         if view and cause in ("lost-worker", "rejoined", "pre-empted") and not view.current.risky:
             held = view.current.setting  # It goes on from where it was.
             setting = setting or (held if held in belief.grid.index else None)
-        setting = setting or self._opening(now, belief)
+        risky = False
+        if setting is None:
+            # Only a new job opens on trial: to undo that is to start again.
+            bars = seat.barred() + RULED_OUT / 2 * seat.outlook.unproven * (cause != "first")
+            charges = self._opening(now, belief) + seat.outlook.reluctance + bars
+            setting = seat.grid.settings[int(charges.argmin())]
+            risky = seat.is_trial(setting)
         why = "its owner's recipe" if setting == belief.spec.default else "best by what is known"
         reason = Reason("opening", f"{setting} is {why}")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
         grant = self._granter.shares.of(belief.spec)
-        return Decision(job, setting, grant, reason, warrant="evidence")
+        return Decision(job, setting, grant, reason, risky, "evidence")
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
         if not self._beliefs:
@@ -149,43 +155,41 @@ class SearchPolicy:
                 return max(alone, float(congestion.pace[alike].mean())), float(price)
         return alone, 0.0
 
-    def _opening(self, now: float, belief: Belief) -> Setting:
-        """The owner's batch and optimizer, unless the job or a relative has been run.
+    def _opening(self, now: float, belief: Belief) -> Reals:
+        """Each setting's cost: least for the owner's, unless the job or a relative has been run.
 
         A control interval and two steps pass before a change can land. So where the link is known
-        to be too slow for them, the job opens with an exchange that is harmless.
+        to be too slow for them, the job opens with the mildest exchange that is quick.
         """
         seat = self._seats[belief.spec.name]
         is_monitored = self._network.is_monitored(now, seat.uses)
         if belief.timing.is_measured and (is_monitored or not belief.has_free_exchange):
-            return self._best_opening(now, belief)
+            return self._timed_opening(now, belief)
         spec, grid, outlook = belief.spec, seat.grid, seat.outlook
-        crowd = self._granter.shares.most_jobs(spec)
+        crowd, interval_s = self._granter.shares.most_jobs(spec), self._fleet.control_interval
         pace = crowd * self._pace_alone(now, seat)
         if crowd == 1 and not is_monitored:
             pace = self._network.least_pace(seat.uses)
-        long_s = self._fleet.control_interval
-        if self._network.is_crowded(now, seat.uses):
-            long_s = _LONG_CROSSING_S
-        delay = np.log(np.maximum(pace * outlook.sent_bytes / long_s, 1.0))
-        distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10)
+        long_s = _LONG_CROSSING_S if self._network.is_crowded(now, seat.uses) else interval_s
+        # No shorter wait than an interval is worth a trial.
+        quick_s = np.where(outlook.unproven, interval_s, long_s)
+        delay = np.log(np.maximum(pace * outlook.sent_bytes, quick_s) / long_s)
+        distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10, 0)
         if delay[belief.default] and (streamed := _first_streamed(spec)):
-            # Streaming has its own costs, and is not left lightly. A rung that needs a trial first
-            # must be as much faster as would make the job go back to it.
-            time = np.log(round_times(outlook, pace))
-            rungs = ~grid.streams & (grid.accumulation == streamed.accumulation)
-            rivals = (time + REUNION_GAIN * belief.trials.can_hurt + outlook.ruled_out)[rungs]
+            # Streaming has its own costs, and is not left lightly, so it must beat every rung.
+            time = np.log(round_times(outlook, pace)) + outlook.ruled_out
+            rivals = time[~grid.streams & (grid.accumulation == streamed.accumulation)]
             index = grid.index[streamed]
             distance[index] -= AS_WRITTEN * (time[index] < rivals.min(initial=math.inf))
-        return seat.first_choice(delay + distance + AS_WRITTEN / 2 * grid.streams)
+        return np.asarray(delay + distance + AS_WRITTEN / 2 * grid.streams)
 
-    def _best_opening(self, now: float, belief: Belief) -> Setting:
+    def _timed_opening(self, now: float, belief: Belief) -> Reals:
         seat = self._seats[belief.spec.name]
         outlook, (pace, price) = seat.outlook, self._terms(now, seat)
         round_s = round_times(outlook, pace)
         if is_free(round_s[outlook.recipe], outlook.recipe_work_s, is_at_recipe=True):
             round_s[outlook.recipe] *= math.exp(-AS_WRITTEN)
-        return seat.first_choice(costs(outlook.log_rounds, round_s, outlook.sent_bytes, price))
+        return costs(outlook.log_rounds, round_s, outlook.sent_bytes, price)
 
     def _is_tunable(self, now: float, name: str, view: JobView) -> bool:
         belief = self._beliefs.get(name)
@@ -242,7 +246,7 @@ class SearchPolicy:
     ) -> Iterator[tuple[str, Reason]]:
         board = planner.board
         free = [s.name in jobs and not self._beliefs[s.name].memory.check for s in board.seats]
-        for move in planner.improve(now, np.array(free), self._network.news_at(board.uses)):
+        for move in planner.improve(now, np.array(free)):
             yield board.seats[move.row].name, self._explain(board, move)
 
     def _plan_checks(self, planner: Planner, jobs: list[str]) -> None:

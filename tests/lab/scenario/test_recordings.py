@@ -198,3 +198,14 @@ def test_a_landing_is_read_as_people_write_it_and_written_back(tmp_path):
     assert repr(read_recording(tmp_path / "again.csv").runs) == repr(runs)
     with pytest.raises(InputError, match="line 4: landing must be empty or one of"):
         runs_in(tmp_path, text.replace("SPLIT", "soon"))
+
+
+def test_a_switch_does_not_take_a_warm_up_back_but_a_decay_shows(tmp_path):
+    slow = ["32,1,1,9,0.2", "32,1,5,5,1", "32,1,9,1,1"]
+    quick = ["32,2,1,5,0.2", "32,2,2,4,0.4", "32,2,3,3,1", "32,2,4,1,0.5"]
+    header = "bits,accumulation,step,loss,learning_rate"
+    replay, rates = replay_of(tmp_path, recording="\n".join([header, *slow, *quick])), []
+    for setting, steps in (PLAIN, 5), (DOUBLE, 1), (DOUBLE, 2):
+        step(replay, setting, steps)
+        rates.append(replay.signals().learning_rate)
+    assert rates == [1, 1, 0.5]

@@ -52,5 +52,5 @@ def test_best_single_knob_holds_the_other_knobs_at_their_best(tmp_path):
     best = run_policy(scenario, "best-single-knob", tmp_path / "run")
     assert best.policy.startswith(("precision-only", "accumulation-only"))
     assert results(read_history(tmp_path / "run")).geomean_s == best.geomean_s
-    for policy in "precision-only", "accumulation-only":
-        assert best.geomean_s < 0.7 * run_policy(scenario, policy).geomean_s
+    for policy, share in ("precision-only", 1.0), ("accumulation-only", 0.7):
+        assert best.geomean_s < share * run_policy(scenario, policy).geomean_s

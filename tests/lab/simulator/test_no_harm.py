@@ -15,12 +15,15 @@ def used(jobs):
     return {setting for job in jobs.values() for setting in settings_of(job)}
 
 
-def test_jobs_start_from_their_recipe_and_stay_below_4_bits_only_where_that_works(tmp_path):
+def test_jobs_leave_a_harmless_rung_only_on_trial_and_stay_below_4_bits_only_where_that_works(
+    tmp_path,
+):
     for cost, is_left in (1, False), (12, True):
         model = Model(cost=lambda bits, cost=cost: cost if bits < 4 else 1)
         for job in play(tmp_path, model=model, jobs=(HEAVY,))[1].values():
             settings = settings_of(job)
-            assert settings[0].accumulation == 1 and settings[0].bits >= 4
+            assert settings[0].accumulation == 1
+            assert settings[0].bits >= 8 or job.versions[0].configuration.risky
             assert (median(each.bits for each in settings) >= 4) == is_left
 
 
@@ -28,10 +31,7 @@ def test_jobs_start_from_their_recipe_and_stay_below_4_bits_only_where_that_work
     ("load", "monitor", "bits"), [(0, True, 32), (0.95, False, 32), (0.95, True, 8)]
 )
 def test_a_job_opens_exact_unless_its_link_is_known_to_be_crowded(tmp_path, load, monitor, bits):
-    late = {"start": "10 s"}
-    _, jobs = play(
-        tmp_path, model=Model(steps=5), loads=((0, load),), jobs=(late,), monitor=monitor
-    )
+    _, jobs = play(tmp_path, model=Model(steps=5), loads=((0, load),), monitor=monitor)
     assert settings_of(jobs["a"])[0] == Setting(bits, 1)
 
 

@@ -6,7 +6,6 @@ it cannot ride a recording's noise.
 
 import numpy as np
 
-from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec
 from cotune.lab.rivals.future import Future
 from cotune.tuning.arrays import Reals
@@ -65,9 +64,9 @@ class OraclePolicy(SearchPolicy):
         super().retire(now, job)
         self._recordings.pop(job, None)
 
-    def _opening(self, now: float, belief: Belief) -> Setting:
+    def _opening(self, now: float, belief: Belief) -> Reals:
         """It makes no promise about harm, so it opens where a usual job would be best off."""
-        return self._best_opening(now, belief)
+        return self._timed_opening(now, belief)
 
     def _capacity(self, now: float) -> Reals:
         start, end = (now + seconds for seconds in _LOAD_AHEAD_S)

@@ -112,7 +112,10 @@ class Replay:
         if (setting, row) == self._row:
             return
         self._row = setting, row
-        self._now = run.rows[row]
+        rate, self._now = self._now.learning_rate, run.rows[row]
+        if self._now.learning_rate < rate <= max(run.learning_rates[row:]):
+            # This run got here earlier in its warm-up, but a job's own schedule does not go back.
+            self._now = self._now._replace(learning_rate=rate)
         errors = (
             (each.setting.bits, each.codec_errors[_row_at(each, best)])
             for each in self._runs_to_probe(setting.accumulation)

@@ -13,6 +13,14 @@ class Monitors:
         self._world = world
         self._last: dict[Hop, LinkCounted] = {}
 
+    def before_start(self) -> list[LinkSample]:
+        """A cluster is up before its first job, and its monitors have seen the first load."""
+        scenario, network = self._world.scenario, self._world.scenario.network
+        return [
+            LinkSample(pod, 1.0, min(scenario.load_curve(pod).at(0.0), 1.0) * network.spine, 0.0)
+            for pod in range(network.pods * network.monitor)
+        ]
+
     def read(self) -> list[LinkSample]:
         """What the monitors that are up report of the time since the last reading."""
         world = self._world

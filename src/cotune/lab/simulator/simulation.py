@@ -63,6 +63,8 @@ class Simulation:
             for name, replay in replays.items()
         }
         self._monitors = Monitors(world)
+        for sample in self._monitors.before_start():
+            self.control.link_sample(sample)
         self._submitted: list[JobActor] = []
         self._unfinished = len(self.jobs)
         self._moved_at = _last_scheduled_change(scenario)

@@ -7,7 +7,7 @@ import numpy as np
 from cotune.core.configuration import Configuration
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
-from cotune.tuning.arrays import Grid, Mask, code, knobs
+from cotune.tuning.arrays import Grid, Mask, code
 from cotune.tuning.learning.failures import Failure
 from cotune.tuning.learning.family import Family
 from cotune.tuning.learning.fit import estimate
@@ -15,19 +15,21 @@ from cotune.tuning.learning.hazards import Hazards
 from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory, Observer
 from cotune.tuning.learning.observations import RIPPLE_PHASE
 from cotune.tuning.learning.slowdown import Points
+from cotune.tuning.learning.stalls import LONGEST_REST
 from cotune.tuning.learning.timing import Timing
 from cotune.tuning.learning.trace import BLOCK_PHASE, PROGRESS_OFFSET, phase_of
 from cotune.tuning.learning.trials import Trials
 from cotune.tuning.outlook import Outlook
 
-# Each knob that leaves the owner's recipe must save this share of the job's time.
+# A move must save this share of the job's time.
 LEAST_GAIN = 0.015
 # The harm still possible is this many deviations above the harm expected.
 _DEVIATIONS = 1.5
 # Bars a setting more firmly than any failure.
 _UNAFFORDABLE = 100
-# Going back to one model must save this much, beyond sending a state of so many gradients' size.
-REUNION_GAIN, _STATE_SIZE = 0.25, 3
+# Going back to one model must save this much, beyond sending a state of so many gradients' size,
+# which counts so many times over, as it holds up the other jobs too.
+_REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Until its curve says otherwise, a run is expected to make this much progress.
@@ -43,7 +45,6 @@ class Belief:
         self._other_batch = grid.accumulation != spec.default.accumulation
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
-        self._departures = (grid.knobs != knobs([spec.default])).sum(axis=1)
         self._codes = np.array([code(each) for each in grid.settings], dtype=float)
         # Of each setting: its slowdown over the owner's, and the most that this may be.
         self.slowdown = self.worst_slowdown = np.zeros(len(grid))
@@ -107,11 +108,11 @@ class Belief:
     def outlook(self) -> Outlook:
         grid, family = self.grid, self.family
         present = grid.index.get(self.memory.setting or self.spec.default, self.default)
-        points = self._points_ahead()
-        references = Points(*(column[[present, self.default]] for column in points))
-        slowdown, (doubt, doubt_of_harm) = estimate(points, references, family.fit)
+        slowdown, doubt = estimate(self._points_ahead(), self.default, family.fit)
         self.slowdown = slowdown - slowdown[self.default]
-        self.worst_slowdown = self.slowdown + _DEVIATIONS * doubt_of_harm
+        # A setting that has not been through a trial may also stall.
+        unproven = self.trials.unproven()
+        self.worst_slowdown = self.slowdown + _DEVIATIONS * doubt + LONGEST_REST * unproven
         self._progress_made = (grid.accumulation * np.exp(-slowdown)).tolist()
         self._alarms, self._fits, self._unseen = family.alarms, family.fits, 0.0
 
@@ -125,7 +126,7 @@ class Belief:
             own_s = np.where(grid.streams, own_s, own_s + own_s[present])
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation),
-            reluctance=doubt**2 + LEAST_GAIN * self._departures + self.hazards.charges(),
+            reluctance=self.hazards.charges(),
             switching=reunion,
             own_s=own_s,
             hidden_s=hidden_s,
@@ -134,7 +135,7 @@ class Belief:
             recipe=self.default,
             recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],
             ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),
-            unproven=self.trials.unproven(),
+            unproven=unproven,
             progress_left=progress_left,
         )
 
@@ -150,22 +151,14 @@ class Belief:
     def _reunion(self, steps_left: float) -> float:
         """What going back to one model adds to the logarithm of the time that is left."""
         step_s, *_ = self.timing.latest
-        state_s = _STATE_SIZE * self.spec.gradient_bytes * self.timing.pace
-        return REUNION_GAIN + math.log1p(state_s / (steps_left * step_s.value + 1e-9))
+        state_s = _HELD_UP * _STATE_SIZE * self.spec.gradient_bytes * self.timing.pace
+        return _REUNION_GAIN + math.log1p(state_s / (steps_left * step_s.value + 1e-9))
 
     def _points_ahead(self) -> Points:
         """A choice lasts a while, so it is made for a phase a little ahead."""
         grid, trace, each = self.grid, self.memory.trace, np.ones(len(self.grid))
-        errors = np.array([trace.codec_error(bits) for bits in grid.rungs.tolist()])
         phase, noise_scale = phase_of(trace.progress) + RIPPLE_PHASE, self.memory.noise_scale.value
-        return Points(
-            grid.knobs,
-            self._codes,
-            each * phase,
-            each * noise_scale,
-            errors[grid.rung_of],
-            each * trace.pods,
-        )
+        return Points(grid.knobs, self._codes, each * phase, each * noise_scale, each * trace.pods)
 
     def _unaffordable(self, progress_left: float) -> Mask:
         """A finite schedule cannot make up lost progress, and no measurement that we have is sharp

@@ -116,23 +116,21 @@ class Fit:
         return Parts(parts.mean + np.clip(new.mean - parts.mean, -1.0, 1.0), new.variance)
 
 
-def estimate(points: Points, references: Points, fit: Fit | None) -> tuple[Reals, Reals]:
-    """The slowdown at each point, and its standard deviation over that at each of `references`.
+def estimate(points: Points, reference: int, fit: Fit | None) -> tuple[Reals, Reals]:
+    """The slowdown at each point, and its standard deviation over that at one of them.
 
     Without a fit, they are what is expected before anything has been measured.
     """
-    first = slice(len(references.code))
-    points = Points(*map(np.concatenate, zip(references, points, strict=True)))
     prior = Prior(points)
     before = prior.parts()
     parts, links = fit.condition(prior) if fit else (before, np.zeros((*before.mean.shape, 0)))
     values, slopes = expected(parts, points)
     explained = np.einsum("pn,pnm->nm", slopes, links)
     own = (slopes**2 * before.variance).sum(axis=0) - (explained**2).sum(axis=1)
-    covariance = prior.covariance(Prior(references))
-    shared = np.einsum("pn,pr,pnr->rn", slopes, slopes[:, first], covariance)
-    variance = own + own[first, None] - 2 * (shared - explained[first] @ explained.T)
-    return values.sum(axis=0)[first.stop :], np.sqrt(np.maximum(variance[:, first.stop :], 0.0))
+    covariance = prior.covariance(Prior(Points(*(column[[reference]] for column in points))))
+    shared = slopes[:, reference] @ (slopes * covariance[:, :, 0])
+    variance = own + own[reference] - 2 * (shared - explained @ explained[reference])
+    return values.sum(axis=0), np.sqrt(np.maximum(variance, 0.0))
 
 
 def _likeliest_roughness(linear: _Linear, last: float) -> float:

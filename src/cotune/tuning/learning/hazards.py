@@ -13,6 +13,7 @@ from cotune.tuning.learning.failures import Failure, FailureKind
 from cotune.tuning.learning.family import Family
 from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory
 from cotune.tuning.learning.stalls import LONGEST_REST, Losses, lowest_falling
+from cotune.tuning.learning.trials import is_mild
 
 # A setting this likely to fail is named as a suspect.
 _SUSPECT = 0.8
@@ -52,12 +53,14 @@ class Hazards:
         memory, loss = self._memory, self._memory.trace.loss
         culprit = memory.first_skipped or memory.setting or (given and given.setting)
         if cause == "diverged" and culprit:
-            blocks = memory.trace.blocks
-            # A retreat to a harmless setting inherits bad weights, but only from one that updated.
-            before = knobs([culprit, blocks[-1].setting if blocks else self._spec.default])
+            spec, blocks = self._spec, memory.trace.blocks
+            last = blocks[-1].setting if blocks else spec.default
             for each in memory.accomplices:
-                is_retreat = (knobs([each]) <= before).all()
-                if self._spec.needs_evidence(each) or not is_retreat:
+                # A retreat to a mild setting inherits bad weights, but only from one that updated.
+                is_retreat = (knobs([each]) <= knobs([culprit, last])).all()
+                # Nor is a sound mild setting to blame for the first step of a bold one.
+                is_excused = is_retreat or (each == last and not is_mild(culprit, spec))
+                if not (is_excused and is_mild(each, spec)):
                     self._fail(each, "diverged", loss)
             return self._fail(culprit, "diverged", loss)
         if cause == "lost-worker" and given and given.risky:

@@ -6,7 +6,6 @@ from collections import deque
 from msgspec import Struct, field
 
 from cotune.core.configuration import Setting
-from cotune.core.harm import HARMLESS_BITS
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.learning.failures import Failure
@@ -72,14 +71,10 @@ class Observer:
             memory.accomplices = sorted(others)
             return False
         memory.first_skipped, memory.accomplices = None, []
-        # Both drift as the run goes on, so they forget at the same pace.
+        # The noise drifts as the run goes on, so its means forget.
         span = 3 + step.step / 10
         if signals.noise_scale is not None and 0 < signals.noise_scale < LARGEST:
             memory.noise_scale.add(signals.noise_scale, span)
-        errors = memory.trace.codec_errors
-        for bits, error in signals.codec_errors if step.step % 4 == 1 else ():
-            if 0 < error < LARGEST and 0 < bits < HARMLESS_BITS:
-                (errors.get(bits) or errors.setdefault(bits, Mean())).add(error, span)
         if signals.loss is not None:
             self._recent_losses.append(signals.loss)
         if len(self._recent_losses) == 3:

@@ -38,7 +38,6 @@ class Observations:
             column(lambda _, block: code(block.setting)),
             (np.concatenate([each[:-1] for each in edges]) + self.end_phase) / 2,
             column(lambda _, block: abs(block.noise_scale.value)),
-            column(lambda trace, block: trace.codec_error(block.setting.gradient_bits)),
             column(lambda trace, _: trace.pods),
         )
 

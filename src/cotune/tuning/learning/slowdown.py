@@ -23,20 +23,22 @@ from cotune.tuning.arrays import ACCUMULATION, BITS, STREAMING, Reals
 
 CODING, DRIFTING, BATCHING, LUCK = range(4)
 
-# A rung's usual penalty is this share of a power of the least error that its bits allow, and grows
-# as a power of the batch. All are about the medians of the open corpus.
-_CODING_SHARE, _ERROR_POWER, _ROUND_POWER = 0.12, 0.6, 0.25
-# Models differ by this much in the logarithm of a penalty, or of the critical batch.
-SPREAD = 1.15
-# The critical batch is this after 100 batches, and grows as this power of the progress; or, to
-# within this much in its logarithm, it is this many times the reported noise scale.
-_USUAL_BATCH, _BATCH_POWER, _SIGNAL_SPREAD, _BATCH_PER_NOISE = 5.0, 0.6, 0.8, 2.0
-# It gets this far in the 500 batches that the corpus covers, and further as signals bear it out.
-_GROWS_UNAIDED_TO = _USUAL_BATCH * 5**_BATCH_POWER
+# A rung's usual penalty is this over its bits, and grows as a power of the batch.
+# These and the batch's constants were fitted to the corpus.
+_AT_ONE_BIT, _ROUND_POWER = 0.017, 0.25
+# Models differ by this much in a logarithm: of most things, a rung's penalty, the critical batch.
+SPREAD, _RUNG_SPREAD, _BATCH_SPREAD = 1.15, 1.5, 0.9
+# The critical batch is this after 100 batches at a noise scale of 1, and grows as powers of both.
+_USUAL_BATCH, _BATCH_POWER, _NOISE_POWER = 3.4, 0.75, 0.35
+# After so many batches, only the noise scale can raise it further.
+_GROWS_UNAIDED_FOR = 300
+# Of the noise scale's logarithm: the usual one, and the bounds past which a report is not believed.
+_USUAL_NOISE, _NOISE_BOUNDS = 1.0, (-5.0, 7.0)
 # A setting is this much better or worse than its parts say, for the whole run.
 _LUCK = 0.05
-# Half of what is measured lasts. The rest fades over this much phase, or this much of a knob.
-FADING = 2.0
+# This share of what is measured lasts, and half of it holds at any other value of a knob. The rest
+# fades over this much phase, or this much of the knob.
+_LASTING, FADING = 0.8, 2.0
 # Runs begin with a warm-up, of about 20 batches, that says little about the rest.
 WARM_UP_PHASE = 3.0
 
@@ -53,7 +55,6 @@ class Points(NamedTuple):
     phase: Reals
     # NaN where none was reported.
     noise_scale: Reals
-    codec_error: Reals
     pods: Reals
 
 
@@ -70,18 +71,15 @@ class Prior:
         bits, self._round, streaming = points.knobs.T
         # The usual model loses a quarter of the worst one's loss, and four times that in time.
         harm = np.vectorize(streaming_harm)(FULL_BITS * np.exp(-streaming), points.pods)
-        least_error = 1 / np.expm1(np.log(4) * np.exp(-bits))
-        self._is_coded = np.minimum(least_error * 4**2, 1.0)
-        # A reported error may be far off, so it moves the usual one only part of the way.
-        surprise = np.nan_to_num(np.log(points.codec_error / least_error))
-        error = least_error * np.exp(np.clip(surprise / 2, -SPREAD, SPREAD))
-        self._lasting = np.sqrt(0.5) / (1 + np.exp(WARM_UP_PHASE - points.phase))
-        log_batch, self._batch_spread = _critical_batch(points)
+        # The least error that its bits allow, over that at 2 bits.
+        self._is_coded = np.minimum(4**2 / np.expm1(np.log(4) * np.exp(-bits)), 1.0)
+        penalty = self._is_coded * _AT_ONE_BIT * np.exp(bits)
+        self._lasting = np.sqrt(_LASTING) / (1 + np.exp(WARM_UP_PHASE - points.phase))
         self.mean = np.array(
             [
-                np.log(_CODING_SHARE * error**_ERROR_POWER) + _ROUND_POWER * self._round,
+                np.log(penalty + 1e-12) + _ROUND_POWER * self._round,
                 np.log(harm * (streaming > 0) + 1e-9),
-                -log_batch,
+                -_log_critical_batch(points),
                 np.zeros_like(bits),
             ]
         )
@@ -104,14 +102,13 @@ class Prior:
             for knob in (BITS, ACCUMULATION, STREAMING)
         )
         by_round = _ROUND_POWER**2 * np.multiply(*both(self._round, other._round))
-        batch_spreads = np.multiply(*both(self._batch_spread, other._batch_spread))
         coded = np.multiply(*both(self._is_coded, other._is_coded))
         same = np.equal(*both(ours.code, theirs.code))
         by_part = np.array(
             [
-                (SPREAD**2 + by_round) * bits,
+                (_RUNG_SPREAD**2 + by_round) * bits,
                 SPREAD**2 * streaming * accumulation,
-                batch_spreads * accumulation,
+                _BATCH_SPREAD**2 * accumulation,
                 _LUCK**2 * (same + 2 * coded * bits),
             ]
         )
@@ -133,12 +130,7 @@ def expected(parts: Parts, points: Points) -> tuple[Reals, Reals]:
     return np.vstack([value @ _WEIGHTS, luck]), np.vstack([slope @ _WEIGHTS, np.ones_like(luck)])
 
 
-def _critical_batch(points: Points) -> tuple[Reals, Reals]:
-    """Its logarithm, and the doubt about that. A surprising signal counts for less."""
-    most = np.log(_USUAL_BATCH) + _BATCH_POWER * (points.phase - np.log(100))
-    reported = np.log1p(_BATCH_PER_NOISE * points.noise_scale)
-    usual = np.minimum(np.fmax(reported, np.log(_GROWS_UNAIDED_TO)), most)
-    surprise = reported - usual
-    trust = SPREAD**2 / (SPREAD**2 + _SIGNAL_SPREAD**2 + surprise**2 / 4)
-    trust, surprise = np.nan_to_num(trust), np.nan_to_num(surprise)
-    return usual + trust * surprise, SPREAD * np.sqrt(1 - trust)
+def _log_critical_batch(points: Points) -> Reals:
+    growth = np.minimum(points.phase, np.log(_GROWS_UNAIDED_FOR)) - np.log(100)
+    noise = np.nan_to_num(np.log(points.noise_scale + 1e-9), nan=_USUAL_NOISE).clip(*_NOISE_BOUNDS)
+    return np.asarray(np.log(_USUAL_BATCH) + _BATCH_POWER * growth + _NOISE_POWER * noise)

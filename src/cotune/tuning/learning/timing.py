@@ -59,6 +59,8 @@ class Timing(Struct, array_like=True):
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
     # The share that is left. A round at the owner's setting whose exchange costs no time renews it.
     patience: Mean = field(default_factory=Mean)
+    # The mean worker's time for each micro-batch.
+    usual_micro_batch_s: Mean = field(default_factory=Mean)
 
     @property
     def is_measured(self) -> bool:
@@ -85,6 +87,7 @@ class Timing(Struct, array_like=True):
         self.patience = Mean(left * (setting == spec.default), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
+        _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
         _warmly(self.update_s, parts.update_s)
         slack, trip = self.slack_s
         if setting.streams:
@@ -125,12 +128,6 @@ class Timing(Struct, array_like=True):
         )
         return Times(*np.where(grid.streams, streamed, summed))
 
-    def round_s(self, grid: Grid, spec: JobSpec) -> Reals:
-        """Were bytes to cross as fast as they lately have."""
-        own_s, hidden_s, sent_bytes = self.predict(grid, spec)
-        crossing_s = self.pace * sent_bytes
-        return np.asarray(own_s + np.maximum(hidden_s + grid.on_time * crossing_s, crossing_s))
-
     @property
     def pace(self) -> float:
         """What a byte has lately taken to cross."""
@@ -138,7 +135,12 @@ class Timing(Struct, array_like=True):
         return busy_s.value / sent.value if sent.value > 0 else 0.0
 
     def compute_s(self, accumulation: Reals) -> Reals:
+        """Beyond the batches that were run, the wait for the slowest worker grows as a root."""
         each_s = _between(self.micro_batch_s, accumulation, 1.0)
+        if self.usual_micro_batch_s.count:
+            nearest = accumulation.clip(min(self.micro_batch_s), max(self.micro_batch_s))
+            late_s = np.maximum(each_s - self.usual_micro_batch_s.value, 0.0)
+            each_s += late_s * (np.sqrt(nearest / accumulation) - 1)
         return np.asarray(accumulation * np.maximum(each_s, 1e-6))
 
     def work_s(self, accumulation: Reals) -> Reals:
@@ -164,6 +166,9 @@ class Timing(Struct, array_like=True):
 
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         """A pod whose time did not fall with the rung moves fp32 at all of them."""
+        if self.streamed_s.count and not self.pod_s and spec.workers > len(spec.pod_sizes):
+            # It has only streamed, and a rung would sum in the same pods.
+            return np.full(len(rungs), max(self.streamed_s.value - _or_zero(self.update_s), 0.0))
         coarsest, finest = min(self.pod_s, default=0), max(self.pod_s, default=0)
         if coarsest < finest / 4 and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
             return _between(self.pod_s, rungs, 0.0)

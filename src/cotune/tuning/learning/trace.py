@@ -84,7 +84,7 @@ class Trace(Struct, array_like=True):
     # Of the loss that one micro-batch a worker reports.
     loss_variance: float = 0.0
     highest_rate: float = 0.0
-    # By rung.
+    # Stored traces have a place for this, but nothing reads it.
     codec_errors: dict[float, Mean] = {}
     pods: int = 2
 
@@ -135,9 +135,6 @@ class Trace(Struct, array_like=True):
         if block.learning_rate.value > self.highest_rate:
             self.highest_rate = block.learning_rate.value
         return is_new
-
-    def codec_error(self, bits: float) -> float:
-        return self.codec_errors[bits].value if bits in self.codec_errors else math.nan
 
     def revise(self, progress: list[float]) -> None:
         """Take new estimates for the first blocks."""

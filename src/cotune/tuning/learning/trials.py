@@ -6,6 +6,7 @@ when the job leaves, or has stayed long enough for the family to trust the setti
 
 import numpy as np
 
+from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.tuning.arrays import Grid, Mask
@@ -19,6 +20,12 @@ TRIAL_SHARE, _SHORTEST_S = 0.1, 60.0
 # that, until the job has been as long off trial.
 _ENDS_AFTER_S = 0.8 * LONGEST_TRIAL_S
 _LANDING_ROUNDS = 2
+# A rung this fine can raise a final loss, but has slowed no model by much.
+_MILD_BITS = 4.0
+
+
+def is_mild(setting: Setting, spec: JobSpec) -> bool:
+    return setting.bits >= _MILD_BITS or not spec.needs_evidence(setting)
 
 
 class Trials:

@@ -15,7 +15,7 @@ from cotune.tuning.policy import Assessment
 def assess(
     belief: Belief, planner: Planner, only: Sequence[Setting], sender_yield: float
 ) -> list[Assessment]:
-    """By time, after the planner's choice, which also counts doubt and the cost to other jobs."""
+    """By time, after the planner's choice, which also counts risk and the cost to other jobs."""
     row, grid = planner.board.row[belief.spec.name], belief.grid
     outlook, costs = planner.board.seats[row].outlook, planner.costs(row)
     round_s = round_times(outlook, planner.congestion.pace[row])

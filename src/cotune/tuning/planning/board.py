@@ -42,11 +42,6 @@ class Seat:
     def is_trial(self, setting: Setting) -> bool:
         return setting in self.grid.index and bool(self.outlook.unproven[self.grid.index[setting]])
 
-    def first_choice(self, costs: Reals) -> Setting:
-        """A generation never opens with a trial."""
-        charges = self.outlook.reluctance + self.barred() + RULED_OUT / 2 * self.outlook.unproven
-        return self.grid.settings[int((costs + charges).argmin())]
-
 
 def round_times(outlook: Outlook, pace: float) -> Reals:
     """At each setting, where a byte takes `pace` to cross."""

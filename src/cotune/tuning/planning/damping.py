@@ -8,8 +8,6 @@ from cotune.tuning.arrays import Grid, Mask, Reals
 
 # A move that undoes the last must gain this share more, which is forgotten over this long.
 _REVERSAL_GAIN, _REVERSAL_S = 0.1, 180.0
-# After a lasting change in load, the fleet has this long to undo its moves freely.
-_REACTION_S = 15.0
 # The share of a link's jobs that may move the same way in one interval, and the most that may where
 # jobs cannot wait: the goal for herding, and a little under its limit.
 _MOVING_SHARE, _URGENT_SHARE = 0.1, 0.2
@@ -19,17 +17,15 @@ class Momentum:
     """The way in which each of a job's knobs last moved, and when."""
 
     def __init__(self) -> None:
-        self._ways, self._at = np.zeros(2), np.full(2, -math.inf)
+        self._ways, self._at = np.zeros(3), np.full(3, -math.inf)
 
     def moved(self, now: float, ways: Reals) -> None:
         self._ways, self._at = np.where(ways, ways, self._ways), np.where(ways, now, self._at)
 
-    def resistance(self, now: float, grid: Grid, present: int, news_at: float) -> Reals:
+    def resistance(self, now: float, grid: Grid, present: int) -> Reals:
         """The further gain that a move to each setting must show, if it undoes the last."""
-        holds = (self._at >= news_at) | (now - news_at > _REACTION_S)
         undoes = (grid.thrift - grid.thrift[present]) * self._ways < 0
-        undoing = undoes @ (holds * np.exp((self._at - now) / _REVERSAL_S))
-        return np.asarray(_REVERSAL_GAIN * undoing)
+        return np.asarray(_REVERSAL_GAIN * (undoes @ np.exp((self._at - now) / _REVERSAL_S)))
 
 
 class MoveBudget:

@@ -36,7 +36,7 @@ class LinkForecast:
     def __init__(self, link: LinkSpec, memory: LinkMemory | None = None) -> None:
         self._link = link
         self.memory = memory or LinkMemory()
-        self.changed_at = self._sampled_at = -math.inf
+        self._sampled_at = -math.inf
         self._evidence = 0.0
         # The (time, free capacity) of samples, as far back as its patience goes.
         self._recent: deque[tuple[float, float]] = deque()
@@ -89,7 +89,7 @@ class LinkForecast:
         memory.level += (free - memory.level) * min(1.0, seconds / memory.level_s)
         if {self._side(each, memory.level) for _, each in recent} in ({1}, {-1}):
             memory.level = sum(each for _, each in recent) / len(recent)
-            memory.level_s, self.changed_at = patience_s, now
+            memory.level_s = patience_s
 
     def _time_spikes(self, now: float, free: float) -> None:
         """A spike is the shorter of two spells between turns of the load."""

@@ -69,11 +69,6 @@ class Network:
         """Whether a monitor shows that other tenants fill most of one of these links."""
         return bool(uses @ [forecast.is_crowded(now) for forecast in self._forecasts.values()])
 
-    def news_at(self, uses: Reals) -> Reals:
-        """For each job, when the load on one of its links last changed for good."""
-        changed_at = [forecast.changed_at for forecast in self._forecasts.values()]
-        return np.asarray(np.where(uses, changed_at, -math.inf).max(axis=1, initial=-math.inf))
-
     def observe_sample(self, now: float, sample: LinkSample) -> None:
         if sample.pod in self._forecasts:
             self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])

@@ -63,9 +63,9 @@ class Planner:
         self.board.choice[row] = new
         return True
 
-    def improve(self, now: float, free: Mask, news_at: Reals) -> Iterator[Move]:
+    def improve(self, now: float, free: Mask) -> Iterator[Move]:
         """Move `free` jobs in rounds. A round moves at most one job on each link, so none acts on
-        a price that is out of date. `news_at` is when each job's links last changed."""
+        a price that is out of date."""
         board, free, candidates = self.board, free.copy(), _MOST_ROUNDS**2
         for _ in range(_MOST_ROUNDS):
             costs = self._costs(slice(None))
@@ -75,17 +75,17 @@ class Planner:
             for row in hopeful[np.argsort(-(gains * board.value)[hopeful])].tolist():
                 if candidates and not touched @ board.uses[row]:
                     free[row], candidates = False, candidates - 1
-                    if move := self._try(now, row, news_at[row]):
+                    if move := self._try(now, row):
                         touched, moved = touched + board.uses[row], True
                         yield move
             if not moved:
                 return
             self._settle()
 
-    def _try(self, now: float, row: int, news_at: float) -> Move | None:
+    def _try(self, now: float, row: int) -> Move | None:
         seat, present = self.board.seats[row], int(self.board.choice[row])
         extra = self._extra_costs(row)
-        net = extra + LEAST_GAIN + seat.momentum.resistance(now, seat.grid, present, news_at)
+        net = extra + LEAST_GAIN + seat.momentum.resistance(now, seat.grid, present)
         new = int(net.argmin())
         if net[new] < 0:
             net += seat.inertia()

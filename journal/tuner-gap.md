@@ -1,0 +1,116 @@
+# Why the tuner is behind `informed`
+
+**Problem.** `joint` took 1.14 times `informed`'s time on a congested spine, and 1.46 on a scarce one, where it also lost to a
+fixed setting.
+
+All figures are simulated unless they say otherwise. The design set was 126 fleets of at most 12 jobs, on seeds 100 to 297: 40
+usual, 32 scarce and 14 long ones of 21 recorded models, 28 of made-up models, and 12 with traps. It has the six models that were
+unseen until then. One fleet's time moves by several percent with any change, so a mean is good to about 0.01.
+
+## The simulator was wrong three times
+
+| | fault | cure |
+| --- | --- | --- |
+| a streaming pod's sum | With no memory speed stated, 16 bits cost as much as 8: 0.9 s for 1.5 GB, against 0.25 at a rung. On measured hardware the model has them level, at 1.2 s in pods of four, where [1.9 s was left exposed live](large-model.md) | `benchmarks/codec_speed.py` casts 2.8 to 3.6 times as fast as it codes 8 bits, so a pass costs a third. Pods of more than four are still unmeasured |
+| the learning rate | A switch in warm-up could enter a run at a lower rate. The tuner took that for a decay, and drove the job to 8 bits and back every two steps | A replayed warm-up does not go back |
+| monitors | Jobs that start at 0 s opened before the first sample, which a running cluster already has | Monitors have seen the first load |
+
+Everything below has the first cure. By itself it took the scarce gap from about 1.46 to 1.30, though on other fleets.
+
+## Where the time went
+
+Shares of a job's time before the changes, with `informed`'s in brackets:
+
+| | first two steps | checks | other waits for the spine | between steps, mostly going back to one model | over `informed` |
+| --- | --- | --- | --- | --- | --- |
+| usual | 1.6% (0.8) | 2.4% | 1.7% (0.7) | 0.8% (0.5) | 1.14 |
+| scarce | 5.5% (0.8) | 1.5% | 4.9% (3.1) | 3.6% (0.7) | 1.30 |
+| long | 0.2% (0.1) | 1.3% | 1.7% (0.5) | 0.5% (0.4) | 1.15 |
+
+The rest is the wrong setting, and part of that cannot be known. Each setting was recorded once, and `informed` picks the
+lucky runs. Told only a smooth surface through the true costs, it takes 1.047 times as long on usual fleets and 1.042 on
+scarce ones. `best-fixed` then takes 1.08 and 1.09 times its time. **So a tuner that knew every trend would still miss the scarce
+floor of 1.10**, and would have 3% to spare for that of 1.08.
+
+## Simpler designs
+
+| time over `informed`'s | usual | scarce | worst job over `best-fixed` |
+| --- | --- | --- | --- |
+| stream by the prior, with no rung under 4 bits, no fit and no checks | 1.30 | 1.25 | 3.3 |
+| any setting by the prior, with no fit, no checks and no way back from streaming | 1.18 | 1.18 | 6.9 |
+| the fit kept, with the changes below | 1.10 | 1.12 | 2.3 |
+
+Streaming loses in the simulator's pods of 16 to 128, since every worker casts the whole gradient, while at a rung the pod moves
+fp32 and shares the coding. That is a property of the assumed hardware; on measured hardware the two are level.
+
+## Each change by itself
+
+The first row compares two runs of each fleet. The others come from regressions over 220 to 920 runs with switches drawn at
+random, whose standard errors are about 0.5 on usual fleets and 1 on scarce or long ones.
+
+| time, % | usual | scarce | |
+| --- | --- | --- | --- |
+| open on trial, and count what a check's bytes cost others | -2.5 | -11 | taken; not measured apart |
+| monitors have seen the first load | +1.2 | -0.8 | taken, as a fault |
+| a replayed warm-up does not go back | +0.8 | +1.3 | taken; long, -1.5 |
+| open streaming only if it beats rungs on trial, with no handicap | -1.3 | -0.2 | taken |
+| going back to one model counts its bytes four times | -0.1 | -1.6 | taken |
+| a job that has only streamed expects a rung's sum to take as long | -0.1 | -2.9 | taken |
+| the wait for stragglers grows as the batch's root | -0.8 | -0.9 | taken |
+| four fifths of what is measured lasts, not half | -0.7 | -0.9 | taken |
+| a critical batch of two powers, fitted to the corpus | -0.1 | -1.2 | taken, as it is simpler |
+| it grows unaided for 300 batches, not 1,000 | | | taken; long, -4.6 |
+| the rungs' prior ignores the codec's reported error | -0.5 | -0.8 | deleted |
+| no checks while streaming | -0.2 | -0.7 | deleted |
+| no charge for doubt | -0.8 | -0.9 | deleted; 0.03 more reversals a job-minute |
+| no charge for each knob that leaves the recipe | -0.3 | -0.4 | deleted |
+| no free reversal after a change in load | +0.2 | -1.3 | deleted; 0.07 fewer reversals |
+| near-strict priority by a second's worth for each byte | -0.6 | -0.5 | not taken: within its error |
+| prices times 0.6; times 1.6 | +0.3; +0.8 | +0.5; +0.7 | not taken |
+| hold still from 20 to 60 s after a change in load | +0.6 | +0.8 | not taken. A tenth of fleets then settle late, not a quarter |
+| no return to a bold setting until the loss has fallen since | -0.2 | +1.6 | not taken. It would prevent some returns to an unnoticed stall |
+
+A check now goes to 4 bits, not 8. A rung's prior is 0.017 over its bits, with a heavier tail: with the old tail, a check no
+longer found a rung that was twelve times slower. A move to streaming at the same bits escaped the limit on moves, and once a
+third of a link's jobs moved together.
+
+Time over `joint`'s without a part, before the last three deletions:
+
+| without | the fit and stalls | families | priorities | prices | both of those | checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| usual | 1.06 | 1.03 | 1.00 | 1.01 | 1.01 | 0.99 |
+| scarce | 1.01, and 5 of the 72 fleets unfinished | 1.03 | 1.01 | 1.01 | 1.04 | 1.00 |
+
+Checks gain nothing on recorded models. Without them, fleets with traps took 4.5% longer.
+
+## All together
+
+| before, after | usual | scarce | long | made up | traps |
+| --- | --- | --- | --- | --- | --- |
+| over `informed` | 1.14, 1.10 | 1.30, 1.12 | 1.15, 1.15 | 1.23, 1.17 | 1.12, 1.10 |
+| `best-fixed` over it | 0.99, 1.03 | 0.87, 1.02 | 0.95, 0.95 | 0.94, 0.99 | 0.98, 1.00 |
+| the worst job over `best-fixed` | 2.0, 1.6 | 7.1, 2.3 | 1.8, 1.8 | 3.0, 2.1 | 1.8, 3.2 |
+
+Long fleets gained nothing. Two of the 126 runs returned to a setting that had stalled unnoticed, where none had before.
+
+On the fleets of seeds 4000 to 4009, which no choice came from, but with six of the design set's models:
+
+| before, after | usual | scarce | long |
+| --- | --- | --- | --- |
+| over `informed` | 1.14, 1.08 | 1.46, 1.09 | 1.13, 1.12 |
+| `best-fixed` over it | 0.97, 1.01 | 0.78, 1.01 | 0.99, 0.98 |
+
+There, "before" also has the old cost of 16 bits.
+
+## A busy machine is no slow link
+
+Live, beside three busy loops on an idle link, `lstm-words` waited 30 ms of a typical 300 ms step, and streamed from step 50.
+But about a quarter of its rounds waited for under 5%, which a slow link does not allow. So one free round now renews a job's
+patience. Beside two busy loops it then kept 32 bits for all 800 steps, in one run.
+
+## Wrong guesses
+
+- *The capacity is badly divided.* `informed` waits for 3% of its time on a scarce spine, so no order of sending can gain much.
+- *Batches are too large.* A prior of 0.6 times the critical batch cost 2.4%.
+- *Long jobs lose to false stalls.* Twice the patience, or no verdict before step 500, gained under 1%.
+- *Optimism would find the lucky settings.* It cost 1%, and doubled the reversals.
