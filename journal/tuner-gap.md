@@ -91,7 +91,9 @@ Checks gain nothing on recorded models. Without them, fleets with traps took 4.5
 | `best-fixed` over it | 0.99, 1.03 | 0.87, 1.02 | 0.95, 0.95 | 0.94, 0.99 | 0.98, 1.00 |
 | the worst job over `best-fixed` | 2.0, 1.6 | 7.1, 2.3 | 1.8, 1.8 | 3.0, 2.1 | 1.8, 3.2 |
 
-Long fleets gained nothing. Two of the 126 runs returned to a setting that had stalled unnoticed, where none had before.
+Long fleets gained nothing; the last three deletions move them by no more than their error. One fleet with traps returned twice
+to a setting that had failed, where none had before. So did 2 of 12 variants of the tests' stalling toy model, before those
+deletions. One steady fleet reversed 0.53 times a job-minute, and in one made-up fleet three jobs in ten moved together.
 
 On the fleets of seeds 4000 to 4009, which no choice came from, but with six of the design set's models:
 
@@ -113,4 +115,4 @@ patience. Beside two busy loops it then kept 32 bits for all 800 steps, in one r
 - *The capacity is badly divided.* `informed` waits for 3% of its time on a scarce spine, so no order of sending can gain much.
 - *Batches are too large.* A prior of 0.6 times the critical batch cost 2.4%.
 - *Long jobs lose to false stalls.* Twice the patience, or no verdict before step 500, gained under 1%.
-- *Optimism would find the lucky settings.* It cost 1%, and doubled the reversals.
+- *Optimism would find the lucky settings.* It cost 1%, and added 0.14 reversals a job-minute to long fleets.
