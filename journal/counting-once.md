@@ -51,7 +51,12 @@ Campaigns under the stricter judge found these too, in 18,000 schedules:
 - Workers passed their grant in three ways: their lead had died, they had found a new lead that had not called them, or their lead
   was silent between rounds. All three now hold back.
 
-Still open: a second launch takes no state from a first that has just lost a worker and has had no signal.
+A campaign of 12,000 fresh seeds then had four alarms. Two were the toy's, which met a bad batch in the round that a real job
+takes with none. These two are still open:
+
+- A second launch takes no state from a first that is between generations and has had no signal (seed 205125, three steps).
+- A replaced process whose rank is held in a crew of new ones is never heard, so that crew cannot learn that the job has ended
+  (seed 204195).
 
 ## A replacement
 
