@@ -76,7 +76,8 @@ def arguments():
     )
     add = parser.add_argument
     add("--json", action="store_true", help="print one JSON object")
-    suites = f"names; seen, the default: {' '.join(FLEETS['seen'])}; or unseen, for final figures"
+    seen = " ".join(FLEETS["seen"])
+    suites = f"names; seen, the default: {seen}; assorted; or unseen, for final figures"
     add("--models", nargs="+", help=suites)
     add("--jobs", type=positive, help=f"they take the models in turn (default: {JOBS})")
     add("--seed", type=positive, help=f"default: {FIRST_SEED}")

@@ -90,7 +90,8 @@ def arguments():
     )
     add, cores = parser.add_argument, len(os.sched_getaffinity(0))
     add("--json", action="store_true", help="print one JSON object")
-    suites = f"names; seen, the default: {' '.join(SUITES['seen'])}; or unseen, for final figures"
+    seen = " ".join(SUITES["seen"])
+    suites = f"names; seen, the default: {seen}; assorted; or unseen, for final figures"
     add("--models", nargs="+", default=["seen"], help=suites)
     usual = f"default: {' '.join(DEFAULT_RACES)}"
     add("--races", nargs="+", choices=EVERY_RACE, default=DEFAULT_RACES, help=usual)

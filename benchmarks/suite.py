@@ -9,9 +9,9 @@
     python benchmarks/suite.py FILE.toml ...                       # these scenarios instead
 
 The models are the `open` corpus; the same among `traps`; those `made-up`; those `set-aside` until
-0.2.0; or, for final figures only, the `unseen`. Scenarios and results are kept in the cache, until
-a source file that they depend on changes. To use several machines, give each a `--shard`, such as
-0/4, merge their caches, and run once more with none.
+0.2.0; the `assorted`; or, for final figures only, the `unseen`. Scenarios and results are kept in
+the cache, until a source file that they depend on changes. To use several machines, give each a
+`--shard`, such as 0/4, merge their caches, and run once more with none.
 """
 
 import cotune.cli  # isort: skip  # One BLAS thread, as the command has.
@@ -47,7 +47,7 @@ RIVALS = [policy for policy in POLICIES if any(policy in each.rivals for each in
 # These policies run no code of the search, so their results outlive a change to it.
 NO_SEARCH = ("fixed:", "untuned", "bandit", "independent")
 
-Models = Literal["open", "traps", "set-aside", "unseen", "made-up"]
+Models = Literal["open", "traps", "set-aside", "assorted", "unseen", "made-up"]
 
 
 def scenario_path(
@@ -57,7 +57,7 @@ def scenario_path(
     place = folder / f"{models}-{suite}-{kind.most_jobs}", kind
     if models == "made-up":
         return generate_from(seed, made_up.model, *place)
-    recordings = indexed(corpus / models if models in ("set-aside", "unseen") else corpus)
+    recordings = indexed(corpus if models in ("open", "traps") else corpus / models)
     if models == "traps":
         return generate(seed, list(recordings), *place)
     return generate_from(seed, lambda draws: draws.choice(list(recordings.values()))(), *place)

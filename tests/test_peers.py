@@ -154,7 +154,7 @@ def test_a_fleets_spine_carries_every_gradient_in_twelve_micro_batches():
     assert 3 * gradient_bytes("tiny-lm") / rate == pytest.approx(12 * 0.05)
 
 
-@pytest.mark.parametrize("model", suite.SUITES["unseen"])
+@pytest.mark.parametrize("model", suite.named(["assorted", "unseen"]))
 def test_a_race_keeps_an_owners_annealed_recipe(model):
     assert suite.recipe(model, "annealed", find(model).budget) == find(model)
 

@@ -15,15 +15,14 @@ import numpy as np
 
 from cotune.core.errors import InputError
 from cotune.lab.workloads import schedules
-from cotune.lab.workloads.catalogue import KINDS, find
+from cotune.lab.workloads.catalogue import KINDS, UNSEEN, find
 
 # None needs the model hub. The unseen are for final figures only.
 SUITES = {
     "seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves", "skip-gram"),
     "assorted": tuple(workload.name for workload in KINDS["assorted"]),
+    "unseen": tuple(workload.name for workload in UNSEEN),
 }
-# Until the new ones are swept.
-SUITES["unseen"] = SUITES["assorted"]
 PEERS = ("ddp", "post-local", "diloco")
 PODS = 2
 # The sweep trains with other seeds, so the figures come from weights that it has not seen.

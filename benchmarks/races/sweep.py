@@ -242,7 +242,7 @@ def save(model, part, key, value):
 
 
 def main(
-    models: Annotated[list[str], typer.Argument(help="Names, or `seen` or `unseen`.")],
+    models: Annotated[list[str], typer.Argument(help="Names; or seen, assorted or unseen.")],
     peer: Annotated[list[str] | None, typer.Option(help="Default: all three.")] = None,
     race: Annotated[list[str] | None, typer.Option(help="Default: annealed, mid-curve.")] = None,
     minutes: Annotated[float, typer.Option(help="For each model, peer and race.")] = 5,

@@ -185,7 +185,7 @@ def test_every_shipped_scenario_loads(path):
     assert load(path).jobs
 
 
-@pytest.mark.parametrize("folder", ["", "set-aside", "unseen"])
+@pytest.mark.parametrize("folder", ["", "set-aside", "assorted", "unseen"])
 def test_the_whole_corpus_is_recorded_with_targets_that_its_exact_runs_reach(folder):
     models = [read() for read in indexed(RECORDINGS[0].parent / folder).values()]
     assert len(models) == (6 if folder else 13)
