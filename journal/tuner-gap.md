@@ -102,7 +102,9 @@ On the fleets of seeds 4000 to 4009, which no choice came from, but with six of 
 | over `informed` | 1.14, 1.08 | 1.46, 1.09 | 1.13, 1.12 |
 | `best-fixed` over it | 0.97, 1.01 | 0.78, 1.01 | 0.99, 0.98 |
 
-There, "before" also has the old cost of 16 bits.
+There, "before" also has the old cost of 16 bits. Six new models were then run once: 1.08, 1.09 and 1.09 over `informed`, but
+`best-fixed` took only 0.96, 1.00 and 0.96 of `joint`'s time ([figures](../docs/figures.md#the-tuner)). The earlier tuner was not
+run on them.
 
 ## A busy machine is no slow link
 
