@@ -179,6 +179,7 @@ The next runs had 8 cores to themselves, or ten machines. Each came after the fi
 | ten machines, seed 51, 300 s | 205 | 10,452; 9,277 | (14) again, (17), and alarms |
 | ten machines, seed 52; three power cuts, and a store replaced | 200 | 5,976; 4,007 | (18), and two alarms |
 | seed 61, 200 s | 138 | 6,222; 5,244 | one alarm, and one spoiler that missed. With those corrected, the record passes |
+| seed 71, 200 s, on 4 cores of a full machine | 132 | 1,077; 724 | no breach. Grants hardly bound, and two more spoilers missed, which now strike at several steps |
 
 13. **An upload passed a small grant by 1.3%.** Streaming was only the occasion. Each 16 kB was paid for and then written at once, which at
     50 kB/s is a third of an interval. Uploads now go by the pacer's quantum, and wait for acknowledgements.

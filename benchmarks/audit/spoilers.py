@@ -71,13 +71,13 @@ def pods_keep_their_work(record):
 
 def no_step_done_again_streamed(record):
     for event in record.of("sent", "got", job="thin"):
-        event["step"] -= event["step"] > 9
+        event["step"] -= event["step"] // 10
 
 
 def no_step_done_again(record):
-    """Three steps are taken back, with no fault to blame."""
+    """Three steps in ten are taken back, and not always with a fault to blame."""
     for event in record.of("sent", "got", job="exact"):
-        event["step"] -= 3 * (event["step"] > 9)
+        event["step"] -= 3 * (event["step"] // 10)
 
 
 def one_side_goes_on(record):
@@ -143,10 +143,11 @@ def checkpoints_can_be_read(record):
 
 
 def checkpoints_can_be_read_streamed(record):
-    """It holds the agreed weights."""
-    sent = record.of("sent", job="thin", step=20)[0]
-    agreed = {"step": 19, "weights": sent["before"], "weights_corner": sent["shown_corner"]}
-    record.add(record.of("export", job="thin")[-1] | agreed | {"newest": False})
+    """They hold the agreed weights, which just after a settling would be right."""
+    export = record.of("export", job="thin")[-1] | {"newest": False}
+    for sent in record.of("sent", job="thin", rank=2)[19:80:10]:
+        agreed = {"weights": sent["before"], "weights_corner": sent["shown_corner"]}
+        record.add(export | agreed | {"step": sent["step"] - 1})
 
 
 def within_grant_streamed(record):
