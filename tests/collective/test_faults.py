@@ -22,12 +22,13 @@ class Cable:
     def __init__(self):
         self.open = asyncio.Event()
         self.open.set()
-        self.damage, self.most = False, 1 << 16
+        self.damage, self.most, self.pause = False, 1 << 16, 0
 
     async def __call__(self, address):
         async def carry(reader, writer, to_lead):
             try:
                 while data := await reader.read(self.most):
+                    await asyncio.sleep(self.pause)
                     await self.open.wait()
                     if self.damage and to_lead and len(data) > 1000:
                         data, self.damage = data[:-1] + bytes([data[-1] ^ 1]), False
@@ -138,6 +139,21 @@ def test_a_damaged_frame_is_not_merged_and_the_link_comes_back():
             await until(lambda: all(len(member.links) == 2 for member in members))
             await members.round(1, attempt=1)
             assert is_right(members)
+
+    asyncio.run(run())
+
+
+def test_a_record_that_takes_longer_than_the_limit_on_silence_breaks_nothing(impatient):
+    async def run():
+        cable = Cable()
+        async with crew([0, 1], SHAPES, detour=cable) as members:
+            await members.round(1)
+            cable.most, cable.pause = 300, mesh.TICK_S / 4
+            slow = asyncio.create_task(members.round(2))
+            await asyncio.sleep(2 * mesh.SILENT_TICKS * mesh.TICK_S)
+            cable.most, cable.pause = 1 << 16, 0
+            assert not any(member.troubles for member in members)
+            await slow
 
     asyncio.run(run())
 

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from typing import Self
 
 from cotune.core.tickets import Address
+from cotune.transport import tcp
 from cotune.transport.certificates import Key
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, anybody, dial
 from cotune.transport.tls import Admits, Session
@@ -20,6 +21,7 @@ MAX_BACKLOG_BYTES = 4 * MAX_MESSAGE_BYTES
 _HEADER = struct.Struct("!I")
 _READ_BYTES = 1 << 18
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
+_PATIENCE_S = 60
 _KEEPALIVE = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 3}
 
 _log = logging.getLogger(__name__)
@@ -46,6 +48,7 @@ class Channel:
 
     @classmethod
     async def open(cls, session: Session) -> Self:
+        tcp.tune(session.socket, _PATIENCE_S)
         session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in _KEEPALIVE.items():
             if hasattr(socket, name):

@@ -19,6 +19,8 @@ from cotune.transport.tls import Session
 _HANDED_OVER_BYTES = 1 << 19
 # Beside several threads of a backward pass, a reader wakes for no less of a record than this.
 _AWAITED_BYTES = 1 << 19
+# More than the heartbeats of one tick.
+_BULK_BYTES = 256
 
 
 @cache
@@ -64,6 +66,7 @@ class Connection:
         self._flush_due = self._watching = self._closed = False
         # Set by traffic, and cleared by whoever watches for silence.
         self.heard = self.spoke = False
+        self._received = tcp.Received(0, 0)
         self._loop.add_reader(sock.fileno(), self._read)
 
     def flush(self) -> None:
@@ -96,9 +99,15 @@ class Connection:
         self._unsent = [bytes(piece) for piece in self._unsent]
 
     def catch_up(self) -> None:
-        """Reads what was too little to wake it, so that a slow peer is not taken for silent."""
-        if self._awaited > 1 and not self._closed:
+        """Notes what has come but completes no record, so that a slow peer is not silent."""
+        if self._closed:
+            return
+        if self._awaited > 1:
             self._read()
+        elif self._opener:
+            before, self._received = self._received, tcp.received(self._socket)
+            is_stray = 0 < self._received.size - before.size < _BULK_BYTES
+            self.heard |= self._received.packets != before.packets and not is_stray
 
     def heed_cut(self) -> None:
         """What the kernel holds from before a cut must leave soon or never.

@@ -17,14 +17,15 @@ PACKET_HEADER_BYTES = 66
 _IPV6_EXTRA_BYTES = 20
 _TCP_INFO, _TCP_QUICKACK, _TCP_CONGESTION, _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 11, 12, 13, 44, 45
 # Numbers, since a Python that was built against old headers lacks some of the names.
-_TCP_NOTSENT_LOWAT = 25
+_TCP_USER_TIMEOUT, _TCP_NOTSENT_LOWAT = 18, 25
 _SO_TIMESTAMPING = 37
 _MSG_ERRQUEUE = 0x2000
 # SOF_TIMESTAMPING_: SOFTWARE, OPT_ID, TX_ACK and OPT_TSONLY.
 _STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
 # Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt, bytes_sent, dsack_dups.
 _INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ 8xI")
-_BYTES_RECEIVED = struct.Struct("=128xQ")
+# And bytes_received, data_segs_in.
+_RECEIVED = struct.Struct("=128xQ 16xI")
 _TIMESPEC = struct.Struct("@ll")
 # Of struct sock_extended_err: ee_data, the offset of the last byte acknowledged.
 _EXTENDED_ERROR = struct.Struct("=12xI")
@@ -33,6 +34,8 @@ _ANCILLARY_BYTES = 256
 _LEAST_RETRY_US = 30_000
 # Bounds how long a connection stays quiet after a partition has healed.
 _MOST_RETRY_MS = 1000
+# Linux's usual. With such quick retries it would give up after 15 s, even while packets arrive.
+_PATIENCE_S = 900
 
 
 class Info(NamedTuple):
@@ -47,7 +50,14 @@ class Info(NamedTuple):
     duplicates: int
 
 
-def tune(sock: socket.socket) -> None:
+class Received(NamedTuple):
+    # Bytes that have arrived in order, read or not.
+    size: int
+    # Those with data, even if it is repeated or waits behind a lost packet.
+    packets: int
+
+
+def tune(sock: socket.socket, patience_s: int = _PATIENCE_S) -> None:
     """Each option is a gain where the kernel has it and allows it; none is needed."""
     # BBR, often the default, paces by its own estimate, which would pass for a queue. Any user may
     # choose reno, and cubic replaces it where allowed.
@@ -56,6 +66,7 @@ def tune(sock: socket.socket) -> None:
         (_TCP_CONGESTION, b"cubic"),
         (_TCP_RTO_MIN_US, _LEAST_RETRY_US),
         (_TCP_RTO_MAX_MS, _MOST_RETRY_MS),
+        (_TCP_USER_TIMEOUT, 1000 * patience_s),
     ]
     for option, value in options:
         with contextlib.suppress(OSError):
@@ -88,10 +99,9 @@ def info(sock: socket.socket) -> Info:
     return Info(segment, rtt_us / 1e6, least_rtt_us / 1e6, retransmissions, packets, *rest)
 
 
-def received(sock: socket.socket) -> int:
-    """Bytes that have arrived, read or not."""
-    raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _BYTES_RECEIVED.size)
-    return int(_BYTES_RECEIVED.unpack(raw.ljust(_BYTES_RECEIVED.size, b"\0"))[0])
+def received(sock: socket.socket) -> Received:
+    raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _RECEIVED.size)
+    return Received(*_RECEIVED.unpack(raw.ljust(_RECEIVED.size, b"\0")))
 
 
 def unacknowledged(sock: socket.socket) -> int:

@@ -14,14 +14,17 @@ from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
+from cotune.transport.mesh import SILENT_TICKS, TICK_S
 from cotune.worker.context import Context
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.own_parts import OwnParts
+from cotune.worker.core.reach import Reach
 from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Send, Work
 from cotune.worker.core.round_messages import (
     Aborted,
     Committed,
     Cut,
+    LinksDown,
     OwnPart,
     Ready,
     Start,
@@ -91,6 +94,7 @@ class Rounds:
         # Some link has failed since the last commit.
         self.troubled = False
         self._broken: set[int] = set()
+        self._overdue: asyncio.TimerHandle | None = None
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
         self._tensors = len(context.trainer.shapes)
@@ -126,6 +130,10 @@ class Rounds:
         self._parts = OwnParts(rank, parent, children)
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
         self._neighbours = children if parent is None else (parent, *children)
+        self._reach = reach = Reach(plan, rank)
+        self._overdue = self._loop.call_later(
+            SILENT_TICKS * TICK_S, lambda: self._perform([*reach.overdue()])
+        )
         self.exchange.join(start.configuration.generation, plan, start.addresses)
         self._obey(self._round.obeyed)
 
@@ -137,6 +145,9 @@ class Rounds:
     @property
     def stamp(self) -> Stamp:
         return self._round.stamp
+
+    def hears(self, rank: int) -> bool:
+        return bool(self._overdue) and self._reach.hears(rank)
 
     async def compare(self, digest: int, offer: bytes | None = None) -> Committed | None:
         """A round with no data. None: not all hold these weights, and the round is still open."""
@@ -188,6 +199,9 @@ class Rounds:
         self._stop_voter()
         if self._caster:
             self._caster.cancel()
+        if self._overdue:
+            self._overdue.cancel()
+            self._overdue = None
         self.exchange.close()
 
     def on_message(self, peer: int, message: bytes) -> None:
@@ -197,6 +211,8 @@ class Rounds:
                     self.hand_up(decoded, peer)
                 case Worry():
                     self.worry()
+                case LinksDown():
+                    self._perform([*self._reach.receive(peer, decoded)])
                 case _:
                     self._perform(self._pair.receive(peer, decoded))
         except Exception as error:  # The event loop would only log it, and the job would hang.
@@ -208,13 +224,15 @@ class Rounds:
     def on_break(self, peer: int) -> None:
         """A streamed step has no attempt for this to spoil, but the peer may be lost."""
         self._broken.add(peer)
+        self._perform([*self._reach.unlink([peer])])
         if self.parcels.in_use and not self._closed:
             self.worry()
 
     def on_link(self, peer: int) -> None:
         self._broken.discard(peer)
         self.parcels.relink(peer)
-        self._perform([*self._parts.relink(peer), *self._pair.relink(peer)])
+        self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
+        self._perform(self._pair.relink(peer))
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"

@@ -86,6 +86,10 @@ class Generation:
         is_changing = self._applying.locked() or (self.training and not self._holds_state)
         return None if is_changing else self._holdings.live
 
+    def hears(self, rank: int) -> bool:
+        """Whether a chain of the exchange's live links leads to it."""
+        return self._rounds.hears(rank)
+
     def hold_back(self, is_so: bool) -> None:
         if self.training:
             self._rounds.hold_back(is_so)

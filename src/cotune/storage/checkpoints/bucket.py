@@ -259,7 +259,7 @@ def _read_sparingly(response: aiohttp.ClientResponse, size: int) -> socket.socke
 
 def _arrived(sock: socket.socket | None) -> int:
     with contextlib.suppress(OSError):  # It is closed once all has arrived.
-        return received(sock) if sock else 0
+        return received(sock).size if sock else 0
     return 0
 
 

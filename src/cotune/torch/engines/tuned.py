@@ -282,8 +282,7 @@ class Tuned:
         while isinstance(request := self._next_request(), _Call) and request.work not in beginnings:
             self._serve(request)
         if isinstance(request, _Ended) and request.error is not None:
-            self._over = True
-            raise request.error
+            self._end(request)
         self._unserved = request
 
     def next_step(self) -> Setting | None:
@@ -293,9 +292,7 @@ class Tuned:
             while True:
                 request = self._next_request()
                 if isinstance(request, _Ended):
-                    self._over = True
-                    if request.error is not None:
-                        raise request.error
+                    self._end(request)
                     return None
                 if isinstance(request, _Call):
                     self._serve(request)
@@ -343,7 +340,14 @@ class Tuned:
                     self._serve(request)
                 else:
                     self._unserved = request
+            if self._streamed.owes_settling and isinstance(self._unserved, _Ended):
+                self._end(self._unserved)
             return result
+
+    def _end(self, ended: _Ended) -> None:
+        self._over = True
+        if ended.error is not None:
+            raise ended.error
 
     def _apply(self, request: _Apply, setting: Setting) -> StepResult | None:
         self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.

@@ -192,7 +192,7 @@ class Streamed:
         for tensor, saved in zip(self._started().hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
-        self._is_apart = True
+        self._is_apart, self.owes_settling = True, self._learner.has_ended
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
         elif state["update"]:

@@ -1,9 +1,10 @@
 """Tells whether the other end of a lead's channel still answers.
 
 Pings pass outside the grant, so none is sent while steps go well. Silence is counted in ticks, so
-a process that was itself paused blames nobody.
+a process that was itself paused blames nobody. Nor is one blamed that is heard in another way.
 """
 
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Literal
 
@@ -22,8 +23,8 @@ class Doubt(IntEnum):
 
 
 class Pulse:
-    def __init__(self) -> None:
-        self._quiet = 0
+    def __init__(self, is_heard_otherwise: Callable[[], bool]) -> None:
+        self._quiet, self._is_heard_otherwise = 0, is_heard_otherwise
 
     def heard(self) -> None:
         self._quiet = 0
@@ -31,14 +32,14 @@ class Pulse:
     @property
     def is_faint(self) -> bool:
         """A ping has gone unanswered for a whole tick."""
-        return self._quiet >= 2 * Doubt.TROUBLE
+        return self._quiet >= 2 * Doubt.TROUBLE and not self._is_heard_otherwise()
 
     def tick(self, doubt: Doubt) -> Literal["ping", "silent"] | None:
         pings = self._quiet // Doubt.TROUBLE
         self._quiet = self._quiet + doubt if doubt else 0
-        if self._quiet // Doubt.TROUBLE <= pings:
-            return None
-        return "silent" if pings >= UNANSWERED_PINGS else "ping"
+        if self._quiet // Doubt.TROUBLE > UNANSWERED_PINGS and self.is_faint:
+            return "silent"
+        return "ping" if pings < min(self._quiet // Doubt.TROUBLE, UNANSWERED_PINGS) else None
 
 
 class Naps:

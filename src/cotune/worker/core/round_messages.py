@@ -119,6 +119,14 @@ class Worry(Message, frozen=True):
     """Up and down: a link has failed, so a worker may be lost, and may be the lead."""
 
 
+class LinksDown(Message, frozen=True):
+    """To all: the peers that `rank` does not hear. The highest `serial` stands."""
+
+    rank: int
+    serial: int
+    peers: tuple[int, ...]
+
+
 class OwnPart(Message, frozen=True):
     """Up: what this rank alone holds of the snapshot after `step`. The lead uploads them as one.
 
@@ -132,7 +140,7 @@ class OwnPart(Message, frozen=True):
     keepsake: bool = False
 
 
-TreeMessage = Ready | Objection | Committed | Aborted | InPod | Cut | Worry | OwnPart
+TreeMessage = Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart
 
 
 # At a worker's door.

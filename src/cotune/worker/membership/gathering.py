@@ -41,8 +41,9 @@ class Gathering:
         own_rank: int,
         on_change: Callable[[], None],
         on_uploaded: Callable[[Uploaded], None],
+        hears: Callable[[int], bool],
     ) -> None:
-        self._roster, self._own_rank = roster, own_rank
+        self._roster, self._own_rank, self._hears = roster, own_rank, hears
         self._on_change, self._on_uploaded = on_change, on_uploaded
         self._clock = asyncio.get_running_loop().time
         self._takes_spares_at = self._clock() + SPARE_WAITS_S
@@ -111,7 +112,7 @@ class Gathering:
         if earlier := self._channels.get(rank):
             earlier.abort()
         self._channels[rank], self._processes[rank] = channel, hello.process
-        self._pulses[rank] = Pulse()
+        self._pulses[rank] = Pulse(lambda: self._hears(rank))
         self._to_see_off.add(rank)
         self.post(self._roster.hello(hello))
         self._on_change()

@@ -53,10 +53,15 @@ _log = logging.getLogger(__name__)
 
 
 class JobLead:
-    """`last` began this worker's last generation. `doubt` is its own, about the others."""
+    """`last` began this worker's last generation. `doubt` and `hears` are its own."""
 
     def __init__(
-        self, context: Context, fingerprint: int, last: Start | None, doubt: Callable[[], Doubt]
+        self,
+        context: Context,
+        fingerprint: int,
+        last: Start | None,
+        doubt: Callable[[], Doubt],
+        hears: Callable[[int], bool],
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
@@ -80,7 +85,9 @@ class JobLead:
             gone=set(range(workers)) - {place.rank, *last.crew[1:]} if last else (),
             committed=live.position if live else ORIGIN,
         )
-        self._gathering = Gathering(self._roster, place.rank, self._review, self._on_uploaded)
+        self._gathering = Gathering(
+            self._roster, place.rank, self._review, self._on_uploaded, hears
+        )
         self.attend = self._gathering.attend
         self._health = Health(context.spec.default.accumulation)
         # The crew for which a generation was last requested, or that is in it.

@@ -49,9 +49,11 @@ class Member:
         self._context, self._placement = context, context.placement
         self._holdings = context.holdings
         self._hello, self._notice = hello, notice
-        self._succession = Succession(context, hello.fingerprint, self._doubt, self._on_resigned)
+        self._succession = Succession(
+            context, hello.fingerprint, self._doubt, self._hears, self._on_resigned
+        )
         self._channel: Channel | None = None
-        self._pulse, self._doubting = Pulse(), asyncio.Event()
+        self._pulse, self._doubting = Pulse(self._succession.hears_lead), asyncio.Event()
         # Of the last generation that this process was in.
         self._start: Start | None = None
         self._setback = Setback(())
@@ -314,6 +316,9 @@ class Member:
             return self._generation.doubt
         return Doubt.IDLE if self._start else Doubt.NONE
 
+    def _hears(self, rank: int) -> bool:
+        return bool(self._generation and self._generation.hears(rank))
+
     async def _watch_lead(self) -> None:
         """Hangs up on a silent lead if the job could go on without it, and spares the spine."""
         while True:
@@ -336,7 +341,8 @@ class Member:
     def _give_up(self) -> Finished | Stop:
         place = self._placement
         why = f"the job's lead at {place.lead} has not answered for {place.patience:g} s"
-        if self._generation and self._generation.finished:
+        live = self._holdings.live
+        if self._generation and self._generation.finished and not (live and live.spread):
             if place.keeps_checkpoints:
                 return Stop(f"its end may not be saved: {why}")
             _log.warning("training has finished, but %s", why)

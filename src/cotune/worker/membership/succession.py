@@ -24,17 +24,19 @@ _log = logging.getLogger(__name__)
 
 
 class Succession:
-    """`lead` is set while this worker leads. `doubt` is the worker's own, about the others."""
+    """`lead` is set while this worker leads. `doubt` and `hears` are the worker's own."""
 
     def __init__(
         self,
         context: Context,
         fingerprint: int,
         doubt: Callable[[], Doubt],
+        hears: Callable[[int], bool],
         on_resigned: Callable[[], None],
     ) -> None:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
+        self._hears = hears
         self.door = Door(context.placement, self._whereabouts, self._attend)
         self.lead: JobLead | None = None
         self._start: Start | None = None
@@ -52,6 +54,11 @@ class Succession:
             finally:
                 if self.lead:
                     await self.lead.close()
+
+    def hears_lead(self) -> bool:
+        """Through the exchange, which only the lead of this worker's generation is part of."""
+        leads_it = self._start and self._followed and self._followed[0] == self._start.crew[0]
+        return bool(leads_it) and self._hears(self._last)
 
     def started(self, start: Start) -> None:
         self._start = start
@@ -98,7 +105,7 @@ class Succession:
     def _take_the_lead(self) -> None:
         if self._start:
             _log.warning("rank %d takes the lead from rank %d", self._placement.rank, self._last)
-        self.lead = JobLead(self._context, self._fingerprint, self._start, self._doubt)
+        self.lead = JobLead(self._context, self._fingerprint, self._start, self._doubt, self._hears)
         self._context.tasks.start(self._lead_until_outdone(self.lead))
 
     async def _lead_until_outdone(self, lead: JobLead) -> None:
