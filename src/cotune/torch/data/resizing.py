@@ -25,7 +25,7 @@ LOSS_ROUNDING, GRADIENT_ROUNDING = 1e-5, 2e-3
 # A tensor whose gradient is under this share of the whole may hold nothing but rounding.
 FAINT = 1e-3
 # A trial is given up after this many seconds, and this many times a step's compute.
-_PATIENCE_S, _PATIENCE = 10.0, 30
+_PATIENCE_S, _PATIENCE = 10.0, 8
 
 # Sizes by rank, and the number of the period for which they are vouched.
 _Order: TypeAlias = tuple[tuple[int, ...], int]
