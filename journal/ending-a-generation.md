@@ -57,7 +57,7 @@ Forty jobs of 256 workers did not fit that machine's memory.
 | accumulation 1 | 0.63 | 0.76 |
 
 A worker's own speed counts its micro-batches alone, so the exchange and the update weigh against every figure. With
-one micro-batch each, all that quotas can do is to leave the slow worker out.
+one micro-batch each, all that quotas can do is to leave the slow worker out. [Other sizes](slow-workers.md) came later.
 
 ## Wrong guesses
 

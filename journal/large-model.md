@@ -1,6 +1,6 @@
 # Streaming a 1.5 GB gradient between machines
 
-**Problem.** Streaming had run only on one machine, with small models.
+**Problem.** Streaming had run only on one machine, with small models. [A large step](large-step.md) has what came of this run.
 
 ## Method
 

@@ -52,3 +52,18 @@ up to 1.5: a lower threshold would make ordinary runs differ from each other mor
 
 ## Result
 
+Live training of a GPT at accumulation 1: `python benchmarks/step.py alone 0.5:split --slow`, which pauses the last worker for half of the time.
+Figures are samples a second over the sum of the workers' own, so every cost of the exchange counts against them. Each is one run.
+
+| | waiting for it | with other sizes |
+| --- | --- | --- |
+| one machine, a pod of three, 16 samples each, steps of 0.9 s: 32 bits; streaming | 0.60 | 0.98; 0.86 |
+| the same under Hugging Face; under Lightning, streaming, against that run's own speeds | | 0.91; 0.97 |
+| steps of 0.5 s, at a load of 30, before verdicts were kept | 0.57 | 0.60 to 0.71 |
+| steps of 0.13 s, at that load, in turns | 0.59 | 0.65 |
+| the same, sparing workers that are a little slow too | 0.59 | 0.74 |
+| [110M parameters on eight machines](large-step.md), 8 samples each, a congested spine | 0.61 | 0.69 |
+
+**The floor of 0.85 holds only in the first two rows.** On the busy machine sizes went back and forth, which seems to have cost a trial each time; so a
+worker now keeps its verdicts. On the eight machines, a trial took 35 s and steps fell from 19.6 s to 17.3. That is what they take with none
+paused: the rest is their own spread, which is under the threshold, and the wait for the spine. That run was before others who are a little slow were spared.

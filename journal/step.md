@@ -189,7 +189,7 @@ A GPT of 135 MB on two pods of two, with two cores a worker: one short run for e
 | 256 | 1,191 | 1,397 | 1,514 |
 | 1,024 | 1,491 | | 1,705 |
 
-With few activations, streaming's 1.27 misses the limit of 1.2. Nothing was changed for memory.
+With few activations, streaming's 1.27 missed the limit of 1.2. [A large step](large-step.md) has the cure, and a streaming pod's sum since.
 
 ## Not done
 

@@ -41,6 +41,10 @@ def test_sizes_stay_within_bounds_and_yield_to_quotas_that_do_as_well():
     assert timed(Quotas(4, [0, 1, 2], True), [1, 1, 2]).sizes(12, 1) == ()
 
 
+def test_samples_are_not_shed_on_a_worker_that_is_a_little_slow_itself():
+    assert timed(Quotas(4, range(4), True), [1.3, 1, 1, 2]).sizes(8, 1) == (7, 10, 10, 5)
+
+
 def test_an_absent_ranks_share_is_done_by_the_others_unless_that_is_slow():
     assert Quotas(4, [0, 2, 3], False).of(3) == (4, 0, 4, 4)
     assert Quotas(4, [0, 2, 3], False).of(1) == (1, 0, 1, 1)

@@ -10,7 +10,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 
 FULL_BITS = 32.0
-# The rung of a streaming pod's own sum.
+# The rung of a streaming pod's own sum. A large model's moves in half as many bits.
 IN_POD_BITS = 16.0
 
 # A generation and a step in it. A job's measurements, and its states, are in this order.

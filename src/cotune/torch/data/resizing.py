@@ -48,8 +48,8 @@ class Resizer(Generic[Batch]):
     def __init__(self, batches: Batches[Batch], rank: int, is_allowed: bool) -> None:
         self._batches, self._rank = batches, rank
         self._usual = batches.resizable if is_allowed else 0
-        # Of this rank's last trial, and what that was of.
-        self._verdict, self._tried = 0, (0, 0)
+        # Of this rank's trials, by size and period. A slow worker's sizes go back and forth.
+        self._verdicts: dict[tuple[int, int] | None, int] = {}
         self._averages, self.compute_s = False, 0.0
         self.forget()
 
@@ -72,11 +72,11 @@ class Resizer(Generic[Batch]):
         self, parameters: Sequence[Tensor], has_traces: Callable[[], object]
     ) -> "Trial | None":
         """Makes any trial that is due, and waits for it. Only the copy is given one."""
-        if not self._wanted or self._wanted == self._tried:
+        if not self._wanted or self._wanted in self._verdicts:
             return None
         verdict = rehearsal.fork(_PATIENCE_S + _PATIENCE * self.compute_s)
         if verdict is not None:
-            self._verdict, self._tried = verdict, self._wanted
+            self._verdicts[self._wanted] = verdict
             return None
         part, whole = sorted((self._wanted[0], self._usual))
         batches = self._batches.whole_and_parts(whole, part)
@@ -84,14 +84,14 @@ class Resizer(Generic[Batch]):
 
     @property
     def objects(self) -> bool:
-        has_passed = self._tried == self._wanted and self._verdict in list(Verdict)
-        return bool(self._wanted) and not has_passed
+        return bool(self._wanted) and self._verdicts.get(self._wanted) not in list(Verdict)
 
     def conclude(self, objections: float, epoch_ends: bool) -> None:
         """At an epoch's end, a rank may have had no batch to try."""
         if not objections:
+            if self._wanted:
+                self._averages = self._verdicts.get(self._wanted) == Verdict.AVERAGES
             self._proven = self._ordered
-            self._averages = self._verdict == Verdict.AVERAGES
         elif not epoch_ends:
             if self.resizable and self._rank == 0:
                 _log.warning("a worker is slow, but the script needs its batch size, so all wait")

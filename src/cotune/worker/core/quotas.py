@@ -7,6 +7,7 @@ to share out well, their sizes change, if they can; or else the batch shrinks, i
 import heapq
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from itertools import accumulate, pairwise
 from math import ceil, inf
 from statistics import median, median_low
@@ -53,9 +54,11 @@ class Quotas:
         if not (usual and self.slowness and len(self._crew) == self._workers):
             return ()
         if (key := (usual, accumulation, streams)) not in self._sizes:
-            sizes = self._resize(usual, streams)
-            quotas = self.of(accumulation, streams) or [1] * self._workers
-            is_quicker = self._rate(sizes) > _WORTH_SHRINKING * self._rate(dict(enumerate(quotas)))
+            # Since sizes change anyway, those a little slower than most are spared too.
+            costs = {rank: median(self._ratios[rank] or [1.0]) for rank in self._crew}
+            sizes = self._resize(usual, costs, streams)
+            quotas = dict(enumerate(self.of(accumulation, streams) or [1] * self._workers))
+            is_quicker = _rate(sizes, costs) > _WORTH_SHRINKING * _rate(quotas, costs)
             self._sizes[key] = tuple(sizes[rank] for rank in self._crew) if is_quicker else ()
         return self._sizes[key]
 
@@ -90,17 +93,11 @@ class Quotas:
         if slowness != self.slowness:
             self.slowness, self._by_accumulation, self._sizes = slowness, {}, {}
 
-    def _costs(self) -> dict[int, float]:
-        return {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
-
-    def _rate(self, work: Mapping[int, int]) -> float:
-        return sum(work.values()) / max(self.slowness.get(r, 1.0) * n for r, n in work.items())
-
-    def _resize(self, usual: int, streams: bool) -> dict[int, int]:
+    def _resize(self, usual: int, all_costs: dict[int, float], streams: bool) -> dict[int, int]:
         """Every rank keeps a sample, so it has as many micro-batches, and can still be timed."""
         grains = min(usual, _GRAINS)
         sizes: dict[int, int] = {}
-        for costs in self._by_pod(self._costs()).values() if streams else [self._costs()]:
+        for costs in self._by_pod(all_costs).values() if streams else [all_costs]:
             shares = share_out(grains * len(costs), costs, 1, ceil(grains * _MOST_GROWTH))
             edges = (edge * usual // grains for edge in accumulate(shares.values(), initial=0))
             sizes |= dict(zip(costs, (end - start for start, end in pairwise(edges)), strict=True))
@@ -113,7 +110,8 @@ class Quotas:
         return pods
 
     def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
-        costs, rate = self._costs(), self._rate
+        costs = {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
+        rate = partial(_rate, costs=costs)
         chosen = self._whole(accumulation * self._workers, costs, streams)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
@@ -132,6 +130,10 @@ class Quotas:
             for pod, there in self._by_pod(costs).items():
                 chosen |= share_out(each * self._pods.count(pod), there)
         return chosen
+
+
+def _rate(work: Mapping[int, int], costs: Mapping[int, float]) -> float:
+    return sum(work.values()) / max(costs[rank] * count for rank, count in work.items())
 
 
 def share_out(
