@@ -7,7 +7,7 @@ import pytest
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, REPEAT_LIMIT, SKIP_LIMIT, Health
-from cotune.worker.core.round_messages import Hello, Present, RollCall
+from cotune.worker.core.round_messages import Hello, Present, Ration, RollCall
 from cotune.worker.core.round_roster import Roster
 
 GOOD = Setting(32, 1)
@@ -35,7 +35,7 @@ def roster():
 
 def test_a_worker_that_reconnects_ends_nothing(roster):
     roster.disconnected(0, 1)
-    assert roster.hello(hello(1, 11)) == [(1, "start 1")]
+    assert roster.hello(hello(1, 11)) == [(1, Ration(1.0)), (1, "start 1")]
     assert roster.running
 
 

@@ -31,9 +31,8 @@ WIRE_OVERHEAD = 1.065
 # fresh pages (4), takes two norms (2), clips (2), runs PyTorch's AdamW (20) and hashes (1).
 UPDATE_PASSES = 29
 LOOKAHEAD_PASSES = 11
-# Finding the blocks to stream reads own and agreed weights, and the gradient. Aiming a late piece
-# also rewrites a running mean.
-MEASURE_PASSES, AIMING_PASSES = 3, 2
+# Surveying reads own and agreed weights, and the gradient: at most, as for tables.
+MEASURE_PASSES = 3
 # What one pass over a streamed block takes for each value, with its scale and position.
 BLOCK_BITS = 1.1
 
@@ -241,7 +240,7 @@ def stream_cost(
     owned = max(Counter(map(Pod(range(min(pod_sizes))).owner, range(shards))).values())
     # Late pieces are decoded once more while they fly.
     passes_over_all = 1 + (on_time_bits + 2 * late_bits) / BLOCK_BITS
-    measure_s = stand_in.passes_s(MEASURE_PASSES + AIMING_PASSES * bool(on_time_bits and late_bits))
+    measure_s = stand_in.passes_s(MEASURE_PASSES)
     coding_s = waves(owned) * (measure_s + passes_over_all * blocks_s)
     landing_s = waves(shards) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
     # Besides the update's hash: the agreed weights again, and those of a pod of several.
