@@ -36,6 +36,9 @@ A queue that UDP keeps full drops most large packets, and each connection moves 
 A settling of 160 MB of weights through 40 s of 100% UDP lost two workers before, and none after. With the lead paused at 80%, the
 others' next step came after 16.0 s before and 13.1 s after, once each.
 
+A state of 24 MB, handed over the spine through 40 s of 100% UDP, lost no worker either way. But its socket backed off too: it
+arrived at 65, 68 and 91 s, and at 66 s twice once that socket was tuned.
+
 ## What is left
 
 - At 110% with 1 s buffers, a round trip takes 2.8 s. Once all links over the spine are down, no ping is answered within 2.4 s.

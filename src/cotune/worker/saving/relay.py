@@ -13,6 +13,7 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints import Pacer, is_intact
+from cotune.transport import tcp
 from cotune.transport.sealing import Opener, Sealer
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
@@ -132,6 +133,8 @@ class Relay:
             return
         parts = await self._parts(int(number))
         pacer = self._pacer if number != session.identity else None
+        if pacer:  # Or after a flood it would stay quiet for about as long again.
+            tcp.tune(session.socket)
         sealer = Sealer(session.sending_key)
 
         async def send(pieces: Sequence[Blob]) -> None:
