@@ -240,7 +240,9 @@ def stream_cost(
     owned = max(Counter(map(Pod(range(min(pod_sizes))).owner, range(shards))).values())
     # Late pieces are decoded once more while they fly.
     passes_over_all = 1 + (on_time_bits + 2 * late_bits) / BLOCK_BITS
-    measure_s = stand_in.passes_s(MEASURE_PASSES)
+    # The blocks that are chosen are read again, own and agreed.
+    chosen = min((on_time_bits + late_bits) / BLOCK_BITS, 1)
+    measure_s = stand_in.passes_s(MEASURE_PASSES + 2 * chosen)
     coding_s = waves(owned) * (measure_s + passes_over_all * blocks_s)
     landing_s = waves(shards) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
     # Besides the update's hash: the agreed weights again, and those of a pod of several.
