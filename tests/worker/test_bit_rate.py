@@ -37,7 +37,11 @@ def test_the_bits_rise_again_soon_after_a_long_spike():
 
 
 def test_waiting_for_a_slow_pod_lowers_no_bits():
-    assert set(bits_sent([5.0] * 50, straggling_s=0.3)) == {MOST_SHARE * BITS}
+    assert bits_sent([5.0] * 50, straggling_s=0.3) == bits_sent([5.0] * 50)
+
+
+def test_the_first_steps_are_not_spent_on_finding_that_a_link_is_slow():
+    assert max(bits_sent([BITS] * 20)) < 1.15 * BITS
 
 
 def test_a_link_that_stays_slow_gets_the_bits_of_the_setting_once_credit_is_spent():
@@ -62,4 +66,5 @@ def test_a_pod_slows_for_the_pod_that_hears_it_worst():
     rate = BitRate()
     for _ in range(50):
         rate.choose(BITS)
+        rate.observe(OWN_S, 0.0, 0.0)
     assert rate.choose(BITS, elsewhere=1 / 0.2) == pytest.approx(0.2)

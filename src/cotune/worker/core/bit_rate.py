@@ -16,6 +16,8 @@ MOST_CREDIT = 200.0
 HARMLESS_WAIT = 0.04
 # More than two clocks drift apart in a second.
 _DRIFT = 2e-4
+# Far more bits than any setting has, so that the strain never wears down to nothing.
+_LEAST_STRAIN = 1e-3
 
 
 class BitRate:
@@ -37,15 +39,16 @@ class BitRate:
         if held_s > HARMLESS_WAIT * own_s and self._bits_before:
             self.strain = max(self.strain, (1 + held_s / own_s) / self._bits_before)
         else:
-            self.strain /= 1 + HARMLESS_WAIT
+            self.strain = max(self.strain / (1 + HARMLESS_WAIT), _LEAST_STRAIN)
 
     def choose(self, mean_bits: float, elsewhere: float = 0.0) -> float:
         """`elsewhere` is the highest `strain` in the other pods."""
-        self.strain = min(self.strain, 1 / (LEAST_SHARE * mean_bits))
+        # It starts at the setting's own, as a long step's first waits would be dear.
+        self.strain = min(self.strain or 1 / mean_bits, 1 / (LEAST_SHARE * mean_bits))
         strain = max(self.strain, elsewhere)
         least = max(LEAST_SHARE, 1 / (1 + self._credit))
         most = MOST_SHARE if self._credit < MOST_CREDIT else 1.0
-        share = min(max(1 / (strain * mean_bits) if strain else inf, least), most)
+        share = min(max(1 / (strain * mean_bits), least), most)
         self._credit += 1 - 1 / share
         self._bits_before, self._bits = self._bits, share * mean_bits
         return self._bits
