@@ -38,7 +38,7 @@ DATAGRAM_BYTES, PAUSE_S = 8192, 0.005
 NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
 OF_THE_WORST = "step_s", "forward_s", "backward_s", "peak_mb"
 SIZES = ("width", "layers", "vocabulary", "tokens")
-TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose")
+TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose", "slow")
 
 
 def be_a_tenant(options):
@@ -182,7 +182,7 @@ def main():
     add("--threads", type=int, help="for each worker; by default, its share of the cores")
     add("--pods", type=int, default=2)
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
-    add("--slow", action="store_true", help="the last worker runs at half speed")
+    add("--slow", action="store_true", help="the last worker runs at half speed, and may resize")
     add("--loop", choices=["plain", "transformers", "lightning"], default="plain")
     add("--model", default="gpt", help="or a workload; or a number of tensors, of 1M values in all")
     add("--width", type=int, default=768)

@@ -172,10 +172,10 @@ def stock_loop(model, optimizer, loader, contender, end_step, pods):
         end_step(loss.item())
 
 
-def job_loop(model, optimizer, loader, pin, end_step):
+def job_loop(model, optimizer, loader, given, end_step):
     from cotune.torch import Job
 
-    job = Job(model, optimizer, loader, epochs=1, max_grad_norm=1.0, pin=pin, sharded=False)
+    job = Job(model, optimizer, loader, epochs=1, max_grad_norm=1.0, sharded=False, **given)
     for step in job.steps():
         for batch in step:
             with timing("forward_s"):
@@ -185,7 +185,7 @@ def job_loop(model, optimizer, loader, pin, end_step):
         end_step(step.commit().loss)
 
 
-def transformers_loop(model, optimizer, loader, pin, end_step):
+def transformers_loop(model, optimizer, loader, given, end_step):
     import transformers
 
     class Adapted(nn.Module):
@@ -202,10 +202,10 @@ def transformers_loop(model, optimizer, loader, pin, end_step):
             end_step(adapted.loss.item())
 
     kind, options, adapted = transformers.Trainer, {}, Adapted()
-    if pin:
+    if given:
         import cotune.transformers
 
-        kind, options = cotune.transformers.Trainer, {"cotune": {"pin": pin}}
+        kind, options = cotune.transformers.Trainer, {"cotune": given}
     arguments = transformers.TrainingArguments(
         tempfile.gettempdir(),
         per_device_train_batch_size=loader.batch_size,
@@ -228,7 +228,7 @@ def transformers_loop(model, optimizer, loader, pin, end_step):
     ).train()
 
 
-def lightning_loop(model, optimizer, loader, pin, end_step):
+def lightning_loop(model, optimizer, loader, given, end_step):
     import lightning
 
     class Module(lightning.LightningModule):
@@ -246,10 +246,10 @@ def lightning_loop(model, optimizer, loader, pin, end_step):
             end_step(outputs["loss"].item())
 
     kind, options = lightning.Trainer, {}
-    if pin:
+    if given:
         import cotune.lightning
 
-        kind, options = cotune.lightning.Trainer, {"cotune": {"pin": pin}}
+        kind, options = cotune.lightning.Trainer, {"cotune": given}
     devices = int(os.environ["LOCAL_WORLD_SIZE"])
     kind(
         accelerator="cpu",
@@ -311,7 +311,9 @@ def report(**figures):
     print("\nreport", json.dumps(figures), flush=True)
 
 
-def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, verbose, **sizes):
+def main(
+    contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, verbose, slow, **sizes
+):
     torch.manual_seed(seed)
     # Not timed: the first step of each turn, and the last of all, in which a job ends.
     timed = [warm_up + n + (1 + n // turn if turn else 0) for n in range(steps)]
@@ -333,14 +335,17 @@ def main(contender, loop, model, steps, warm_up, turn, seed, pods, far_hosts, ve
             input()
 
     bits, *landing = contender.split(":")
-    pin = (float(bits), 1, *landing) if contender[0].isdigit() else None
-    if loop == "plain" and (pin or contender == "joint"):
-        job_loop(model, optimizer, loader, pin, end_step)
+    is_pinned = contender[0].isdigit()
+    given = {"pin": (float(bits), 1, *landing)} if is_pinned else {}
+    if slow and (is_pinned or contender == "joint"):
+        given["resize_batches"] = True
+    if loop == "plain" and (is_pinned or contender == "joint"):
+        job_loop(model, optimizer, loader, given, end_step)
     elif loop == "plain":
         stock_loop(model, optimizer, loader, contender, end_step, pods)
     else:
         trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
-        trainers[loop](model, optimizer, loader, pin, end_step)
+        trainers[loop](model, optimizer, loader, given, end_step)
     spent = Reading(*np.transpose([np.subtract(ends[step], ends[step - 1]) for step in timed]))
     judges = isinstance(model, GPT) and os.environ["RANK"] == "0"
     return {

@@ -16,11 +16,11 @@ Quotas share out whole micro-batches. With one each, a job could only wait for a
 
 | option | why not |
 | --- | --- |
-| an option that the owner sets | nobody would gain by default, and a wrong promise would change the result silently |
+| only an option that the owner sets | a wrong promise would change the result silently |
 | a list of modules, and `drop_last` as a sign of fixed shapes | misses every loss, and tutorials that hard-code a size which divides their data |
 | give the script extra batches, and compare gradients | it would log and count them, and a fixed shape would end the job |
 | trace one batch's operations, and replay them on a part | `len(labels)` and a literal 32 look the same in a trace |
-| **run the script's own loop in a forked copy** | chosen |
+| **run the script's own loop in a forked copy** | chosen, behind an option |
 
 Only the last was built. The copy computes some samples as one batch and as two, of which two sizes are the usual and the wanted one. Its
 errors and its output go nowhere. One verdict serves `Job` and both trainers, as all go through `Step`.
@@ -33,6 +33,9 @@ errors and its output go nowhere. One verdict serves `Job` and both trainers, as
 
 A trial is evidence, and no proof. It misses a coupling that its batch does not show, such as a mean over tokens where those rows happen
 to be equally long. It is repeated every 256 steps, which bounds how long a term that starts late goes unseen.
+
+It was first on by default. It is now off: a script that the trial misjudges would get another result unasked, a fork can still rename
+or delete files, and on real machines it gained an eighth.
 
 ## Whose samples
 

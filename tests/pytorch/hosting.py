@@ -86,6 +86,9 @@ def uneven(folder, job, run):
         return run(folder / job)
 
 
+RESIZING = {"pin": (32, 2), "resize_batches": True}
+
+
 def resized(folder, job, run):
     """Rank 1 has a single sample in each micro-batch, and rank 0 the rest."""
 

@@ -5,6 +5,7 @@ import os
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
+from functools import partial
 from types import SimpleNamespace
 
 import lightning.pytorch as pl
@@ -138,7 +139,9 @@ def through_changes(folder):
     runs = {"stock": fit(folder / "stock", stock=True, **LONG)}
     with hosting.no_dropout():
         runs["uneven"] = hosting.uneven(folder, "pl-uneven", fit)
-        runs["resized"] = hosting.resized(folder, "pl-resized", fit)
+        runs["resized"] = hosting.resized(
+            folder, "pl-resized", partial(fit, cotune=hosting.RESIZING)
+        )
         runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")

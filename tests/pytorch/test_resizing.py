@@ -99,12 +99,15 @@ class InFile(Dataset):
         return self._data[os.read(self._file, 1)[0]]
 
 
-def fit(folder, loss=summed, first=nn.Identity, dropout=0.0, in_file=False, **options):
+def fit(
+    folder, loss=summed, first=nn.Identity, dropout=0.0, in_file=False, resizes=True, **options
+):
     """Writes a line for each micro-batch, and another when it ends."""
     model, name = nn.Sequential(first(), classifier(dropout=dropout)), os.urandom(8).hex()
     processes = options.pop("num_workers", 0)
     loader = DataLoader(InFile(folder / name), SIZE) if in_file else points(num_workers=processes)
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    options |= {"resize_batches": True} if resizes else {}
     job = Job(model, optimizer, loader, epochs=1, **{"pin": (32, 1), **options})
     sizes, losses = [], []
     with (log := folder / f"{name}.log").open("w", buffering=1) as file:
@@ -137,7 +140,7 @@ KEPT = {
     "hanging": {"loss": hanging},
     "batch norm": {"first": lambda: nn.BatchNorm1d(8, track_running_stats=False)},
     "buffer": {"first": Remembers},
-    "forbidden": {"resize_batches": False},
+    "by default": {"resizes": False},
 }
 OTHERS = {"dropout": {"dropout": 0.5}, "later": {"loss": coupled_later}}
 

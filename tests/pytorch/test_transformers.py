@@ -194,7 +194,9 @@ def through_changes(folder):
     runs = {"stock": train(folder / "stock", stock=True, **LONG)}
     runs["stock still"] = train(folder / "stock-still", "still", stock=True)
     runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
-    runs["resized"] = hosting.resized(folder, "hf-resized", lambda output: train(output, "still"))
+    runs["resized"] = hosting.resized(
+        folder, "hf-resized", lambda output: train(output, "still", cotune=hosting.RESIZING)
+    )
 
     def run(name, hook, options):
         return train(folder / name, after_step=hook, cotune=options, **LONG)

@@ -99,7 +99,10 @@ class Stepper(Generic[Batch]):
         # Data and checkpoints.
         seed: int | None = None,
         sharded: bool | None = None,
-        resize_batches: bool = True,
+        # Speeds up a job that has a slow worker at accumulation 1. It is off as it runs the loop's
+        # body in a fork, whose one trial proves nothing for other batches. Turn it on if the loss
+        # is a sum over samples. See journal/slow-workers.md.
+        resize_batches: bool = False,
         state: Mapping[str, Stateful | Generator] | None = None,
         shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
