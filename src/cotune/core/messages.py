@@ -88,6 +88,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     spec: JobSpec | None = None
     # An earlier launch's generation, one of whose doors has been silent since the last report.
     unanswered: int = 0
+    # Its workers go on from their last step in the next generation, so another launch must wait.
+    regroups: bool = False
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -246,6 +246,24 @@ def test_a_second_launch_goes_on_from_the_last_step_of_the_first(monkeypatch, st
     assert regroups(world.events)[0].held_up_s < 1
 
 
+@pytest.mark.parametrize("fault", ["unite", "return"])
+def test_a_second_launch_waits_for_the_steps_of_a_first_that_regroups(monkeypatch, fault):
+    def run(relaunch_at):
+        world = streaming(monkeypatch, steps=40, checkpoint_every=600)
+        if fault == "unite":
+            summed = replace(Restless._choose(), setting=Setting(32, 1))
+            world.at(3, monkeypatch.setattr, Restless, "_choose", lambda *_, **__: summed)
+        else:
+            world.at(1, world.kill, 3, 3)
+        world.at(relaunch_at, Faults(world).relaunch)
+        assert_no_step_again(world)
+        return [each.at for each in world.of(Regrouped) if each.cause == "rejoined"]
+
+    (regrouped_at,) = run(relaunch_at=1000)
+    for early in (0.01, 0.02, 0.03, 0.04, 0.06, 0.1):
+        run(regrouped_at - early)
+
+
 @pytest.mark.parametrize(("values", "settles"), [(8, True), (500_000_000, False)])
 def test_pods_settle_for_a_signal_only_if_the_link_has_time(monkeypatch, values, settles):
     world = streaming(monkeypatch, values, steps=60, checkpoint_every=600)

@@ -94,6 +94,8 @@ class Job:
         self.opening: Decision | None = None
         # Since when the request has waited for another copy of the job to save, or stop sending.
         self._evicting_since, self._has_silent_door = inf, False
+        # The last generation whose workers said that they would go on in the next.
+        self._regroups_after = 0
         self.decision: Decision | None = None
         # Of the newest generation, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
@@ -215,7 +217,8 @@ class Job:
     def trains_on(self, now: float) -> bool:
         """Another launch asks to start, and the one before it still reports, so it can save."""
         is_fresh = self.request and not self.request.live
-        may_run = self.holds_share and self.ended_generation < self.generation
+        goes_on = self.ended_generation < self.generation or self._regroups_after == self.generation
+        may_run = self.holds_share and goes_on
         is_heard = self.lease.silence(now) < self.lease.silent_after_s / 2
         return bool(is_fresh and may_run and is_heard and self.latest.doors)
 
@@ -286,6 +289,7 @@ class Job:
         self._confirm(now, newest, report.committed)
         if report.left == newest.generation:
             self.ended_generation = newest.generation
+            self._regroups_after = newest.generation * report.regroups
         if report.generation != newest.generation or not self.live:
             return self.must_save
         self.in_touch = self.surveyed = True

@@ -67,6 +67,8 @@ class Lead:
         self._phase: Literal["running", "between", "finished"] = "between"
         self._ending: Ending | None = None
         self._stopped = False
+        # It is between generations, with steps that the next is to go on from.
+        self.regroups = False
         self._alarmed: Reason | None = None
         self._spec: JobSpec | None = None
         self._request: GenerationRequest | None = None
@@ -153,6 +155,7 @@ class Lead:
         too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
+        self.regroups &= held[0] is not None
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
@@ -192,9 +195,10 @@ class Lead:
             self._backlog.unsent.extend(setbacks)
             self._left, self._committed_version = setbacks[-1].generation, setbacks[-1].version
 
-    def end_generation(self, now: float) -> list[Work]:
+    def end_generation(self, now: float, regroups: bool = False) -> list[Work]:
         """A worker was lost. This also withdraws a request that has not been answered."""
         self._leave_generation()
+        self.regroups = regroups and self._saves
         return self._report(now)
 
     def step(
@@ -391,7 +395,7 @@ class Lead:
             self._trusted_from = 0
         assert self._spec
         self._copies = Copies(now, self._spec, lacks_copy, self._trusted_from)
-        self._request, self._hurried = None, False
+        self._request, self._hurried, self.regroups = None, False, False
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
@@ -442,6 +446,7 @@ class Lead:
                     request=self._request,
                     checkpoint=self._snapshots.published,
                     unanswered=self._unanswered,
+                    regroups=self.regroups,
                 )
             )
         self._unanswered = 0

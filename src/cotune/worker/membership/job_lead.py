@@ -278,7 +278,8 @@ class JobLead:
 
     def _end_generation(self, cause: StartCause, why: str) -> None:
         self._gathering.post(self._roster.end_generation(cause, why))
-        self._perform(self._lead.end_generation(self._clock()))
+        regroups = cause in ("rejoined", "lost-worker") and not self._handed_over
+        self._perform(self._lead.end_generation(self._clock(), regroups))
 
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
@@ -317,7 +318,7 @@ class JobLead:
 
     def _request_generation(self) -> None:
         now, place, trainer = self._clock(), self._placement, self._trainer
-        if self._is_evicted:
+        if self._is_evicted and not self._lead.regroups:
             return self._give_way()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
