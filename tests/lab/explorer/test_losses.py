@@ -527,3 +527,20 @@ def test_a_worker_that_stays_answers_the_roll_call_that_came_while_it_was_let_go
     world.at(1, lambda: [each.reset() for each in world.network.connections])
     world.at(1, lambda: world.ranks[1].pre_empt(stays=True))
     finish(world)
+
+
+def test_a_replaced_process_learns_of_a_later_launch_though_new_ones_hold_its_rank():
+    world = calm(steps=60)
+
+    def replace_all_but_rank_2_while_rank_1_sleeps():
+        world.ranks[1].process.pause()
+        world.at(5, world.ranks[1].process.resume)
+        world.restart(world.ranks[1], 1)
+        for rank, back_after in ((0, 0.5), (2, 1000), (3, 0.5)):
+            world.kill(rank, back_after)
+
+    world.at(3, replace_all_but_rank_2_while_rank_1_sleeps)
+    world.at(15, Faults(world).relaunch)
+    finish(world)
+    assert "another lead has begun" in str(world.workers[1].error)
+    assert world.workers[1].ended_at < 30

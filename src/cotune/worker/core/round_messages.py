@@ -175,6 +175,8 @@ class Hello(Message, frozen=True):
     call: int = 0
     # It has never trained, and some lead has had another process for its rank.
     is_spare: bool = False
+    # That its last generation belonged to.
+    launch: int = 0
 
 
 class Ports(Struct, frozen=True, array_like=True):

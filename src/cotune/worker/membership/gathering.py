@@ -89,13 +89,16 @@ class Gathering:
             async with asyncio.timeout(FAREWELL_S):
                 await self._all_gone.wait()
 
-    async def attend(self, channel: Channel, hello: Hello) -> None:
+    async def attend(self, channel: Channel, hello: Hello, outdated: Stop | None) -> None:
+        """`outdated` is for a process that gets no rank, and so cannot answer a roll call."""
         if hello.is_spare:
             await asyncio.sleep(self._takes_spares_at - self._clock())
         if await self._is_held_by_another(hello):
             if hello.last_generation and self._roster.running:
                 taken = Stop(f"another process has taken over rank {hello.rank}")
                 return channel.send(msgspec.msgpack.encode(taken))
+            if outdated:
+                return channel.send(msgspec.msgpack.encode(outdated))
             _log.warning("a second process wants rank %d; was the job launched twice?", hello.rank)
             channel.send(msgspec.msgpack.encode(Spare()))
             with contextlib.suppress(TimeoutError):

@@ -23,6 +23,7 @@ from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Finished,
+    Hello,
     Objection,
     Orders,
     Ready,
@@ -154,9 +155,16 @@ class JobLead:
 
     def _dismiss(self, reason: Reason) -> None:
         well = reason.code == "finished" and self._roster.closed
+        self.end_job(Finished() if well else self._stop_for(reason))
+
+    def outdated(self, hello: Hello) -> Stop | None:
+        """Why, by the ledger, that process has nothing to wait for."""
+        reason = self._lead.superseded(hello.last_generation, hello.launch)
+        return self._stop_for(reason) if reason else None
+
+    def _stop_for(self, reason: Reason) -> Stop:
         finished_in = self._lead.finished_in if reason.code == "too-late" else 0
-        stop = Stop(reason.text, reason.code == "fenced", finished_in)
-        self.end_job(Finished() if well else stop)
+        return Stop(reason.text, reason.code == "fenced", finished_in)
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay

@@ -116,7 +116,8 @@ class Member:
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
         """Returns how the job ended, or None if only the channel did."""
         call = self._call.call if self._call else 0
-        self._send(replace(self._hello, last_generation=self._last_generation, call=call))
+        last, launch = self._last_generation, self._start.launch if self._start else 0
+        self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
         for uploaded in self._uploaded.values():
             self._send(uploaded)
         if self._notice.waits and not self._is_let_go:

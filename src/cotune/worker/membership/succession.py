@@ -100,7 +100,7 @@ class Succession:
 
     async def _attend(self, channel: Channel, hello: Hello) -> None:
         if self.lead:
-            await self.lead.attend(channel, hello)
+            await self.lead.attend(channel, hello, self.lead.outdated(hello))
 
     def _take_the_lead(self) -> None:
         if self._start:
