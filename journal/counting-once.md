@@ -51,12 +51,15 @@ Campaigns under the stricter judge found these too, in 18,000 schedules:
 - Workers passed their grant in three ways: their lead had died, they had found a new lead that had not called them, or their lead
   was silent between rounds. All three now hold back.
 
-A campaign of 12,000 fresh seeds then had four alarms. Two were the toy's, which met a bad batch in the round that a real job
-takes with none. These two are still open:
+A campaign of 12,000 fresh seeds then had four alarms. They had three causes, and each is now a story:
 
-- A second launch takes no state from a first that is between generations and has had no signal (seed 205125, three steps).
-- A replaced process whose rank is held in a crew of new ones is never heard, so that crew cannot learn that the job has ended
-  (seed 204195).
+- A second launch took no state from a first that was between generations (seed 205125, three steps). The first now says that it
+  regroups, and hands over at the next generation's first commit. The controller waits for that only while its lease is fresh.
+- A replaced process whose rank was held in a crew of new ones was never heard (seed 204195). Its hello is now held against the
+  ledger. Only it is dismissed, as the crew may be a rightful launch.
+- A job whose last step met one bad batch ended unsaved. Two such alarms were first put down to the toy, but a real job did the same.
+  The trainer now says whether a batch is to blame. With no other worker's batch to compare, finite weights that the last update
+  made useless would be saved, as they would by a job one step shorter.
 
 ## A replacement
 

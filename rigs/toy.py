@@ -130,7 +130,7 @@ class Toy:
         diverged = state.doomed_from is not None and state.step >= state.doomed_from
         loss = math.nan if diverged else None if non_finite_ranks else 1.0
         finished = state.updates >= self.steps and state.doomed_from is None
-        return Applied(Signals(loss), state.weights, finished)
+        return Applied(Signals(loss, ends_sound=finished), state.weights, finished)
 
     async def snapshot(self, shard: int) -> bytes:
         return bytes([shard]) + msgspec.msgpack.encode(self.state)

@@ -76,8 +76,7 @@ class Model(Toy):
         return await super().snapshot(shard)
 
     def is_finite(self, step: int) -> bool:
-        # A job that is restored at its end takes a round with no batch.
-        return (self.rank, step) not in self._world.bad_batches or self.state.updates >= self.steps
+        return (self.rank, step) not in self._world.bad_batches
 
     def doom(self, step: int) -> int | None:
         lag = self._world.poison.get((self.configuration.generation, step))

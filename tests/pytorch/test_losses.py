@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
+from cotune.core.errors import CotuneError
 from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, GenerationEntered, Regrouped, RoundApplied
 from cotune.history.files import read_history
@@ -330,6 +331,36 @@ def test_a_divergence_goes_back_to_the_workers_copy_with_no_checkpoint(cotune, t
     assert back.causes == ("diverged", *["rejoined"] * unites) and 0 < back.steps_done_again < 40
     assert [event.carried_from for event in entered] == [0, 0, 1, 1, *[2, 2] * unites]
     assert check(history).violations == []
+
+
+def end_on_a_bad_step(bad_ranks, spoils_weights):
+    model = Line(4096)
+    job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5, epochs=1)
+    try:
+        for number, step in enumerate(job.steps(), 1):
+            is_bad = number == 5 and job.rank in bad_ranks
+            for value in step:
+                step.backward(model(value) * (math.nan if is_bad else 1), count=1)
+            if number == 5 and spoils_weights:
+                next(model.parameters()).data[0] = math.inf
+            step.commit()
+    except CotuneError as error:
+        return str(error)
+
+
+@pytest.mark.parametrize(
+    ("bad_ranks", "spoils_weights", "saved"),
+    [((1,), False, True), ((0, 1), False, False), ((1,), True, False)],
+)
+def test_a_bad_last_step_is_saved_only_if_a_batch_is_to_blame(
+    cotune, tmp_path, bad_ranks, spoils_weights, saved
+):
+    launch = launcher(cotune, tmp_path, f"bad-end-{len(bad_ranks)}-{int(saved)}")
+    errors = launch.run(end_on_a_bad_step, bad_ranks, spoils_weights)
+    history = read_history(tmp_path / "history")
+    steps = [event.step for event in history if isinstance(event, CheckpointAcknowledged)]
+    assert steps == [5] * saved
+    assert errors == [None, None] if saved else "loss was not finite" in errors[0]
 
 
 def hang_up_with_the_store_away(folder, job, model, step):

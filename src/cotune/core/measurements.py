@@ -39,6 +39,8 @@ class Signals(Struct, frozen=True, array_like=True):
     counts_steps: bool = False
     # As the script has reported it since the last step.
     held_out_loss: float | None = None
+    # The job's last step was skipped for its data, and not for the weights that it leaves.
+    ends_sound: bool = False
 
 
 class Parts(Struct, frozen=True, array_like=True):

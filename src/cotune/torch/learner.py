@@ -10,6 +10,7 @@ from typing import Any, Generic
 import msgspec
 import numpy as np
 
+from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.harm import Terms
@@ -83,6 +84,8 @@ class Learner(Generic[Batch]):
     # Of the step that began last.
     places: Places = field(init=False)
     _step_is_open: bool = False
+    # Something was not finite in the step before.
+    _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     meter: SlowdownMeter = field(init=False)
     gauges: Gauges = field(default_factory=Gauges)
@@ -265,7 +268,9 @@ class Learner(Generic[Batch]):
         progress.target_claimed = bool(tally.reached) or (was_finished and progress.target_claimed)
         progress.finished = bool(tally.stop) or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
-        return result, self._signals(result, tally)
+        signals = self._signals(result, tally)
+        self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
+        return result, signals
 
     def estimate_noise(self, tally: Tally) -> None:
         in_counts = self._statistics.noise_scale(tally.sketch)
@@ -280,7 +285,8 @@ class Learner(Generic[Batch]):
         if result.non_finite_ranks or not result.applied:
             # A loss tells the step loop that this skip is no sign of divergence.
             routine = self.loss_scale.can_shrink and tally.count > 0 and math.isfinite(tally.loss)
-            return Signals(tally.loss / tally.count if routine else None, own_steps=own_steps)
+            loss = tally.loss / tally.count if routine else None
+            return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
         probes = self.leads and not result.setting.streams
         return Signals(
@@ -294,6 +300,16 @@ class Learner(Generic[Batch]):
             counts_steps=self.state.progress.counts_steps,
             held_out_loss=held_out_loss,
         )
+
+    def _ends_sound(self, result: StepResult, tally: Tally) -> bool:
+        """No later step can show whether the data or the weights spoiled the last one."""
+        if not (self.state.progress.finished and result.non_finite_ranks):
+            return False
+        is_witnessed = result.applied or contributors(tally.sketch) > 0
+        # With no other batch to compare, the weights have as much for them as any last step's.
+        is_one_off = len(result.non_finite_ranks) == 1 and not self._was_spoiled
+        weights = self.gradients.parameters
+        return (is_witnessed or is_one_off) and all(it.isfinite().all() for it in weights)
 
     def _forget_statistics(self) -> None:
         self.meter = SlowdownMeter(self.updater)

@@ -220,7 +220,7 @@ class Generation:
         position, streams = (stamp.generation, stamp.step), configuration.setting.streams
         spread = self._holdings.live.spread if self._holdings.live else None
         ending = applied.finished, applied.reached
-        doubt = is_in_doubt(applied.signals.loss, skipped)
+        doubt = is_in_doubt(applied.signals, skipped)
         self._holdings.live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest

@@ -23,7 +23,7 @@ from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
-from rigs.toy import JOB
+from rigs.toy import JOB, Toy
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
 
 
@@ -544,3 +544,17 @@ def test_a_replaced_process_learns_of_a_later_launch_though_new_ones_hold_its_ra
     finish(world)
     assert "another lead has begun" in str(world.workers[1].error)
     assert world.workers[1].ended_at < 30
+
+
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_job_whose_last_step_meets_a_bad_batch_is_saved(monkeypatch, streams):
+    def advance(toy, non_finite_ranks, advance=Toy.advance):
+        toy.state.updates += bool(non_finite_ranks)  # As with a budget of epochs.
+        return advance(toy, non_finite_ranks)
+
+    monkeypatch.setattr(Toy, "advance", advance)
+    world = streaming(monkeypatch, steps=10) if streams else calm(steps=10)
+    world.bad_batches.add((1, 10))
+    finish(world)
+    assert world.of(RoundApplied)[-1].skipped
+    assert world.of(CheckpointAcknowledged)[-1].step == 10

@@ -35,6 +35,11 @@ def noise_of(apart: ArrayLike, together: ArrayLike, workers: float) -> NDArray[n
     return np.asarray(np.maximum(0.0, np.subtract(apart, together) / (workers - 1)))
 
 
+def contributors(tally: Floats) -> int:
+    """How many workers had a sample, given the sum of their tallies, or none of it."""
+    return int(tally[BUCKETS + 2 : SKETCH_LENGTH].sum())
+
+
 class Sampled(Protocol):
     def take(self, indices: NDArray[np.int64], /) -> Floats: ...
 

@@ -3,10 +3,13 @@
 from math import isfinite
 
 from cotune.core.entries import Entry, Manifest
+from cotune.core.measurements import Signals
 
 
-def is_in_doubt(loss: float | None, skipped: bool) -> bool:
-    return skipped if loss is None else not isfinite(loss)
+def is_in_doubt(signals: Signals, skipped: bool) -> bool:
+    if signals.loss is None:
+        return skipped and not signals.ends_sound
+    return not isfinite(signals.loss)
 
 
 def first_wait(begun: Entry) -> float:
