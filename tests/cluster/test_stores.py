@@ -96,13 +96,17 @@ def cut_short(processes, data):
 
 def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
     async def run():
-        access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(8_050_000)
+        access = (await issue_ticket(rig.cluster, "mine")).store
         through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
-        store, tail = Store(through_third, patience=0), data[BLOCK_BYTES:]
+        store = Store(through_third, patience=0)
         store._witnesses = Witnesses(access, None, 0)
-        cut_short(rig.processes[:2], tail)
         with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
-            await store.put(2, 1, data)
+            for _ in range(3):
+                data = os.urandom(8_050_000)
+                cut_short(rig.processes[:2], tail := data[BLOCK_BYTES:])
+                await store.put(2, 1, data)
+                # A supervisor's own sweep has removed the damage before the block came.
+                assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
         assert await Store(access).get(await store.put(2, 1, data)) == data
 
         data = os.urandom(50_000)
