@@ -117,4 +117,4 @@ The pin is flattered by unequal machines. Its bits on time take 12% of a step, w
 Under the trainers, on one busy machine with a pod of three and only 256 tokens a worker, a step took 1.24 of DDP's for Hugging Face and 1.10 for
 Lightning, in one run of four steps each. Memory was 1.09 of DDP's under both.
 
-In the pinned run, a live worker lost its lead about 70 s into the last settling, which had filled the link. That is not explained.
+In the pinned run, a live worker lost its lead about 70 s into the last settling, which had filled the link. [That has been mended](full-links.md).

@@ -40,6 +40,10 @@ A second launch asks the first to stop, and reads `waiting-for-copy` until it ha
 does not wait if one of its workers comes from the first, or if the ceiling is as high as the link, which two
 copies cannot pass either.
 
+A lower ceiling can still follow, which the first launch never hears of. The explorer's seed 911012 showed that at 80c4395: an old gateway
+sent at five times the new ceiling for a second, until it was told to stop. Keeping the ceiling high for a lease would satisfy the check
+and spare no tenant, as the second launch could then not be slowed either. So it stays an exception to the fifth promise.
+
 ## A vacant door
 
 A power cut stalled all 16 jobs for 124 to 149 s, since no leader had seen their leads hang up. A shorter lease would

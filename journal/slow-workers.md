@@ -39,7 +39,7 @@ or delete files, and on real machines it gained an eighth.
 
 ## Whose samples
 
-A helper's micro-batch grows, in place of a second one. That saves a pass over the gradient, and a trainer's hooks see as many batches as
+A quick worker's micro-batch grows, in place of a second one. That saves a pass over the gradient, and a trainer's hooks see as many batches as
 ever. It costs activations, so growth stops at a third. Rows, positions and checkpoints are as before: only who computes a sample changes.
 
 A streaming pod keeps its own samples. After a fault one pod may have updated and the other not, and a sample that had crossed would

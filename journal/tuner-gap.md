@@ -106,6 +106,13 @@ There, "before" also has the old cost of 16 bits. Six new models were then run o
 `best-fixed` took only 0.96, 1.00 and 0.96 of `joint`'s time ([figures](../docs/figures.md#the-tuner)). The earlier tuner was not
 run on them.
 
+## Returns to a stall
+
+On 70 further fleets of seeds 300 and up, 40 with traps and 30 of made-up models, jobs in three returned to a setting in which they had
+stalled, 11 times in all. In each case that we traced, the job had left for another reason before the stall could be seen, some after nine
+seconds of it. In one of those fleets a job never finished: just short of its target, it went from one stalling setting to the next. A rule
+that it must see its loss fall before it returns would not have stopped those that returned after a fall.
+
 ## A busy machine is no slow link
 
 Live, beside three busy loops on an idle link, `lstm-words` waited 30 ms of a typical 300 ms step, and streamed from step 50.
