@@ -1,4 +1,4 @@
-# The headline fleet, and six new unseen models
+# The headline fleet, and the assorted models
 
 ## The problem
 
@@ -47,3 +47,69 @@ before streaming:
 | DiLoCo | 38.5 | 1.34 | 1.035 |
 | cotune with default options, at 4 bits | 222 | 7.7 | 1.003 |
 | 0.2.0 pinned to 2 bits and 16 local steps | 67 | 2.3 | 1.29 |
+
+## The figures on the assorted models
+
+These six were unseen until two of them gave constants to streaming. [The manual](../docs/figures.md) has the figures of their successors.
+
+With the assorted models, on a machine of 32 AMD EPYC cores, in two sittings. Compute alone was timed once
+in each, at 29.2 and 26.8 s, so the ratios are good only to about a tenth.
+
+| | runs | seconds | over compute | worst loss over DDP's |
+| --- | --- | --- | --- | --- |
+| cotune, second sitting | 3 | 44 to 47 | 1.65 to 1.76 | 1.011 to 1.016 |
+| before [the longer memory](streaming.md#a-longer-memory), first sitting | 3 | 42 to 46 | 1.44 to 1.57 | 1.017 to 1.030 |
+| the same with `extra_training=0.25` | 1 | 48 | 1.64 | 1.018 |
+| 0.2.0, in turns with that | 2 | 177, 181 | 6.1, 6.2 | 1.012 |
+| Streaming DiLoCo, swept for each model, first sitting | 1 | 31 | 1.06 | 1.019 |
+
+**DiLoCo is faster:** its time over cotune's is 0.72. It crosses only every several steps, while cotune codes and lands at every
+step, which is dear beside a step of 20 to 50 ms. One job's loss at one seed is good only to about 1%.
+
+With `--models assorted`, one seed, and each job on a spine of its own. Each is the other's time over cotune's, as a geometric mean
+and a range over the models. The best peer is always `diloco`.
+
+| | default options | `tolerance=1` |
+| --- | --- | --- |
+| `ddp`, mid-curve | 3.6 (1.6 to 22; 2.5 without `graph-charges`) | |
+| the best peer, mid-curve | 0.54 (0.40 to 0.74) | 0.58 |
+| annealed | 0.66 (0.55 to 0.92) | 0.76 |
+| on an eighth of the spine | | 0.57 |
+| on four pods, five of the models | | 0.51 |
+
+The owner's schedule as it is, beside earlier versions, in turns, at three seeds:
+`--races own-share --seeds 11 12 13 --contenders joint@FOLDER joint --at-once 2`.
+
+| | time over compute | final loss over DDP's |
+| --- | --- | --- |
+| cotune | 2.1 (1.85 to 2.7) | 0.98 to 1.01; `deliveries` 1.03, before [its cure](streaming.md#a-longer-memory) |
+| 0.2.0 | 10.3 (6.4 to 17.5) | 0.995 to 1.01 |
+| the first whole version | 2.2 (1.8 to 2.9) | 1.04 to 3.8 |
+
+On these machines DDP itself takes 1.4 to 1.6 times its compute on an idle link.
+
+Final held-out loss, in percent above exact training, at the fewest bits that a job gets by default. It is real training with the
+pods emulated, at 8 paired seeds, and standard errors are 0.6 or less.
+`python benchmarks/streaming_harm.py train MODELS --pods 2 --pods 3 --pods 4 --first-seed 300`, then `score`:
+
+| pods, bits | `graph-charges` | `two-towers` | `experts-lm` | `unet-shapes` | `translator` † | `deliveries` † |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2, 0.35 | -0.1 | -1.9 | 0.0 | -0.1 | 1.1 | -0.1 |
+| 3, 0.7 | 0.0 | -2.2 | 0.1 | -0.7 | 0.1 | 0.8 |
+| 4, 1 | -0.1 | -2.0 | 0.1 | -0.1 | -0.1 | 0.9 |
+
+† `deliveries` first ended 2.7 to 7% above, and the cure's constants came from these two. Of the
+[models that streaming was designed on](streaming.md#harm-on-the-models-that-it-was-designed-on), `resnet` is at 1.9 on
+two pods, which leaves no margin.
+
+## What the next six showed
+
+The manual's figures are of 68b738c, but for one run of the fleet at 59c9463, which took 1.63 of compute beside 1.59.
+
+- The tuner adds nothing to this fleet: it opens at the least bits allowed and stays there.
+- The link matters less than the step. Twice the bits cost 14% more time, and 0.35 bits are already 67% over compute.
+- `extra_training` made the fleet slower, as about half of its batches then ran at 0.7 bits or more. It did not make up
+  `ctc-speech`'s loss in both runs.
+- A tolerance gains nothing on a whole share of the spine, and a factor of 2 on an eighth or on four pods.
+- BatchNorm's buffers set a floor under the bytes. With `tolerance=1` on an eighth of the spine, a step of `ctc-speech` took 300 ms,
+  for 35 ms of compute.
