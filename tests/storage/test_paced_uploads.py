@@ -4,6 +4,8 @@ import asyncio
 import socket
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.bucket import Bucket
@@ -38,3 +40,35 @@ def test_an_upload_leaves_by_the_quantum_and_stops_if_nobody_reads(piece):
         asyncio.run(upload(listener))
     assert pacer.largest < 1.01 * piece
     assert pacer.spent <= 2 * piece + (12 << 10)
+
+
+def test_an_upload_goes_to_a_name_of_two_addresses_whose_first_answers_late():
+    class Pacer:
+        quantum = 16 << 10
+
+        async def spend(self, size):
+            pass
+
+    async def take(request):
+        taken.append(await request.read())
+        return web.Response()
+
+    async def upload():
+        loop = asyncio.get_running_loop()
+        resolve, connect = loop.getaddrinfo, loop.sock_connect
+
+        async def twice(_, *args, **options):
+            return 2 * await resolve("127.0.0.1", *args, **options)
+
+        async def queued(*args):
+            await asyncio.sleep(0.4)  # By then a second socket is calling too.
+            await connect(*args)
+
+        async with RawTestServer(take) as server:
+            loop.getaddrinfo, loop.sock_connect = twice, queued
+            access = StoreAccess(endpoints=(), bucket="b", region="", key_id="a", secret="b")
+            await Bucket(access, f"http://localhost:{server.port}", Pacer(), 0).put("shard", b"x")
+
+    taken = []
+    asyncio.run(upload())
+    assert taken == [b"x"]

@@ -195,7 +195,7 @@ class Bucket:
         rest = memoryview(data)
         while rest:
             # Or asyncio's buffers would take half a megabyte, to leave in one burst later.
-            while self._pacer and not _takes_more(opened[-1], self._pacer.quantum):
+            while self._pacer and not _takes_more(opened, self._pacer.quantum):
                 await asyncio.sleep(_FULL_SOCKET_S)
             piece = rest[: self._piece_bytes]
             rest = rest[len(piece) :]
@@ -236,8 +236,9 @@ class Bucket:
         return sock
 
 
-def _takes_more(sock: socket.socket, quantum: int) -> bool:
-    if sock.fileno() < 0:
+def _takes_more(opened: list[socket.socket], quantum: int) -> bool:
+    # A name's addresses race, and only the winner's socket stays open.
+    if not (sock := next((each for each in opened if each.fileno() >= 0), None)):
         raise ConnectionResetError("it hung up")
     # What is unacknowledged when a link is cut is sent again, all at once, when it heals.
     is_behind = quantum < PIECE_BYTES and unacknowledged(sock) > max(quantum, 2 * _PACKET_BYTES)
