@@ -1,9 +1,14 @@
+import logging
+
 import pytest
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
 
+from cotune.core.errors import InputError
 from cotune.torch import Job
+from cotune.torch.saving.recipe import Recipe
+from cotune.torch.update.schedule import Schedule
 from tests.pytorch.toys import classifier, points
 
 
@@ -36,6 +41,31 @@ def test_another_recipe_has_another_digest(change):
     assert digest(**change) != digest()
 
 
-def test_a_function_for_the_rate_is_known_by_its_values():
+def test_a_function_for_the_rate_is_known_by_its_numbers():
     slow, fast = (digest(decay=None, lr=lambda seen, rate=rate: rate) for rate in (0.1, 0.2))
     assert slow != fast
+
+
+def recipe(rank, warm_up=100, level=logging.INFO):
+    log = logging.Logger("script", level)
+
+    def share(step):
+        if rank == 0 and step == warm_up:
+            log.info("warmed up")
+        return min(1, step / warm_up)
+
+    optimizer = torch.optim.SGD(classifier().parameters())
+    schedule = Schedule(optimizer, None, LambdaLR(optimizer, share), "none", 8, True)
+    return Recipe(schedule, points(100), rank, 2, None)
+
+
+def test_a_replacement_with_anothers_part_goes_on_though_its_schedule_names_its_rank():
+    replacement = recipe(1)
+    assert not replacement.admit(recipe(0).state_dict(), other_batch=False)
+    assert not recipe(1).admit(replacement.state_dict(), other_batch=False)
+    with pytest.raises(InputError, match="function 0's numbers"):
+        recipe(1, warm_up=50).admit(replacement.state_dict(), other_batch=False)
+
+
+def test_a_schedule_that_logs_resumes_at_another_level():
+    assert not recipe(0, level=logging.DEBUG).admit(recipe(0).state_dict(), other_batch=False)

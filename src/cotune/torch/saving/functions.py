@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import filterfalse, islice
+from logging import Logger
 from numbers import Real
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -74,7 +75,7 @@ def _held(value: Any, names: frozenset[str]) -> list[object]:
             return [item for key, item in value.items() if key in names or isinstance(key, Real)]
         case DataLoader() if "len" in names:
             return [len(value)] if hasattr(value.dataset, "__len__") else []
-        case None | str() | bytes():
+        case None | str() | bytes() | Logger():
             return []
     held = [inspect.getattr_static(value, name, None) for name in ("__call__", *sorted(names))]
     if isinstance(value, ModuleType | type):

@@ -58,6 +58,8 @@ class Recipe:
     def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
         opening, latest = saved["opening"], saved["latest"]
+        if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
+            opening = {name: was for name, was in opening.items() if name not in self._numbers}
         # A script that makes a second Job from the same optimizer brings the latest values.
         changes = {
             name: f"{name} was {opening[name]}, and is now {value}"
