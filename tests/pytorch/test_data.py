@@ -117,6 +117,22 @@ def test_a_stream_cannot_be_cut_anew_in_mid_epoch(then, why):
         epoch_order("iterable", [(2, 4, 1), then])
 
 
+def test_ranks_deal_one_new_order_after_an_epoch_that_ended_with_no_offer():
+    ranks = [Batches(loader("shuffled", rank, 2), rank, 2, None, None) for rank in range(2)]
+    offers, orders = (ranks[0].offer(), {}, {}), set()
+    for epoch, offer in enumerate(offers):
+        order = []
+        for rank, batches in enumerate(ranks):
+            torch.manual_seed(rank)
+            batches.adopt(offer)
+            batches.seek(epoch, 0)
+            while batches.more:
+                order += batches.take()[0]
+        assert sorted(order) == list(range(SAMPLES))
+        orders.add(tuple(order))
+    assert len(orders) == len(offers)
+
+
 def test_going_back_offers_the_same_samples_again():
     batches = Batches(loader("shuffled", 0, 1), 0, 1, None, None)
     batches.seek(0, 0)

@@ -284,7 +284,10 @@ class Batches(Generic[Batch]):
             opening = self._generators.capture()
             if self._dealt:  # What set_epoch has seeded stays so.
                 unseeded = {name for name in before if opening[name] == before[name]}
-                opening |= {n: state for n, state in self._next_opening.items() if n in unseeded}
+                # No rank offers any if an epoch is cut short, or its last step has no batch.
+                last = self._draws.opening if self._draws else {}
+                shared = self._next_opening or self._generators.branches(last, epoch)
+                opening |= {name: state for name, state in shared.items() if name in unseeded}
             self._draws = Draws(opening, sampled=SAMPLED_INDICES)
         assert self._draws
         if self._dealt:
