@@ -1,5 +1,6 @@
 """Whether a snapshot is whole, from its shards alone. `cotune.torch` lays them out."""
 
+import asyncio
 import json
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
@@ -13,6 +14,8 @@ Reader = Callable[[str, int, int], Awaitable[bytes]]
 _LENGTH_BYTES = 8
 # As in safetensors.
 _MAX_HEADER_BYTES = 100_000_000
+# An operator's command waits for these reads, and only for a few seconds.
+_SHARDS_AT_ONCE = 16
 
 
 async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard, ...] | None:
@@ -23,11 +26,16 @@ async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard,
             raise ValueError
         return dict(json.loads(await read(key, start, stop)))
 
+    async def read_layout(key: str) -> tuple[int, dict[str, Any]]:
+        async with turn:
+            start = _LENGTH_BYTES + int.from_bytes(await read(key, 0, _LENGTH_BYTES), "little")
+            return start, await read_json(key, _LENGTH_BYTES, start)
+
+    turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
     shared, own, headers = list[Shard](), list[Shard](), []
     try:
-        for key, digest in digests.items():
-            start = _LENGTH_BYTES + int.from_bytes(await read(key, 0, _LENGTH_BYTES), "little")
-            layout = await read_json(key, _LENGTH_BYTES, start)
+        layouts = await asyncio.gather(*map(read_layout, digests))
+        for (key, digest), (start, layout) in zip(digests.items(), layouts, strict=True):
             layout.pop("__metadata__", None)
             spans = {name: its["data_offsets"] for name, its in layout.items()}
             shard = Shard(key, start + max((end for _, end in spans.values()), default=0), digest)
