@@ -11,8 +11,11 @@ from cotune.cluster.metrics import NodeMetrics
 from cotune.controller import leader, switchboard
 from cotune.controller.client import NoLeader
 from cotune.controller.core import records
+from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.work import Cancel, Freeze, Pin
+from cotune.controller.requests import FindCheckpoint
 from cotune.controller.web import MAX_CONNECTIONS, authorization, viewer_password
+from cotune.core import messages
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
@@ -266,3 +269,17 @@ async def test_a_lead_whose_report_is_past_a_limit_is_told_why():
         job = await rig.start()
         job.uplink.send(Report(announced=2**60))
         await until(lambda: job.stopped == "refused")
+
+
+@synchronous
+async def test_a_command_waits_for_a_leader_that_is_looking_in_a_slow_store(monkeypatch):
+    async def survey(*_):
+        await asyncio.sleep(3)
+        return Findings(strays=(Manifest(1, 9, ()),))
+
+    monkeypatch.setattr(leader.Leader, "_survey", survey)
+    monkeypatch.setattr(messages, "HEARTBEAT_S", 0.3)
+    monkeypatch.setattr(messages, "SILENCE_S", 1.5)
+    async with Rig() as rig, asyncio.timeout(PATIENCE_S):
+        found = await rig.operator._replace(patience=2).ask(FindCheckpoint("job"), Located)
+    assert found.step == 9

@@ -2,13 +2,14 @@
 
 import asyncio
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from cotune.controller.core.work import Command
-from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.controller.requests import Answer, Deposed, NeedsStore, Rejection, Request
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
 from cotune.core.tickets import Address, Credentials
@@ -16,6 +17,9 @@ from cotune.transport import Channel, Refused, connect
 
 PATIENCE_S = 10.0
 _RETRY_S = 0.1
+# More, for a leader that is looking in the store.
+_SURVEY_S = 120.0
+_STANDS_BY, _LEADS = "it stands by", "it leads, but has not finished"
 
 _decoder = msgspec.msgpack.Decoder(Presence | Answer | Rejection | Deposed)
 Value = TypeVar("Value")
@@ -49,16 +53,18 @@ class Operator(NamedTuple):
             asyncio.create_task(self._persist(address, request, troubles, refusals))
             for address in self.replicas
         ]
+        first, waited = partial(asyncio.wait, return_when=asyncio.FIRST_COMPLETED), self.patience
         try:
-            done, _ = await asyncio.wait(
-                tries, timeout=self.patience, return_when=asyncio.FIRST_COMPLETED
-            )
+            done, _ = await first(tries, timeout=waited)
+            if not done and isinstance(request, NeedsStore) and _LEADS in troubles.values():
+                done, _ = await first(tries, timeout=_SURVEY_S)
+                waited += _SURVEY_S
         finally:
             for task in tries:
                 task.cancel()
         if not done:
             why = "; ".join(f"{address}: {trouble}" for address, trouble in troubles.items())
-            raise NoLeader(f"no leading controller answered in {self.patience:g} s ({why})")
+            raise NoLeader(f"no leading controller answered in {waited:g} s ({why})")
         reply = done.pop().result()
         if isinstance(reply, Rejection):
             raise (StoreAway if reply.store_is_away else InputError)(reply.why)
@@ -74,9 +80,8 @@ class Operator(NamedTuple):
         while True:
             try:
                 channel = await connect(address, OPERATOR, self.key)
-                troubles[address] = "it stands by"
                 try:
-                    return await _converse(channel, request)
+                    return await _converse(channel, request, partial(troubles.__setitem__, address))
                 finally:
                     channel.abort()
             except OSError as error:
@@ -94,7 +99,9 @@ def _describe(error: OSError) -> str:
     )
 
 
-async def _converse(channel: Channel, request: Request) -> Answer | Rejection:
+async def _converse(
+    channel: Channel, request: Request, note: Callable[[str], None]
+) -> Answer | Rejection:
     """Send the request whenever this replica begins to lead."""
     asked_in: int | None = None
     while True:
@@ -103,6 +110,7 @@ async def _converse(channel: Channel, request: Request) -> Answer | Rejection:
         if isinstance(reply, Answer | Rejection):
             return reply
         if isinstance(reply, Presence):
+            note(_STANDS_BY if reply.term is None else _LEADS)
             channel.send(encode(Presence()))
             if reply.term not in (None, asked_in):
                 asked_in = reply.term

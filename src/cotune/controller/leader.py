@@ -13,11 +13,11 @@ from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.findings import Findings
-from cotune.controller.core.work import Adopt, Collect, Done, Seed, Send, StepDown, Work
+from cotune.controller.core.work import Collect, Done, Send, StepDown, Work
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
-from cotune.controller.requests import Explain, FindCheckpoint, Request, Status
+from cotune.controller.requests import Explain, FindCheckpoint, NeedsStore, Request, Status
 from cotune.core.entries import Entry
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
@@ -114,7 +114,7 @@ class Leader:
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, `StoreError` and `TermOver`."""
         findings = None
-        if isinstance(request, FindCheckpoint | Adopt | Seed):
+        if isinstance(request, NeedsStore):
             findings = await self._survey(request.job)
         await self.confirm()
         match request:

@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Raw, Struct
 
-from cotune.controller.core.work import Command
+from cotune.controller.core.work import Adopt, Command, Seed
 
 LAST_STEP = 2**62
 
@@ -30,6 +30,8 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
 
 # A command is answered with None, once it is saved.
 Request: TypeAlias = Status | Explain | FindCheckpoint | Command
+# For these the leader first looks in the store, which may take a while.
+NeedsStore: TypeAlias = FindCheckpoint | Adopt | Seed
 
 
 class Answer(Struct, frozen=True, tag=True):

@@ -132,13 +132,13 @@ class Switchboard:
         identity = channel.identity
         while True:
             data = await channel.receive()
-            caller.channels[channel] = now()
+            caller.channels[channel] = inf  # It is not silent while it waits for us.
             if len(data) > MAX_MESSAGE_BYTES:
                 raise BadMessage(f"a message of {len(data)} bytes is over {MAX_MESSAGE_BYTES}")
             if not identity.startswith((JOB, MONITOR)):
                 await self._from_operator(channel, data)
+                caller.channels[channel] = now()
                 continue
-            caller.channels[channel] = inf  # It is not silent while it waits for its turn.
             async with self._turn:
                 await asyncio.sleep(0)
                 began = caller.channels[channel] = now()

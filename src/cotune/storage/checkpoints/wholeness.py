@@ -14,7 +14,7 @@ Reader = Callable[[str, int, int], Awaitable[bytes]]
 _LENGTH_BYTES = 8
 # As in safetensors.
 _MAX_HEADER_BYTES = 100_000_000
-# An operator's command waits for these reads, and only for a few seconds.
+# An operator's command waits for these reads.
 _SHARDS_AT_ONCE = 16
 
 
