@@ -43,6 +43,16 @@ def test_state_comes_back_with_its_types(carry):
     assert back.equal(turned) and back.stride() == turned.stride()
 
 
+@pytest.mark.parametrize("before", [1, 2])
+def test_a_shard_from_another_worker_gives_complex_buffers_and_is_not_held_on_to(before):
+    turns, kept = torch.tensor([1j, 2]), torch.ones(2)
+    model = {"bias": torch.ones(before), "turns": turns, "wide._extra_state": kept}
+    received = memoryview(bytearray(snapshots.pack({"parts": {"model": model}})))
+    loaded = snapshots.unpack([received])[0]["parts"]["model"]
+    assert loaded["turns"].equal(turns)
+    assert loaded["wide._extra_state"].untyped_storage().nbytes() == kept.nbytes
+
+
 def test_ranks_whose_own_state_differs_in_size_make_shards_that_fit():
     model = classifier().state_dict()
     states = [{"parts": {"notes": [torch.ones(900)] * rank, "model": model}} for rank in (1, 0)]

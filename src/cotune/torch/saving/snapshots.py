@@ -36,7 +36,7 @@ from cotune.worker.trainer import Blob
 FORMAT = 2
 # Ranks that make different shards agree on these tensors. All others go with the header.
 SPREAD = (MODEL_PREFIX, "parts.optimizer.", "stream.weights.")
-# Loading copies these into memory that the job has already.
+# Loading copies these into memory that the job has already, but for a module's extra state.
 _COPIED_OUT = (MODEL_PREFIX, "stream.weights.")
 
 
@@ -90,7 +90,8 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
     for name, its in layout.items():
         view = data[start:][slice(*its["data_offsets"])].view(_type_named(its["dtype"]))
         view = view.reshape(its["shape"])
-        tensors[name] = view if name.startswith(_COPIED_OUT) else view.clone()
+        is_copied = name.startswith(_COPIED_OUT) and "._extra_state" not in name
+        tensors[name] = view if is_copied else view.clone()
     return tensors
 
 

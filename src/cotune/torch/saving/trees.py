@@ -78,8 +78,8 @@ def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
             return tensor.new_empty_strided(tensor.shape, content[1]).copy_(tensor)
         case "empty":
             return torch.empty(content[1], dtype=getattr(torch, content[0]))
-        case "complex":
-            return torch.view_as_complex(rebuild(content, tensors))
+        case "complex":  # In its shard, it may begin at an odd float.
+            return torch.view_as_complex(rebuild(content, tensors).clone())
         case "bytes":
             return rebuild(content, tensors).numpy().tobytes()
         case "array" | "scalar":
