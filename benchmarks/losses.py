@@ -34,7 +34,7 @@ from cotune.history.results.regroups import regroups
 
 WORKERS, WORKLOAD, MINUTE_S, NOBODY = 4, "deep-lm", 60, -1
 CAPPED = FleetSpec(tuple(LinkSpec(n, 1e9, fleet_cap=1e8, monitored=False) for n in (0, 1)))
-REPLAY_SCALE = 300
+REPLAY_SCALE, REPLAY_LOAD = 300, '[["0 s", 0.70], ["90 s", 0.90], ["150 s", 0.75]]'
 SCENARIO = Path(__file__).parents[1] / "scenarios/live/full-size.toml"
 app = typer.Typer(help=__doc__)
 
@@ -362,6 +362,7 @@ def replay(
     """
     text, draw = SCENARIO.read_text().partition("[[faults]]")[0], random.Random(seed)
     text = text.replace("../recordings", str(SCENARIO.parents[1] / "recordings"))
+    text = re.sub(r"load = \[\[.*", f"load = {REPLAY_LOAD}", text)
     text = re.sub(r"workers = \d+", f"workers = {workers}", text)
     for number in range(20 * kills):
         for name in (f"lm-{number}", f"wide-{number}"):

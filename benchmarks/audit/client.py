@@ -95,11 +95,14 @@ def feed(step, model, poisoned: bool) -> tuple[list[int], float, np.ndarray | No
     It also gives the weights that the micro-batches met.
     """
     samples, losses, own = [], 0.0, None
+    half_s = (POISONED_COMPUTE_S if poisoned else COMPUTE_S) / 2
     for batch in step:
-        time.sleep(POISONED_COMPUTE_S if poisoned else COMPUTE_S)
+        time.sleep(half_s)
         numbers, own = batch.tolist(), weights_of(model)
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
         product = (model.weight * torch.from_numpy(gradient_of(numbers))).sum()
+        # The backward pass takes time too, so that faults fall between an early vote and its step.
+        product.register_hook(lambda _: time.sleep(half_s))
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))
         step.backward(loss, count=len(numbers))
         samples += numbers
