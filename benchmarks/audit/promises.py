@@ -213,19 +213,16 @@ def within_fleet_cap(record: Record):
 
 
 def _training_spans(job: JobRecord) -> list[tuple[float, float]]:
-    """Between two steps of one generation. A job whose lead has gone soon holds no share."""
+    """Up to each step, but for the wait for a new generation, in which the share may be free."""
     begun = [entry for entry in job.entries if entry.kind == "generation"]
     spans = []
     for life in job.lives:
-        gaps = pairwise(got["at"] for _, got in life.done)
-        for is_broken, run in groupby(gaps, lambda gap: _spans_any(*gap, begun)):
-            if not is_broken and (times := [at for gap in run for at in gap]):
-                spans.append((times[0], times[-1]))
+        for last, at in pairwise(got["at"] for _, got in life.done):
+            since = max([last, *(entry.seen for entry in begun if entry.absent < at)])
+            if spans and spans[-1][1] == since:
+                since, _ = spans.pop()
+            spans.append((since, at))
     return spans
-
-
-def _spans_any(since: float, until: float, entries: list[Entry]) -> bool:
-    return any(since < entry.seen and entry.absent < until for entry in entries)
 
 
 def bad_settings_stay_ruled_out(job: JobRecord):
@@ -256,7 +253,9 @@ def no_harm_by_default(job: JobRecord):
         bits, accumulation, landing = entry.setting
         pods = len(set(job.plan.pods))
         harmless = LEAST_HARMLESS_STREAMED[pods] if landing else LEAST_HARMLESS_BITS
-        least = options.get("min_bits", 0 if entry.warrant == "evidence" else harmless)
+        # With no target the schedule is finite, and no evidence will do.
+        is_tried = entry.warrant == "evidence" and "target_loss" in options
+        least = options.get("min_bits", 0 if is_tried else harmless)
         allowed = bits >= least and accumulation <= options.get("max_accumulation", 1)
         allowed &= not (landing and options.get("max_local_steps") == 1)
         if pin := options.get("pin"):

@@ -49,7 +49,7 @@ class Life:
         return [(sent, got) for sent, got in self.steps if got and got["outcome"] != "aborted"]
 
 
-@dataclass(repr=False)
+@dataclass(repr=False, eq=False)
 class Round:
     """An applied step: the results that were logged, and the contributions that it summed."""
 
@@ -119,6 +119,8 @@ class JobRecord:
     def __init__(self, record: Record, plan: JobPlan):
         self.record, self.plan, self.name = record, plan, plan.name
         self.of = cache(partial(record.of, job=plan.name))
+        # The later samples that each round's first weights may hold. `spent_in` works them out.
+        self.held_ahead: dict[Round, set[frozenset[int]]] = {}
 
     def pod_of(self, event: dict) -> int:
         return self.plan.pods[event["rank"]]
@@ -215,10 +217,13 @@ class JobRecord:
 
     def attempts(self, step: int, before: str, pod: int) -> list[dict]:
         """A pod's contributions to a streamed step from these agreed weights, aborted or not."""
-        sends = self._streamed_at[step]
+        sends = self.streamed_at[step]
         return [sent for sent in sends if sent["before"] == before and self.pod_of(sent) == pod]
 
-    def spent(self, each: Round) -> set[frozenset[int]]:
+    def batch_of(self, sent: dict) -> int:
+        return len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
+
+    def may_be_spent(self, each: Round) -> set[frozenset[int]]:
         """Which of a round's samples its first weights may already hold, and so add no gradient.
 
         They are those of pods that streamed the step before it was aborted. If one pod's weights
@@ -227,10 +232,9 @@ class JobRecord:
         began, by_pod, found = each.sends[0]["before"], defaultdict(list), set()
         # A smaller batch takes several steps to get through them.
         for step in range(each.step - LARGEST_ACCUMULATION + 1, each.step + 1):
-            for sent in self._streamed_at[step]:
+            for sent in self.streamed_at[step]:
                 if sent["at"] < each.began and (step, sent["before"]) != (each.step, began):
-                    batch = len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
-                    ends = (it.samples[0] + batch for it in self.rounds_at[step])
+                    ends = (it.samples[0] + self.batch_of(sent) for it in self.rounds_at[step])
                     found |= {frozenset(n for n in each.samples if n < end) for end in ends}
                     if sent["samples"][-1] >= each.samples[0]:
                         by_pod[self.pod_of(sent)].append(sent)
@@ -238,7 +242,7 @@ class JobRecord:
         return found | {frozenset(sum(each_pod, ())) & {*each.samples} for each_pod in choices}
 
     @cached_property
-    def _streamed_at(self) -> dict[int, list[dict]]:
+    def streamed_at(self) -> dict[int, list[dict]]:
         found = defaultdict(list)
         for sent in filter(lambda sent: "own" in sent, self.of("sent")):
             found[sent["step"]].append(sent)

@@ -95,7 +95,7 @@ def no_harm_by_default(record):
 
 def no_harm_by_default_streamed(record):
     for entry in _entries(record, "twice"):
-        entry["configuration"] |= {"setting": [0.25, 1, 1, "split"], "warrant": None}
+        entry["configuration"] |= {"setting": [0.25, 1, 1, "split"], "warrant": "evidence"}
 
 
 def no_harm_by_default_pinned(record):

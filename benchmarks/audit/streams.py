@@ -10,7 +10,15 @@ from itertools import product
 
 import numpy as np
 
-from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, batches_of, process_of, unless
+from benchmarks.audit.record import (
+    CLOCKS_AGREE_S,
+    LARGEST_ACCUMULATION,
+    JobRecord,
+    Round,
+    batches_of,
+    process_of,
+    unless,
+)
 from benchmarks.audit.samples import corner_in, mean_corner
 
 # Rounding in fp32. One sample moves each weight by a 32nd or more.
@@ -19,6 +27,8 @@ EXACT = 1e-3
 SETTLED = 0.25
 # Of a setting's bits, the fewest that a job may send unless it is pinned.
 LEAST_SHARE = 0.25
+NOTHING = frozenset()
+IN_PART = "settled in part, with a gateway lost"
 
 
 def one_model_between_steps(job: JobRecord):
@@ -56,7 +66,7 @@ def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
     """
     tries = {pod: _attempts_in(job, each, pod) for pod in each.by_pod}
     start = sum(each.shares[pod] * corner_in(sends[0], "own") for pod, sends in tries.items())
-    for spent in job.spent(each):
+    for spent in spent_in(job, each):
         rest = sorted(set(each.samples) - spent)
         yield start - (mean_corner(rest) * len(rest) / len(each.samples) if rest else 0)
     absent = set(job.plan.pods) - set(each.by_pod)
@@ -64,7 +74,8 @@ def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
     # It may have been lost before it began the step, though after the others had.
     earlier = (it for it in job.rounds_at[each.step - 1] if it.got["after"] == before)
     was_there = any(absent & it.by_pod.keys() for it in earlier)
-    if was_there or any(job.attempts(each.step, before, pod) for pod in absent):
+    was_aborted = any(len(sends) > len(each.by_pod[pod]) for pod, sends in tries.items())
+    if was_aborted and (was_there or any(job.attempts(each.step, before, p) for p in absent)):
         for counted in product(*(batches_of(sends) for sends in tries.values())):
             samples = [sample for batch in counted for sample in batch]
             if len(set(samples)) == len(samples) and set(samples) <= set(each.samples):
@@ -141,7 +152,7 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
 def _may_have_added_nothing(job: JobRecord, each: Round, pod: int) -> bool:
     sends = each.by_pod[pod]
     samples = {sample for sent in sends for sample in sent["samples"]}
-    return _holds_agreed(sends[0]) and any(samples <= spent for spent in job.spent(each))
+    return _holds_agreed(sends[0]) and any(samples <= spent for spent in spent_in(job, each))
 
 
 def origins_of(
@@ -149,42 +160,79 @@ def origins_of(
 ) -> Iterator[tuple[Round, str]]:
     """The rounds that may have left a model with these weights after this step, and how."""
     for each in job.rounds_at[step]:
-        if each.began > at + CLOCKS_AGREE_S:
-            continue
-        if not each.streams:
-            yield from [(each, "summed")] * (digest == each.got["after"])
-        elif how := _how_it_follows(job, each, digest, corner, at):
+        is_before = each.began <= at + CLOCKS_AGREE_S
+        if is_before and (how := _how_it_follows(job, each, digest, corner, at)[0]):
             yield each, how
+
+
+def spent_in(job: JobRecord, each: Round) -> set[frozenset[int]]:
+    """The samples of a round that its first weights hold already, as read off those weights."""
+    if not job.held_ahead:
+        for it in job.explained_rounds:  # In order, as each rests on those before it.
+            job.held_ahead[it] = _held_ahead(job, it)
+    return {held & {*each.samples} for held in job.held_ahead.get(each, {NOTHING})}
+
+
+def _held_ahead(job: JobRecord, each: Round) -> set[frozenset[int]]:
+    if (possible := job.may_be_spent(each)) == {NOTHING}:
+        return possible
+    first = min(each.sends, key=lambda sent: sent["at"])
+    state = first["before"], corner_in(first, "shown"), first["at"]
+    origins = dict(origins_of(job, each.step - 1, *state))
+    # A step that was done again has a twin, with the same samples and nearly the same weights.
+    lasts = [last for last in origins if last.got["after"] == first["before"]] or origins
+    known = {first["before"], *(last.got["after"] for last in job.rounds_at[each.step - 1])}
+    tries = (sent for sent in job.streamed_at[each.step] if sent["at"] < each.began)
+    is_blurred = any(sent["before"] not in known for sent in tries)
+    steps, found = range(each.step - LARGEST_ACCUMULATION + 1, each.step), set()
+    largest = max((job.batch_of(sent) for n in steps for sent in job.streamed_at[n]), default=0)
+    for last in lasts:
+        earlier = job.held_ahead.get(last, {NOTHING})
+        # Neither a second settling nor one without a pod leaves weights that can be read so.
+        if (
+            is_blurred
+            or origins[last] == IN_PART
+            or (len(earlier) > 1 and largest > len(last.samples))
+        ):
+            return possible
+        found |= {held | _how_it_follows(job, last, *state)[1] for held in earlier}
+    return found or {NOTHING}
 
 
 def _how_it_follows(
     job: JobRecord, each: Round, digest: str, corner: np.ndarray, at: float
-) -> str | None:
+) -> tuple[str | None, frozenset[int]]:
+    """And the samples of the next step that the weights hold, or that they stand for."""
+    if not each.streams:
+        return "summed" if digest == each.got["after"] else None, NOTHING
     following = [job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod]
     if digest == each.got["after"] and any(following):
-        return "agreed"
+        return "agreed", NOTHING
     if any(sends and sends[0]["own"] == digest for sends in following):
-        return "one pod's"
+        return "one pod's", NOTHING
     # A pod may also hold its update of the next step, if that was aborted.
-    updates = [[mean_corner(batch) for batch in batches_of(sends)] for sends in following]
-    for sends, its in zip(following, updates, strict=True):
-        if any(abs(corner_in(sends[0], "own") - it - corner).max() < EXACT for it in its):
-            return "one pod's"
+    for sends in following:
+        moves = (corner_in(sends[0], "own") - mean_corner(it) for it in batches_of(sends))
+        if any(abs(moved - corner).max() < EXACT for moved in moves):
+            return "one pod's", frozenset(range(each.samples[-1] + 1 + job.batch_of(sends[0])))
     # What there is to settle: the pods' distances before the step, and the step.
     left = max(
         np.sqrt(sends[0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
         for pod, sends in each.by_pod.items()
     )
-    weighted = zip(each.shares.values(), updates, strict=True)
-    aheads = product(*([0, *(share * it for it in its)] for share, its in weighted))
-    rights = (right - sum(ahead) for right, ahead in product(right_means(job, each), aheads))
-    error = min(np.sqrt(np.square(corner - right).mean()) for right in rights)
-    if error <= SETTLED * left:
-        return "settled"
+    errors, rights = {}, list(right_means(job, each))
+    for batches in product(*({(), *batches_of(sends)} for sends in following)):
+        pairs = zip(each.shares.values(), batches, strict=True)
+        before = corner + sum(share * mean_corner(batch) for share, batch in pairs if batch)
+        errors[batches] = min(np.sqrt(np.square(before - right).mean()) for right in rights)
+    best = min(errors, key=errors.get)
+    ahead = frozenset(sum(best, ()))
+    if errors[best] <= SETTLED * left:
+        return "settled", ahead
     if digest == each.got["after"]:
-        return "agreed"
-    is_excused = error <= 2 * left and _lost_a_gateway(job, each, at)
-    return "settled in part, with a gateway lost" if is_excused else None
+        return "agreed", NOTHING
+    is_excused = errors[best] <= 2 * left and _lost_a_gateway(job, each, at)
+    return IN_PART if is_excused else None, ahead
 
 
 def _lost_a_gateway(job: JobRecord, last: Round, until: float) -> bool:

@@ -8,7 +8,7 @@ import numpy as np
 
 from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
 from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
-from benchmarks.audit.streams import origins_of
+from benchmarks.audit.streams import origins_of, spent_in
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
@@ -29,7 +29,7 @@ def right_sum(job: JobRecord):
     """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
     for summed in job.explained_rounds:
         if (bits := summed.got["setting"][0]) >= 1 and not summed.streams:
-            holds = any(_is_sum(summed, bits, spent) for spent in job.spent(summed))
+            holds = any(_is_sum(summed, bits, spent) for spent in spent_in(job, summed))
             yield unless(holds, f"a wrong sum at {bits:g} bits: {summed.gots}")
 
 
