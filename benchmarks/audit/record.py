@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cache, cached_property, partial
-from itertools import product
+from itertools import pairwise, product
 
 from benchmarks.audit.plan import PODS, JobPlan
 from benchmarks.audit.samples import MICRO_BATCH
@@ -263,8 +263,17 @@ class JobRecord:
             actions - {"term"}
             or ("term" in actions and any(fault["action"] == "fill" for fault in faults))
             or any(f["host"] == host and f["action"] in ("cut", "split", "orphan") for f in faults)
-            or any(last["at"] < boot["at"] < until for boot in self.record.of("boot", host=host))
+            or any(last["at"] < up and down < until for down, up in self._power_cuts[host])
         )
+
+    @cached_property
+    def _power_cuts(self) -> dict[int, list[tuple[float, float]]]:
+        """By host, from its last count of bytes to its next boot."""
+        found = defaultdict(list)
+        for host in PODS:
+            for before, event in pairwise(self.record.of("bytes", "boot", host=host)):
+                found[host] += [(before["at"], event["at"])] * (event["kind"] == "boot")
+        return found
 
     @cached_property
     def ousted(self) -> set[tuple[int, int]]:
