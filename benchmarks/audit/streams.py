@@ -86,7 +86,13 @@ def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
 def _attempts_in(job: JobRecord, each: Round, pod: int) -> list[dict]:
     """A pod's at the step, since it last took the agreed weights for its own."""
     sends = job.attempts(each.step, each.sends[0]["before"], pod)
-    sends = [sent for sent in sends if sent["at"] <= max(it["at"] for it in each.by_pod[pod])]
+    # A late landing leaves the agreed weights as they were, so an earlier run may show them too.
+    runs = (
+        it.began for it in job.rounds_at[each.step - 1] if it.got["after"] == sends[0]["before"]
+    )
+    until = max(it["at"] for it in each.by_pod[pod])
+    since = max((began for began in runs if began < until), default=0)
+    sends = [sent for sent in sends if since < sent["at"] <= until]
     # A pod that has updated shows other weights from then on, until it starts afresh.
     fresh = [
         index
