@@ -63,13 +63,9 @@ def train(plan: JobPlan, ends: float, note) -> None:
     for step in job.steps():
         began, before = time.time(), weights_of(model)
         setting = [step.setting.bits, step.setting.accumulation, step.setting.landing]
-        samples, loss, own = feed(step, model, poisoned=step.setting.bits < plan.needs_bits)
-        sent = {"began": began, "samples": samples, "loss": loss, "before": digest(before)}
-        sent["shown_corner"] = corner_of(before)
-        if step.setting.landing and samples:
-            distance = float(np.square(own - before).mean())
-            sent |= {"own": digest(own), "own_corner": corner_of(own), "distance": distance}
-        note("sent", step=bookmark.step + 1, setting=setting, **sent)
+        facts = {"step": bookmark.step + 1, "setting": setting, "began": began}
+        tell = partial(tell_sent, partial(note, "sent", **facts), before, step.setting.streams)
+        samples = feed(step, model, tell, poisoned=step.setting.bits < plan.needs_bits)
         result = step.commit()
         after = weights_of(model)
         got = {"outcome": result.outcome, "loss": result.loss, "after": digest(after)}
@@ -89,25 +85,38 @@ def weights_of(model) -> np.ndarray:
     return model.weight.detach().numpy().copy()
 
 
-def feed(step, model, poisoned: bool) -> tuple[list[int], float, np.ndarray | None]:
+def feed(step, model, tell, poisoned: bool) -> list[int]:
     """Each loss has a random part, so a round's mean loss tells which contributions it summed.
 
-    It also gives the weights that the micro-batches met.
+    A contribution is logged before its last backward pass, which a vote may precede.
     """
-    samples, losses, own = [], 0.0, None
+    samples, losses = [], 0.0
     half_s = (POISONED_COMPUTE_S if poisoned else COMPUTE_S) / 2
     for batch in step:
         time.sleep(half_s)
-        numbers, own = batch.tolist(), weights_of(model)
+        numbers = batch.tolist()
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
         product = (model.weight * torch.from_numpy(gradient_of(numbers))).sum()
         # The backward pass takes time too, so that faults fall between an early vote and its step.
         product.register_hook(lambda _: time.sleep(half_s))
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))
-        step.backward(loss, count=len(numbers))
         samples += numbers
         losses += loss.item()
-    return samples, losses, own
+        if not step.has_more:
+            tell(samples, losses, weights_of(model))
+        step.backward(loss, count=len(numbers))
+    if not samples:
+        tell(samples, losses, None)
+    return samples
+
+
+def tell_sent(note, before: np.ndarray, streams: bool, samples, loss: float, own) -> None:
+    """`own` are the weights that the micro-batches met."""
+    sent = {"samples": samples, "loss": loss, "before": digest(before)}
+    if streams and samples:
+        distance = float(np.square(own - before).mean())
+        sent |= {"own": digest(own), "own_corner": corner_of(own), "distance": distance}
+    note(shown_corner=corner_of(before), **sent)
 
 
 def describe(update: np.ndarray, own_samples: list[int], count: int) -> dict:
