@@ -142,7 +142,9 @@ def _is_whole(job: JobRecord, event: dict, *also: str) -> bool:
     state = event["step"], event["weights"], corner_in(event, "weights"), event["at"]
     if not any(each.streams for each in job.rounds_at[event["step"]]):
         return state[:2] in job.weights_after
-    ways = (how for _, how in streams.origins_of(job, *state))
+    # A job ends on its last run of the step. An earlier one may have been saved.
+    runs = job.rounds_at[event["step"]][-1 if event["kind"] == "finish" else 0 :]
+    ways = (how for each, how in streams.origins_of(job, *state) if each in runs)
     return any(how.startswith(("summed", "settled", *also)) for how in ways)
 
 
