@@ -231,7 +231,8 @@ class PodHost(Host):
         while not ticket.exists():
             if is_revoked and time.time() > self.plan.at(plans.REVOKED_AT):
                 return
-            if self.cotune("ticket", job.name, "--out", ticket).returncode:
+            if (done := self.cotune("ticket", job.name, "--out", ticket)).returncode:
+                self.note("no ticket", job=job.name, error=done.stderr[-2000:])
                 time.sleep(1)
         sleep_until(self.plan.at(job.begins))
         ranks = [rank for rank, pod in enumerate(job.pods) if pod == self._pod]
