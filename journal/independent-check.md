@@ -196,7 +196,7 @@ The next runs had 8 cores to themselves, or ten machines. Each came after the fi
 The alarms were the audit's own mistakes. Whoever made the fixes above also made these changes to it:
 
 - Samples that a state already holds, after a fault in a streamed step, add no gradient when the step is done again. The judge now
-  accepts any such set that pods had really begun. It does not check that the weights hold just that set.
+  then accepted any such set that pods had really begun, which was too lax; see the fourth check.
 - A pod may be lost before it begins the step in which the others keep their updates.
 - A job that stands still between two generations is not counted against the cap, as its share may be free.
 - A job that is revoked before it starts is never listed.
@@ -206,12 +206,74 @@ The alarms were the audit's own mistakes. Whoever made the fixes above also made
 It also checks now that a script's own count of steps comes back with the rest. One loss remains: if all ranks are started anew while
 one old process lives, they take no state from it. That cost 203 steps once.
 
+## The fourth check, on `e5d86d8`
+
+It was made by a model that wrote none of the code, after the last change to `src`.
+
+### The changes to the judge, reviewed
+
+| change | verdict |
+| --- | --- |
+| any begun samples may be spent | **too lax.** It passed an older record in which four samples were in a checkpoint and then counted again. The set is now read off the weights. After a lost gateway or a second settling it cannot be, and any begun set still passes: under 2% of the rounds of seeds 91 and 94 |
+| a pod lost before it began the step | now only if the step was aborted. That pod's samples of the step are counted as seen and add no gradient, which the docs allow as what it "had not landed" |
+| a job between generations is not held to the cap | now only until its new generation is saved |
+| a job revoked before it starts is never listed | sound |
+| a second launch ousts all live holders | within promise 4, but it is lost work: 67 and 161 steps below |
+| `cotune check` follows a state through several generations | sound: it must still descend from the checkpoint |
+| spoilers strike at several steps | the checks are the same, but one caught edit is now proof enough |
+
+The tuner marks every decision as resting on evidence, so neither judge could fault its bits. The audit now refuses that mark from
+a finite schedule. A twelfth job has three pods of one worker and a `late` landing, and half of each micro-batch's time is in its backward
+pass. In a trial with a counter added, about 85% of its votes left early.
+
+### Runs
+
+The audits are live training on ten machines of one or two cores, for 300 s. Each also had a second copy of a job.
+
+| run | faults; from outside | rounds; streamed | result |
+| --- | --- | --- | --- |
+| seed 91 | 188; three power cuts and a store replaced. A controller's replacement and two more cuts came after the jobs | 10,307; 9,126 | **failed:** (19), and the last cut struck the reading back |
+| seed 94 | 183; a controller replaced, three power cuts, and one on all ten. Two full stores, then the third's disk lost | 5,591; 4,964 | **failed:** (20), (21), (22) |
+| seed 93 | 189; a store replaced while the other two filled, three power cuts, and one on all ten | 8,093; 7,255 | passed, once a missed spoiler had led to a stricter check |
+| one machine, 54 times a kill and then SIGTERM to the rest | 108 | 9,243; 8,077 | no breach, once the client logged early votes |
+
+No run had a mixed round, a wrong sum, an unsaved or skipped version, a restart behind a checkpoint, or a rate over its grant.
+
+19. **An acknowledged checkpoint was lost with two of the three stores' disks,** which is outside the promises. The replacement took 87 s, not
+    55, and overlapped the audit's own wipe. The third store had been paused during the upload, and did not get its copy in the 75 s
+    that followed, 30 of them calm. The job stopped, and did not go back to an older step.
+20. **A job opened at a setting that had diverged.** Its retreat was saved, but its workers died before a step ran under it. At the relaunch
+    that version was dropped, as its grant no longer fitted, and the tuner went on "from where it was": the last confirmed setting.
+    The ledger's memory of the failure was whole. `e5d86d8` has this fault.
+21. **A store that starts on a full disk dies with a traceback,** as it cannot write its process ID. It came back once there was room.
+22. **One job never got its ticket,** even 100 s after the last fault, though a later job and a fork got theirs. Two hosts were asking for it
+    while stores were killed and wiped. The cause is unknown: the audit kept no error text, as it now does.
+
+The audit was wrong four times, and was changed after the run that showed it. Nobody else has reviewed these changes.
+
+- It dated a power cut by the host's boot, after the survivors had gone on. It now takes the host's last record.
+- A late landing leaves the agreed weights as they were, so it took an abandoned run of a step for the present one.
+- Its client logged a contribution after the backward pass, and so missed one whose worker voted early and was killed.
+- It let an abandoned run of the last step excuse an end that was not settled.
+
+Beside it, in live replay:
+
+- **10,240 workers** on nine machines of 8 cores (`cotune run scenarios/live/full-size.toml --workers-per-process 1 --scale 300 --machines ...`),
+  with the spine now 85 to 100% full so that jobs stream: 73% of 4,653 steps did. All 40 jobs reached their target, in 243 s (geometric mean; worst 352 s),
+  with no breach and no repeated bad trial. A configuration was saved 0.55 s after the leader was killed. A killed worker held its job
+  for 2.8 s and its return for 5.3 s. Five jobs that went back to one model stood still for up to 22 s. `largest_move` was 0.225.
+- **400 jobs, for the first 49 minutes of an hour,** on 6 cores (`benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 60 --faults 3`). The leader and its
+  etcd had at most 453, 472, 482, 487 and 494 MB at each ten minutes. **That is not flat:** the last 20 minutes added 0.6 MB each, mostly in Python. Open files stayed at about 450.
+- **The soak, for its first 54 minutes,** on 8 cores (`benchmarks/live_soak.py`), with some jobs streaming and 132 of 162 ended. By sixths, the largest controller had 98, 103, 108, 110,
+  110 and 113 MB, etcd 24 to 35, and Garage 687 and then 649. It judges its history only at its end, which is not recorded here.
+
 ## Not covered
 
 - Below 1 bit the sum itself is not checked, only that all ranks agree and that each contributed once. At 2
   and 1 bits the check is loose, because feedback delays part of a gradient.
 - A rate may exceed its grant unseen by up to about 30%, as few windows are wholly bound.
-- The sixth promise's limits on loss and time, and whether a claim of evidence is true.
+- The sixth promise's limits on loss and time, and whether a claim of evidence or a trial is justified.
+- That a job which is cut off halves its rate; that no step is saved after its loss went bad, or stashed without need; a falling learning rate.
 - Under streaming: the optimizer's state, as the jobs use plain SGD; models of several shards; and the bytes that a setting sends.
 - Jobs of over four workers, link monitors, other tenants, herding, clock skew, five replicas, a replica's full disk, torchrun,
   `override`, `restore`, `rotate`, and training on from a fork.
