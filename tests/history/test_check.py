@@ -220,3 +220,20 @@ def test_odd_job_names_get_files_of_their_own_inside_the_folder(tmp_path):
         HistoryWriter(tmp_path / "run", name).write(ev.Note(0, name))
     assert len(list(tmp_path.rglob("*.jsonl"))) == len(names)
     assert sorted(event.text for event in read_history(tmp_path / "run")) == sorted(names)
+
+
+@pytest.mark.parametrize(("digest", "ledger", "breaches"), [(7, 0, 0), (8, 0, 1), (7, 1, 1)])
+def test_only_with_no_ledger_may_a_job_resume_from_a_checkpoint_that_no_lead_heard_of(
+    digest, ledger, breaches
+):
+    """Generation 2 settles step 2 and saves it."""
+    events = [
+        *[saved(0, 1, "generation", 1, 1, 1)] * ledger,
+        *applied(1, 1, 1, 1),
+        ev.CheckpointAcknowledged(1.5, "job", 1, 1),
+        *applied(2, 1, 2, 1),
+        ev.GenerationEntered(3, "job", 0, 2, 2, 102, carried_from=1),
+        ev.PodWeightsHeld(4, "job", 0, 2, 2, 7),
+        ev.GenerationEntered(5, "job", 0, 3, 2, digest),
+    ]
+    assert sum("other weights" in each.text for each in judge(events).violations) == breaches

@@ -51,8 +51,12 @@ def _restore_fault(
         return f"from generation {entered.carried_from}, though a later one saved step {step}"
     if entered.after_step < step:
         return f"after step {entered.after_step}, though step {step} was acknowledged"
-    position = entered.carried_from or generation, entered.after_step
-    then, of_a_pod = job.rounds.get(position), (*position, entered.digest) in job.pod_weights
+    source = entered.carried_from or generation
+    # A lead may be ended before it hears of its checkpoint, and then only the ledger names that.
+    is_unheard = entered.after_step > step and not (entered.carried_from or job.ledger_was_read)
+    savers = range(source, entered.generation) if is_unheard else (source,)
+    of_a_pod = any((it, entered.after_step, entered.digest) in job.pod_weights for it in savers)
+    then = job.rounds.get((source, entered.after_step))
     if then is not None and then.digest != entered.digest and not of_a_pod:
         return f"with other weights than the job had after step {entered.after_step}"
     return None
