@@ -37,6 +37,16 @@ class Optimistic(torch.optim.Optimizer):
             state["last"], earlier[:] = gradient, [earlier[-1], gradient]
 
 
+def test_a_model_may_be_converted_and_back_between_steps():
+    def ends_at(after_step):
+        model = classifier()
+        job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(), max_steps=5)
+        train(job, model, lambda _: after_step(model))
+        return weights(model)
+
+    assert (ends_at(lambda model: model.double().float()) == ends_at(bool)).all()
+
+
 def test_an_optimizer_may_keep_a_gradient():
     ours, stock = classifier(), classifier()
     job = Job(

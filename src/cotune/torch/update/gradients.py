@@ -158,7 +158,8 @@ class Gradients:
             if not used:
                 continue
             alike = parameter.dtype == view.dtype and parameter.is_contiguous()
-            parameter.grad = view if alike else torch.empty_like(parameter).copy_(view)
+            # Another object, as `model.to` and `grad.data = ...` give that one other memory.
+            parameter.grad = view.data if alike else torch.empty_like(parameter).copy_(view)
 
     def take_back(self) -> None:
         """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
