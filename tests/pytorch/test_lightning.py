@@ -123,7 +123,15 @@ def beside_stock(folder):
             runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
     with on_cluster(folder, "pl-pruned"):
         runs["pruned"] = fit(folder / "pruned", kind=Pruning, cotune={"pin": (0.35, 2, "split")})
+    with on_cluster(folder, "pl-decayed"):
+        streamed = {"pin": (0.35, 2, "split")}
+        runs["decayed"] = fit(folder / "decayed", "epochs", kind=Decaying, cotune=streamed)
     return runs
+
+
+class Decaying(Module):
+    def on_before_optimizer_step(self, optimizer):
+        optimizer.param_groups[0]["lr"] /= 2
 
 
 class Pruning(Module):
@@ -160,7 +168,7 @@ def assert_alike(ours, stock, tolerance=1e-5):
 
 
 def test_on_two_workers_beside_the_stock_trainer(on_two_workers):
-    jobs = *CASES, "pruned", *(f"local-{case}" for case in LOCAL)
+    jobs = *CASES, "pruned", "decayed", *(f"local-{case}" for case in LOCAL)
     ranks = on_two_workers("pl-", jobs, beside_stock)
     for case in CASES:
         check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
@@ -168,6 +176,8 @@ def test_on_two_workers_beside_the_stock_trainer(on_two_workers):
     first, second = (runs["pruned"]["weights"] for runs in ranks)
     assert (first == second).all()
     assert (first == 0).sum() > 64
+    decayed = ranks[0]["decayed"]
+    assert decayed["rate"] == 0.1 / 2 ** sum(decayed["place"])  # For each step, and each epoch.
 
 
 def test_on_two_workers_through_changes(on_two_workers):

@@ -159,11 +159,46 @@ def rprop():
     return fit(model, torch.optim.Rprop(model.parameters()))
 
 
+def pre_hook():
+    model = classifier()
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    group = optimizer.param_groups[0]
+    optimizer.register_step_pre_hook(lambda *_: group.update(lr=group["lr"] / 2))
+    return fit(model, optimizer) | {"lr": group["lr"]}
+
+
+def masked_class():
+    model = classifier()
+    model[-1] = nn.Linear(32, 4)
+    model[-1].bias.data[3] = -torch.inf
+    return fit(model)
+
+
+def evaluating_other_weights():
+    model = classifier()
+
+    def evaluate(_):
+        for weight in model.parameters():
+            backup = weight.data.clone()
+            weight.data.zero_()
+            weight.data = backup
+
+    return fit(model, after=evaluate if os.environ["RANK"] == "0" else bool)
+
+
+def undisturbed():
+    return fit(classifier())
+
+
 PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
+CASES |= {each.__name__: (each,) for each in (pre_hook, masked_class)}
+CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed)}
+STREAM_ON = "lion", "evaluating_other_weights", "undisturbed"
+NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "masked_class"
 
 
 def run_all(ports, folder):
@@ -188,11 +223,11 @@ def ranks(folder):
     return Launcher(folder, "cotune", 3).run(run_all, [free_port() for _ in CASES], folder)
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name != "lion"])
+@pytest.mark.parametrize("name", [name for name in CASES if name not in STREAM_ON])
 def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     results = ranks[0][name]["results"]
     assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
-    assert results[0].setting.streams == (name not in ("hook", "subclass", "rprop", "unpinned"))
+    assert results[0].setting.streams == (name not in NEVER_STREAM)
     assert not any(result.setting.streams for result in results[6:])
     assert len({each[name]["weights"] for each in ranks}) == 1
     assert check(read_history(folder / name)).violations == []
@@ -214,6 +249,15 @@ def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
 
 def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks):
     assert [result.setting.streams for result in ranks[0]["lion"]["results"]] == [True] * STEPS
+
+
+def test_weights_that_come_back_in_other_memory_change_nothing(ranks):
+    for each in ranks:
+        assert each["evaluating_other_weights"]["weights"] == each["undisturbed"]["weights"]
+
+
+def test_a_rate_that_a_hook_writes_is_kept(ranks):
+    assert ranks[0]["pre_hook"]["lr"] == 0.01 / 2**STEPS
 
 
 def test_a_clamp_that_is_seen_under_a_sum_takes_streaming_off_the_offer(ranks, folder):

@@ -141,7 +141,8 @@ class FitLoop(_FitLoop):
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
-        with signals.ending_all(lambda: job.is_waiting), self.held, steps.optimizer_events():
+        self.held.enter_context(job.before_updates(steps.before_update))
+        with signals.ending_all(lambda: job.is_waiting), self.held:
             steps.finish_validation()
             self._before_step()
             while step := job.next_step(ends=self._before_step):

@@ -1,7 +1,7 @@
 """Lightning's hooks around one step of a job. `global_step` counts the owner's own batches."""
 
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any
 
 from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
@@ -138,7 +138,7 @@ class StepLoop(_TrainingEpochLoop):
         self._outdate_books()
         if not self._result.applied:
             job.fill_gradients(self._result)
-            self._before_update(trainer.optimizers[0])
+            self.before_update()
         self._until_commit.close()
         self._passed = passed = range(self.global_step + 1, job.progress.own_steps + 1)
         self.has_ended_epoch = job.progress.epoch != self._result.epoch
@@ -160,14 +160,9 @@ class StepLoop(_TrainingEpochLoop):
         if passed:
             self._batches_that_stepped = (_due(passed, trainer.log_every_n_steps) or passed[-1]) - 1
 
-    @contextmanager
-    def optimizer_events(self) -> Iterator[None]:
-        with self.trainer.optimizers[0].register_step_pre_hook(self._before_update):
-            yield
-
-    def _before_update(self, optimizer: Any, *_: Any) -> None:
+    def before_update(self) -> None:
         """Under DDP too, a step's last backward pass ends with the gradients exchanged."""
-        trainer = self.trainer
+        trainer, optimizer = self.trainer, self.trainer.optimizers[0]
         _tell(trainer, "on_after_backward")
         clip = None if self.job_clips else trainer.gradient_clip_val
         with swapped(trainer, gradient_clip_val=clip):

@@ -2,8 +2,8 @@
 
 import math
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from importlib import metadata
 from typing import Any
 
@@ -53,6 +53,10 @@ class Hosted(Stepper[Any]):
         """What the trainer's own evaluation gave, if it gave that."""
         if self.held_out_target is not None and held_out_loss is not None:
             self.report(held_out_loss)
+
+    def before_updates(self, hook: Callable[[], object]) -> AbstractContextManager[None]:
+        """In here `hook` runs ahead of each update, once the gradients are the step's."""
+        return swapped(self._learner.updater, before_update=hook)
 
     def fill_gradients(self, skipped: StepResult) -> None:
         """A stock trainer's hooks hear of every step, and may count on its gradients."""

@@ -77,6 +77,8 @@ class Learner(Generic[Batch]):
     _awaits_word: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
     counts_skipped: bool = False
+    # The script decides which data a pod gets, and has not vouched for streaming on it.
+    doubts_split: bool = False
     # Is told before a step's last backward pass how to get its `account`.
     foretell: Callable[[Callable[[], tuple[Tally, Offer]]], None] | None = None
     _statistics: Statistics = field(init=False)

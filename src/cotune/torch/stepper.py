@@ -17,6 +17,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.random import fork_rng
+from torch.utils.data import BatchSampler
 
 from cotune.codecs.ladder import wire_bits
 from cotune.collective import cores
@@ -37,7 +38,7 @@ from cotune.torch.gauges import ScalarWriter
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.methods.weights import share_memory
+from cotune.torch.methods.weights import have_extremes, share_memory
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
@@ -159,6 +160,9 @@ class Stepper(Generic[Batch]):
         holders = generators, optimizer, *model.modules()
         recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
         batches = Batches(loader, self.rank, self.workers, seed, sharded, holders)
+        # A batch sampler of the script's may take turns between tasks, as the workers do.
+        batching = getattr(loader, "batch_sampler", None)
+        is_mixed = batches.elastic and (batching is None or type(batching) is BatchSampler)
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
@@ -173,6 +177,7 @@ class Stepper(Generic[Batch]):
                 parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
+            doubts_split=not is_mixed and pin is None and min_bits is None,
         )
         codes = self._placement and self.workers > 1
         if codes:
@@ -209,7 +214,7 @@ class Stepper(Generic[Batch]):
                 goal = replace(goal, max_samples=None)
             self._learner.goal = replace(goal, max_steps=spec.length)
             self._learner.terms = self._spec.terms
-        if share_memory(gradients.parameters):
+        if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()
         self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False

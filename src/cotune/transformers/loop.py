@@ -217,7 +217,7 @@ class Loop:
         # The scheduler watches accelerate's wrapper, but the job steps the optimizer inside it.
         self._trainer.optimizer._opt_called = True
         with (
-            self._optimizer.register_step_pre_hook(lambda *_: self._tell("on_pre_optimizer_step")),
+            self.job.before_updates(lambda: self._tell("on_pre_optimizer_step")),
             self._optimizer.register_step_post_hook(self._after_update),
         ):
             yield

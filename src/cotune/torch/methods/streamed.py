@@ -20,6 +20,7 @@ from cotune.core.gradients import Floats
 from cotune.torch.data.places import Places, Span
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import moments, news
+from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.forecast import Forecasts
 from cotune.torch.methods.news import Heard, Readings, Update
 from cotune.torch.methods.weights import PodWeights
@@ -58,7 +59,7 @@ class Streamed:
         self._spent: tuple[Places, tuple[int, ...]] | None = None
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
-        self._forecasts = Forecasts()
+        self._forecasts, self._disparity = Forecasts(), Disparity()
         self._untold: Offered = {}
         self._needs_one_model = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
@@ -104,6 +105,8 @@ class Streamed:
         result = learner.skipped_step(setting, arrivals.non_finite_ranks)
         heard, offer = Heard(result.step, arrivals.tallies), Offer.unpack(arrivals.offer)
         self._match.observe(heard.samples, arrivals.shares)
+        if learner.doubts_split:
+            self._disparity.observe(heard.samples, learner.leads)
         tally, needs_one_model = heard.tally, heard.needs_one_model
         self._will_unite = needs_one_model
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
@@ -132,7 +135,7 @@ class Streamed:
         )
 
     def send_rest(self, sending: Sending) -> list[Piece]:
-        self._started()
+        self._find_writes()
         self._stream.recall()
         spent = msgspec.msgpack.encode(self._spent[0].spans(self._spent[1]) if self._spent else [])
         seed, bits = -self._learner.state.progress.step, sending.on_time_bits
@@ -171,7 +174,7 @@ class Streamed:
         They stand for all pods', so an update of an aborted step counts as that whole step.
         """
         with ExitStack() as stack:
-            if self._weights and not self._is_written:
+            if self._weights and not self._find_writes():
                 stack.enter_context(self._weights.holding_own())
                 progress = self._learner.state.progress
                 stack.callback(setattr, progress, "spent", progress.spent)
@@ -205,13 +208,17 @@ class Streamed:
         may_differ = self._will_unite or self._needs_one_model
         return 0 if may_differ and not self._learner.has_ended else self._digest
 
-    @property
-    def _is_written(self) -> bool:
-        """The script has changed the weights that it was shown, and may do so at every step."""
-        return not self._started().holds_own and self._learner.state.digest() != self._digest
+    def _find_writes(self) -> bool:
+        """Whether the script has changed the weights that it was shown, as it may at every step."""
+        if (weights := self._started()).holds_own:
+            return False
+        if self._learner.state.digest() != self._digest:
+            return True
+        weights.take_back_agreed()
+        return False
 
     def _take_writes(self) -> bool:
-        if is_written := self._is_written:
+        if is_written := self._find_writes():
             # Anew, as the script may have given a parameter memory that it also uses otherwise.
             del self._stream
             self._weights, self._needs_one_model = None, True
@@ -238,6 +245,7 @@ class Streamed:
         self._needs_one_model |= learner.updater.needs_one_model
         self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
+        one_model |= self._disparity.is_lasting
         return Update(result.applied, result.grad_norm, one_model, result.lr, result.lr_factor)
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:

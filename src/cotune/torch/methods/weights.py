@@ -81,6 +81,12 @@ class PodWeights:
             # By the difference, or each landing would be rounded to the parameter's type.
             own.add_(parameter.data.float().sub_(own.to(parameter.dtype)))
 
+    def take_back_agreed(self) -> None:
+        """A script may evaluate other weights in their memory, and then assign its backup."""
+        for parameter, _, agreed in self._pointed:
+            if parameter.data_ptr() != agreed.data_ptr():
+                parameter.data = agreed.copy_(parameter.data)
+
     def show_agreed(self) -> None:
         self.holds_own = False
         for parameter, _, agreed in self._pointed:
@@ -103,6 +109,12 @@ def share_memory(parameters: Sequence[Tensor]) -> bool:
     """Such parameters would come untied in the pod's own weights."""
     spans = sorted((each.data_ptr(), each.nbytes) for each in parameters if each.numel())
     return any(start + size > following for (start, size), (following, _) in pairwise(spans))
+
+
+def have_extremes(parameters: Sequence[Tensor]) -> bool:
+    """Such as a mask of minus infinity, whose distance or its square would not be finite."""
+    sizes = (torch.linalg.vector_norm(each.data, dtype=torch.float32) for each in parameters)
+    return not all(size.isfinite() for size in sizes)
 
 
 def is_dense(tensor: Tensor) -> bool:

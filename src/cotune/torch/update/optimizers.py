@@ -21,12 +21,13 @@ def is_stock(optimizer: Optimizer) -> bool:
 
 def may_stream(optimizer: Optimizer) -> bool:
     # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
-    return not (isinstance(optimizer, optim.Rprop) or _has_afterword(optimizer))
+    return not (isinstance(optimizer, optim.Rprop) or _has_own_code(optimizer))
 
 
-def _has_afterword(optimizer: Optimizer) -> bool:
-    """Whether the script's code follows PyTorch's step, as to mask or average the weights."""
-    hooks = *optimizer._optimizer_step_post_hooks.values(), *_global_optimizer_post_hooks.values()
+def _has_own_code(optimizer: Optimizer) -> bool:
+    """Whether the script adds to PyTorch's step, as to write a rate or mask the weights."""
+    own = optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks
+    hooks = [hook for each in (*own, _global_optimizer_post_hooks) for hook in each.values()]
     code = (*hooks, optimizer.step) if is_stock(optimizer) else hooks
     homes = (getattr(each, "__module__", None) or "" for each in code)
     return not all(home.startswith(("torch.", "cotune.")) for home in homes)

@@ -1,7 +1,7 @@
 """Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Literal
@@ -69,6 +69,8 @@ class Updater:
     # The job has a use for streaming; and its optimizer has done what streaming cannot serve.
     could_stream: bool = False
     needs_one_model: bool = False
+    # A trainer's hooks. They may write a rate, so they come before the job scales it.
+    before_update: Callable[[], object] = bool
     clipping: Clipping = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
@@ -99,6 +101,7 @@ class Updater:
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
+        self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
             self._step(bits, skipped.step)
         self.gradients.take_back()

@@ -1,0 +1,56 @@
+"""Pods that hold different kinds of data go back to one model."""
+
+import os
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, Subset
+
+from cotune.torch import Job
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import classifier, points, train
+
+DATA, STEPS = points(4000).dataset, 160
+BY_CLASS = DATA.tensors[1].argsort(stable=True)
+
+
+def job_on(model, loader, **options):
+    return Job(model, torch.optim.AdamW(model.parameters(), 0.01), loader, **options)
+
+
+def streamed_steps(ports):
+    counts = []
+    for port, order in zip(ports, (BY_CLASS, torch.arange(len(DATA))), strict=True):
+        os.environ["COTUNE_PORT"], model = str(port), classifier()
+        own = Subset(DATA, order.chunk(2)[int(os.environ["RANK"])].tolist())
+        options = {"pin": (0.35, 1, "split"), "max_steps": STEPS, "sharded": True}
+        job = job_on(model, DataLoader(own, 16, shuffle=True), **options)
+        job._learner.doubts_split = True  # With no controller, only a pin streams.
+        applied = [result for result in train(job, model) if result.applied]
+        assert len(applied) == STEPS
+        counts.append(sum(result.setting.streams for result in applied))
+    return counts
+
+
+def test_pods_with_other_classes_stop_streaming_and_those_with_mixed_data_go_on(tmp_path):
+    for by_class, mixed in Launcher(tmp_path, "cotune").run(
+        streamed_steps, [free_port(), free_port()]
+    ):
+        assert 0 < by_class < mixed == STEPS
+
+
+@pytest.mark.parametrize(
+    ("loader", "options", "is_doubted"),
+    [
+        (points(), {}, False),
+        (points(), {"sharded": True}, True),
+        (points(), {"sharded": True, "min_bits": 0.35}, False),
+        (list(points()), {}, True),
+        (DataLoader(DATA, batch_sampler=[[0], [1]]), {}, True),
+    ],
+)
+def test_only_a_split_that_the_script_has_made_is_doubted(monkeypatch, loader, options, is_doubted):
+    for name, value in {"RANK": "0", "WORLD_SIZE": "2", "MASTER_ADDR": "127.0.0.1"}.items():
+        monkeypatch.setenv(name, value)
+    assert job_on(classifier(), loader, **options)._learner.doubts_split == is_doubted
