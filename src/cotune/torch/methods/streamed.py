@@ -19,7 +19,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.data.places import Places, Span
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.methods import moments, news
+from cotune.torch.methods import drifts, moments, news
 from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.forecast import Forecasts
 from cotune.torch.methods.news import Heard, Readings, Update
@@ -109,6 +109,7 @@ class Streamed:
             self._disparity.observe(heard.samples, learner.leads)
         tally, needs_one_model = heard.tally, heard.needs_one_model
         self._will_unite = needs_one_model
+        offer.buffers = drifts.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
         else:
@@ -284,6 +285,7 @@ class Streamed:
         step = self._learner.state.progress.step + 1
         packed = news.pack(step, update, tally, self._last_readings)
         is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
+        offer = Offer(drifts.shrink(offer.buffers, self._learner.buffers), offer.next_opening)
         return Contribution(packed, is_finite, 0.0, offer.pack() if offered else None)
 
 

@@ -8,6 +8,7 @@ import msgspec
 import torch
 import xxhash
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import is_flat, raw
@@ -17,6 +18,7 @@ from cotune.torch.saving.trees import as_tensor
 ROOM_BYTES = 768 * 1024
 # For a tensor's type, shape and hash.
 ENTRY_BYTES = 40
+RUNNING_AVERAGES = "running_mean", "running_var"
 
 
 class Value(msgspec.Struct, frozen=True, array_like=True):
@@ -138,6 +140,22 @@ class Buffers:
     def keep(self, own: Offered) -> None:
         """Changes that came too late for the offer. As under DDP, the next step shares them."""
         self._write(self._in_full(own))
+
+    def running_averages(self, offered: Offered) -> dict[str, dict[int, bytes]]:
+        """By attribute and place: those in fp32 that only this step's normalisation has moved."""
+        found: dict[str, dict[int, bytes]] = {}
+        for place, data in offered.items():
+            if isinstance(place, int) and isinstance(data, bytes):
+                name, first = self._first[place]
+                (module, attribute), agreed = self._owner(name), self._agreed.get(name, first)
+                is_average = isinstance(module, _NormBase) and attribute in RUNNING_AVERAGES
+                is_usual = first.dtype == "float32" and agreed.is_shaped_as(first) and agreed.data
+                if is_average and module.training and is_usual and agreed == self._before.get(name):
+                    found.setdefault(attribute, {})[place] = data
+        return found
+
+    def agreed(self, place: int) -> bytes:
+        return self._agreed[self._first[place][0]].data or b""
 
     def undo(self) -> None:
         """A skipped step may have put NaN into running statistics."""
