@@ -3,6 +3,7 @@
 from itertools import groupby
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
@@ -70,6 +71,16 @@ def test_only_a_new_job_with_time_to_make_up_opens_on_trial_and_only_on_a_very_s
     policy.admit(0.0, spec(offered=LADDER, gradient_bytes=gigabytes * 10**9, finite=finite), None)
     decision = policy.start(0.0, "job", cause, 0, {})
     assert (decision.setting.bits, decision.risky) == opening
+
+
+@pytest.mark.parametrize("cause", ["lost-worker", "rejoined", "pre-empted"])
+def test_a_restart_before_the_retreat_has_run_does_not_go_back_to_what_diverged(cause):
+    bench, bad = Bench(spec(offered=LADDER)), LADDER[1]
+    view = bench.views["job"]
+    view.current = replace(view.current, setting=bad, risky=False)
+    assert bench.policy.start(1.0, "job", cause, 0, bench.views).setting == bad
+    bench.policy.start(2.0, "job", "diverged", 0, bench.views)
+    assert bench.policy.start(3.0, "job", cause, 0, bench.views).setting.bits > bad.bits
 
 
 @pytest.mark.parametrize("cause", ["lost-worker", "rejoined", "pre-empted"])

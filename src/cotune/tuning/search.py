@@ -83,8 +83,10 @@ class SearchPolicy:
         seat.outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view)
         if view and cause in ("lost-worker", "rejoined", "pre-empted") and not view.current.risky:
-            held = view.current.setting  # It goes on from where it was.
-            setting = setting or (held if held in belief.grid.index else None)
+            # It goes on from where it was, unless that failed and the retreat has yet to run.
+            index = belief.grid.index.get(view.current.setting)
+            if index is not None and not belief.hazards.ruled_out()[index]:
+                setting = setting or view.current.setting
         risky = False
         if setting is None:
             # Only a new job opens on trial: to undo that is to start again.
