@@ -1,6 +1,7 @@
 """Scripts that touch the weights in ways that streaming cannot serve, on pods of two and of one."""
 
 import os
+from itertools import count
 
 import pytest
 import torch
@@ -167,10 +168,10 @@ def pre_hook():
     return fit(model, optimizer) | {"lr": group["lr"]}
 
 
-def masked_class():
+def masked_class(mask):
     model = classifier()
     model[-1] = nn.Linear(32, 4)
-    model[-1].bias.data[3] = -torch.inf
+    model[-1].bias.data[3] = mask
     return fit(model)
 
 
@@ -190,15 +191,29 @@ def undisturbed():
     return fit(classifier())
 
 
+def adversarial():
+    """Each rank tries other weights inside a step. One step is spoiled."""
+    model, calls = classifier(), count(1)
+    weight = model[0].weight
+
+    def forward(inputs):
+        backup = weight.data.clone()
+        weight.data.add_(int(os.environ["RANK"]))
+        weight.data = backup
+        return model(inputs) * (torch.nan if next(calls) == 3 else 1)
+
+    return fit(model, forward=forward)
+
+
 PRUNINGS, DTYPES = ("hook", "late hook", "subclass", "from scratch"), ("float32", "bfloat16")
 CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
-CASES |= {each.__name__: (each,) for each in (pre_hook, masked_class)}
-CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed)}
-STREAM_ON = "lion", "evaluating_other_weights", "undisturbed"
-NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "masked_class"
+CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
+CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
+STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial"
+NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "-inf", "-1e9"
 
 
 def run_all(ports, folder):
@@ -254,6 +269,11 @@ def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks)
 def test_weights_that_come_back_in_other_memory_change_nothing(ranks):
     for each in ranks:
         assert each["evaluating_other_weights"]["weights"] == each["undisturbed"]["weights"]
+
+
+def test_so_do_those_that_come_back_inside_a_step_that_is_skipped(ranks):
+    assert [result.applied for result in ranks[0]["adversarial"]["results"]].count(False) == 1
+    assert len({each["adversarial"]["weights"] for each in ranks}) == 1
 
 
 def test_a_rate_that_a_hook_writes_is_kept(ranks):

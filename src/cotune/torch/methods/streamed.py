@@ -89,6 +89,7 @@ class Streamed:
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
+        self._started().take_back()
         is_redone, step = self._update is not None, learner.state.progress.step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
         self._untold = self._forecasts.check(update, tally, offer)
@@ -164,6 +165,7 @@ class Streamed:
         if self._weights:
             self._stream.recall()
             if self._weights.holds_own:
+                self._weights.take_back()
                 self._weights.show_agreed()
             if not self._is_apart:  # Summed steps may follow, with no restore between.
                 self._weights = None
@@ -215,7 +217,7 @@ class Streamed:
             return False
         if self._learner.state.digest() != self._digest:
             return True
-        weights.take_back_agreed()
+        weights.take_back()
         return False
 
     def _take_writes(self) -> bool:

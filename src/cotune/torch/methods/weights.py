@@ -22,6 +22,8 @@ from cotune.torch.contents import raw
 _ALIGNMENT = 16
 # So many of a tensor's values show whether it is being updated.
 _GLANCE = 256
+# A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
+_LARGEST = 1e4
 
 
 class PodWeights:
@@ -74,18 +76,17 @@ class PodWeights:
 
     def take_update(self) -> None:
         """After the optimizer's step, which may have replaced a parameter's memory."""
-        for parameter, own, _ in self._pointed:
-            if parameter.data_ptr() != own.data_ptr():
-                parameter.data = own.copy_(parameter.data)
+        self.take_back()
         for parameter, own, _ in self._copied:
             # By the difference, or each landing would be rounded to the parameter's type.
             own.add_(parameter.data.float().sub_(own.to(parameter.dtype)))
 
-    def take_back_agreed(self) -> None:
-        """A script may evaluate other weights in their memory, and then assign its backup."""
-        for parameter, _, agreed in self._pointed:
-            if parameter.data_ptr() != agreed.data_ptr():
-                parameter.data = agreed.copy_(parameter.data)
+    def take_back(self) -> None:
+        """A script may try other weights in a parameter's memory, and then assign its backup."""
+        for parameter, own, agreed in self._pointed:
+            held = own if self.holds_own else agreed
+            if parameter.data_ptr() != held.data_ptr():
+                parameter.data = held.copy_(parameter.data)
 
     def show_agreed(self) -> None:
         self.holds_own = False
@@ -112,9 +113,9 @@ def share_memory(parameters: Sequence[Tensor]) -> bool:
 
 
 def have_extremes(parameters: Sequence[Tensor]) -> bool:
-    """Such as a mask of minus infinity, whose distance or its square would not be finite."""
-    sizes = (torch.linalg.vector_norm(each.data, dtype=torch.float32) for each in parameters)
-    return not all(size.isfinite() for size in sizes)
+    """Such as a mask of -1e9. The error in coding its decay would swamp the rest of its block."""
+    filled = (each.data for each in parameters if each.numel())
+    return not all(torch.linalg.vector_norm(each, torch.inf) <= _LARGEST for each in filled)
 
 
 def is_dense(tensor: Tensor) -> bool:
