@@ -115,6 +115,7 @@ class Probes:
     async def links(self):
         large = [block.data.cast("B") for block in self.blocks]
         speeds = {"call_s": await self.timed(self.crumbs.round) / CRUMBS / CALLS_PER_CRUMB}
+        self.crumbs.commit()  # Or the first worker to exit would trouble the other's round.
         began, used = time.monotonic(), time.process_time()
         for name, pair in self.pairs.items():
             speeds[name] = 2 * self.size / await self.timed(partial(pair.swap, large))
