@@ -57,6 +57,8 @@ class Fit:
         made = seen.batches * np.exp(-expected(parts, seen.points)[0].sum(axis=0))
         for job, (_, trace) in enumerate(histories):
             trace.revise(made[seen.job == job].tolist())
+        # Only the fitting needs these, and they are most of its size.
+        del self._seen, self._covariance
 
     def condition(self, prior: Prior) -> tuple[Parts, Reals]:
         """The processes at some points, and how each goes with each whitened observation."""
