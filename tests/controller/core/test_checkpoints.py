@@ -150,6 +150,20 @@ def test_by_default_an_old_job_shrinks_but_keeps_its_last_checkpoint(world, monk
     assert not check(world.history).violations
 
 
+def test_an_archived_job_is_held_once_and_deflated(world, monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 1)
+    for name in ("old", "newer"):
+        job = world.start(name)
+        job.checkpoint()
+        job.finish()
+        world.settle()
+        world.kill(job)
+    held = world.controller._retention.archive["old"]
+    # The leader deflates each value on its way to the ledger.
+    assert records.deflate(world.ledger[records.archive_key("old")]) is held
+    assert len(held) < len(records.encode(world.controller.record(world.now, "old")))
+
+
 def test_a_forgotten_jobs_objects_are_deleted_and_its_name_never_starts_afresh():
     world = World(replace(fleet_of(), ended_jobs_kept=1))
     for name in ("old", "newer"):

@@ -50,10 +50,12 @@ class Batch:
 
     def archive(self, job: str, record: JobRecord) -> bytes:
         self.delete += (records.job_prefix(job), records.entry_prefix(job))
-        self._put(records.archive_key(job), record)
+        self._put(key := records.archive_key(job), record)
         if record.checkpoints:
             self.collections[job] = Collect(job, record)
-        return self.put[records.archive_key(job)]
+        # It is kept for good. Deflated here, the archive and the term hold one copy between them.
+        self.put[key] = records.deflate(self.put[key])
+        return self.put[key]
 
     def forget(self, job: str) -> None:
         self.put.pop(records.archive_key(job), None)

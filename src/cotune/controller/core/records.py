@@ -127,8 +127,10 @@ def encode(value: object) -> bytes:
 
 
 def deflate(value: bytes) -> bytes:
-    """The same value in about half the room. The simulator has no need to spend time on it."""
-    return _DEFLATED + zlib.compress(value, 1) if len(value) >= _WORTH_DEFLATING else value
+    """The same value in about half the room. One that is deflated already is returned as it is."""
+    if len(value) < _WORTH_DEFLATING or value.startswith(_DEFLATED):
+        return value
+    return _DEFLATED + zlib.compress(value, 1)
 
 
 def decode(key: str, value: bytes, kind: type[Value]) -> Value:
