@@ -1,7 +1,8 @@
 """The live report's content: the last half hour, as the leading replica knows it."""
 
+import struct
 from bisect import bisect_left
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 
@@ -28,6 +29,8 @@ WINDOW_S = 1800.0
 # Drawing a job takes about 10 ms of the leader's time.
 JOBS_SHOWN = 50
 _KEPT_SAMPLES = 1800
+# A `LinkPoint`, in a fifth of the memory.
+_POINT = struct.Struct("4d")
 
 
 class Recent:
@@ -35,12 +38,14 @@ class Recent:
 
     def __init__(self, now: float) -> None:
         self._since = now
-        self._links: dict[int, deque[LinkPoint]] = defaultdict(lambda: deque(maxlen=_KEPT_SAMPLES))
+        self._links: dict[int, bytearray] = defaultdict(bytearray)
 
     def sampled(self, now: float, sample: LinkSample, capacity: float) -> None:
         room, fleet = sample.seconds * capacity, sample.fleet_bytes or 0.0
         point = LinkPoint(now, sample.seconds, (sample.total_bytes - fleet) / room, fleet / room)
-        self._links[sample.pod].append(point)
+        packed = self._links[sample.pod]
+        packed += _POINT.pack(*point)
+        del packed[: -_KEPT_SAMPLES * _POINT.size]
 
     def content(
         self, controller: Controller, now: float, first: str, log: Callable[[str], Iterable[Entry]]
@@ -79,7 +84,8 @@ class Recent:
         silent_s = now - max(links.sampled_at.get(pod, now), self._since)
         if silent_s > links.stale_after_s:
             warning = f"its monitor is stale: silent for {duration(silent_s, 2)}"
-        points = [each for each in self._links[pod] if each.at > origin]
+        kept = map(LinkPoint._make, _POINT.iter_unpack(self._links[pod]))
+        points = [each for each in kept if each.at > origin]
         return LinkContent(f"Pod {pod}", points, links.specs[pod].monitored, warning)
 
     def _notes(self, controller: Controller, jobs: int, origin: float) -> Iterator[str]:
