@@ -19,7 +19,8 @@ MAX_MESSAGE_BYTES = 16 << 20
 MAX_BACKLOG_BYTES = 4 * MAX_MESSAGE_BYTES
 
 _HEADER = struct.Struct("!I")
-_READ_BYTES = 1 << 18
+# OpenSSL's buffer keeps the size of the most that it was ever given at once.
+_READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _PATIENCE_S = 60
 _KEEPALIVE = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 3}
