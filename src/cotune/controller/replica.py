@@ -13,6 +13,7 @@ from prometheus_client.registry import Collector
 
 from cotune.controller.collector import Stores
 from cotune.controller.core.status import FleetStatus, fleet_status
+from cotune.controller.heap import keep_trimmed
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.switchboard import Switchboard
@@ -98,6 +99,7 @@ class _Replica:
             stack.push_async_callback(ledger.close)
             _log.info("standing_by", listen=str(plan.listen))
             stack.callback(asyncio.create_task(self._switchboard.run()).cancel)
+            stack.callback(asyncio.create_task(keep_trimmed()).cancel)
             while True:
                 await self._lead(await ledger.campaign(plan.replica))
 
