@@ -1,6 +1,12 @@
+import asyncio
+import tracemalloc
+
 import numpy as np
+import pytest
 
 from cotune.collective.memory import Pool
+from cotune.core.configuration import Stamp
+from tests.collective.crew import crew
 
 SIZE = 1 << 20
 
@@ -24,3 +30,24 @@ def test_payloads_of_many_sizes_share_a_few_buffers():
         addresses.add(loan.ctypes.data)
         del loan
     assert len(addresses) <= 5
+
+
+@pytest.mark.parametrize("bits", [32.0, 0.25])
+def test_a_closed_exchange_gives_its_memory_back_without_the_collector(bits):
+    async def generation():
+        async with crew([0, 0, 1, 1], ((1000, 1000),) * 2) as members:
+            for step in (1, 2):
+                await members.round(step, bits)
+            members.begin(Stamp(1, 3, 0, 1), bits)
+            await asyncio.sleep(0)
+        return members
+
+    tracemalloc.start()
+    try:
+        members = asyncio.run(generation())
+        held = tracemalloc.take_snapshot().filter_traces(
+            [tracemalloc.Filter(True, each) for each in ("*/codecs/*", "*/collective/memory.py")]
+        )
+    finally:
+        tracemalloc.stop()
+    assert sum(trace.size for trace in held.traces) < members[0].gradient.nbytes / 2

@@ -70,6 +70,7 @@ class TreeAttempt:
         self._done.cancel()
         for task in self._tasks:
             task.cancel()
+        self._tasks.clear()
         self.post.work.stop()
         self.post.clear()
 

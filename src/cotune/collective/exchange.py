@@ -133,6 +133,11 @@ class TreeExchange:
     def close(self) -> None:
         self._mesh.close()
         self.abort()
+        # It is part of a cycle, which Python may not collect for many generations.
+        self._arrivals.memory.clear()
+        if self._spine:
+            self._spine.stages.clear()
+            self._spine.coders.clear()
 
     def _chunks(self) -> tuple[Chunk, ...]:
         return split(self._buffers.shapes)

@@ -41,6 +41,9 @@ class Parcels:
     def relink(self, peer: int) -> None:
         self._send(self._crossing.relink(peer))
 
+    def close(self) -> None:
+        self._crossing.clear()
+
     def has_all(self, stamp: Stamp, kind: Kind) -> bool:
         labels = self._labels(kind, self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)

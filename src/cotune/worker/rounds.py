@@ -202,6 +202,7 @@ class Rounds:
         if self._overdue:
             self._overdue.cancel()
             self._overdue = None
+            self.parcels.close()
         self.exchange.close()
 
     def on_message(self, peer: int, message: bytes) -> None:

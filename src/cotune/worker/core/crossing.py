@@ -66,6 +66,9 @@ class Crossing:
     def get(self, stamp: Stamp, label: Label) -> Parcel | None:
         return self._held.get((stamp, label))
 
+    def clear(self) -> None:
+        self._held, self._delayed = {}, []
+
     def _takers(self, parcel: Parcel) -> tuple[int, ...]:
         kind, origin, target, chunk = parcel.label
         if kind.is_streamed:
