@@ -77,7 +77,6 @@ class Shards:
         if ticket.store is None:
             raise CotuneError(f"job {ticket.job} has a checkpoint, but its ticket names no store")
         pacer = pacer if self._placement.is_far_from_store else None
-        # Older tickets name the job only once.
         return Store(ticket.store, pacer, ticket.dscp, self._placement.patience)
 
     async def download(self, shard: Shard) -> bytes:
