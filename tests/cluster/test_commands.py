@@ -1,3 +1,4 @@
+import os
 import signal
 import socket
 import stat
@@ -11,7 +12,7 @@ from typer.testing import CliRunner
 
 from cotune.cli.cluster import app
 from cotune.cluster import Cluster, create_cluster, find_cluster
-from cotune.cluster.files import lock_holder
+from cotune.cluster.files import hold_lock, lock_holder
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import read_ticket
 from rigs.cluster import is_alive
@@ -82,3 +83,21 @@ def test_up_names_a_port_that_is_taken(folder):
     address = create_cluster(folder).file.stores[1].supervisor
     with socket.create_server(address), pytest.raises(CotuneError, match=f"store:1 .* {address}"):
         cotune(folder, "up")
+
+
+@pytest.mark.parametrize(
+    ("words", "lock"), [(["node", "store:0"], "nodes/store-0/node.pid"), (["up"], "up.pid")]
+)
+def test_a_disk_with_no_room_for_a_process_id_is_a_clear_error(tmp_path, words, lock):
+    create_cluster(tmp_path)
+    (tmp_path / lock).parent.mkdir(parents=True, exist_ok=True)
+    (tmp_path / lock).symlink_to("/dev/full")
+    with pytest.raises(CotuneError, match=f"the disk is full; make room at {tmp_path}"):
+        cotune(tmp_path, *words)
+
+
+def test_a_process_id_replaces_the_longest_in_place(tmp_path):
+    (lock := tmp_path / "lock").write_text("4194304\n")
+    size = lock.stat().st_size
+    with hold_lock(lock, "it"):
+        assert (lock_holder(lock), lock.stat().st_size) == (os.getpid(), size)

@@ -12,6 +12,8 @@ from cotune.core.errors import CotuneError
 
 PRIVATE_FOLDER = 0o700
 
+_PID_DIGITS = 7
+
 
 def write_private(path: Path, content: bytes) -> None:
     with drafting(path) as draft:
@@ -51,15 +53,26 @@ def sync(path: Path) -> None:
 
 
 @contextlib.contextmanager
+def needing_room(name: str, folder: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        place = error.filename or folder
+        raise CotuneError(f"{name} cannot run, as the disk is full; make room at {place}") from None
+
+
+@contextlib.contextmanager
 def hold_lock(path: Path, name: str) -> Iterator[None]:
     """The kernel drops the lock when the process ends, however it ends."""
-    with path.open("a+") as file:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb", buffering=0) as file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise CotuneError(f"{name} is already running; `cotune down` stops it") from None
-        file.truncate(0)
-        print(os.getpid(), file=file, flush=True)
+        # Over the last holder's, as a full disk may not give back a block that was freed.
+        file.write(f"{os.getpid():{_PID_DIGITS}}\n".encode())
         yield
 
 

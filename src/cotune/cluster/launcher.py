@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from cotune.cluster.children import running
-from cotune.cluster.files import hold_lock, lock_holder, make_folder
+from cotune.cluster.files import hold_lock, lock_holder, make_folder, needing_room
 from cotune.cluster.folder import FILE_NAME, find_cluster
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
@@ -49,7 +49,8 @@ def check_can_start(cluster: Cluster, nodes: Sequence[Node]) -> None:
 
 async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[str], None]) -> None:
     """Until cancelled. A node that ends is started again."""
-    with hold_lock(cluster.folder / _LAUNCHER_LOCK, "the cluster"):
+    name = "the cluster"
+    with needing_room(name, cluster.folder), hold_lock(cluster.folder / _LAUNCHER_LOCK, name):
         await race(*(_keep_one_running(cluster, node, say) for node in nodes))
 
 
@@ -57,13 +58,13 @@ async def run_detached(cluster: Cluster) -> None:
     """Start `cotune up` in a session of its own. Raises if it ends; if cancelled, it runs on."""
     log = (cluster.folder / _LAUNCHER_LOCK).with_suffix(".log")
     command = [sys.executable, "-m", "cotune", "up", "--cluster", str(cluster.folder)]
-    with log.open("w") as output:
+    with needing_room("the cluster", cluster.folder), log.open("w") as output:
         launcher = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
         )
     while launcher.poll() is None:
         await asyncio.sleep(_POLL_S)
-    why = log.read_text().rpartition("cotune: ")[2].strip()
+    why = log.read_text().rpartition("cotune: ")[2].strip() or f"{log} is empty; is the disk full?"
     raise CotuneError(f"the cluster did not start: {why}")
 
 

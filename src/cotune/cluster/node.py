@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from cotune.cluster.calls import NodeReport, Request, Revoke, answer_calls
-from cotune.cluster.files import hold_lock, make_folder
+from cotune.cluster.files import hold_lock, make_folder, needing_room
 from cotune.cluster.folder import find_cluster
 from cotune.cluster.ledger_supervisor import LedgerSupervisor
 from cotune.cluster.model import Cluster, Node
@@ -23,10 +23,11 @@ from cotune.core.messages import MONITOR
 
 def run_node(cluster: Cluster, node: Node) -> None:
     """Until SIGINT or SIGTERM."""
-    make_folder(cluster.home(node))
-    with hold_lock(cluster.lock(node), str(node)):
-        configure_logs(node=str(node))
-        asyncio.run(race(_run(cluster, node), until_told_to_stop()))
+    with needing_room(str(node), cluster.home(node)):
+        make_folder(cluster.home(node))
+        with hold_lock(cluster.lock(node), str(node)):
+            configure_logs(node=str(node))
+            asyncio.run(race(_run(cluster, node), until_told_to_stop()))
 
 
 async def ensure_programs_for(cluster: Cluster, nodes: Sequence[Node]) -> None:
