@@ -22,6 +22,7 @@ from cotune.controller.core.work import Collect
 from cotune.core.configuration import Configuration
 from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import InputError
+from cotune.core.messages import MAX_TEXT
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
@@ -166,6 +167,24 @@ def test_a_final_refusal_is_not_waited_out_nor_taken_for_a_full_disk(data, monke
         with pytest.raises(StoreRefused, match="403 no access") as raised:
             await asyncio.wait_for(store(patience=1800).put(1, 10, data), 60)
         assert "Signature" not in str(raised.value)
+
+    monkeypatch.setattr(store_module, "GRACE_S", 0.2)
+    run(test)
+
+
+@pytest.mark.parametrize("mood", ["well", "corrupt", "forbidding"])
+def test_only_a_checkpoint_with_no_whole_copy_is_told_to_fork(mood, monkeypatch):
+    async def test(store, endpoints):
+        shard = await store().put(1, 10, DATA)
+        if mood == "well":
+            endpoints[0].objects.clear()
+        set_moods(endpoints, mood, mood, mood)
+        with pytest.raises(StoreRefused, match=shard.key) as raised:
+            await store().get(shard)
+        heard = f"rank 10000 failed: {raised.typename}: {raised.value}"[:MAX_TEXT]
+        assert bool(re.search("no whole copy.*cotune fork.* lists", heard)) == (
+            mood != "forbidding"
+        )
 
     monkeypatch.setattr(store_module, "GRACE_S", 0.2)
     run(test)

@@ -26,7 +26,7 @@ import aiohttp
 import yarl
 
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.failures import Failure, Final, Full, Unknown, WrongClock
+from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing, Unknown, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
 from cotune.transport.tcp import limit_unsent, received, unacknowledged
@@ -144,7 +144,7 @@ class Bucket:
             for place in (reached, reached + 2 * PIECE_BYTES):
                 await self.byte_at(key, min(place, size - 1))
         except _CUT_OFF:
-            raise Final("no node that it can reach has all of its blocks") from None
+            raise Missing("no node that it can reach has all of its blocks") from None
 
     async def _ask(self, method: str, query: Mapping[str, str], body: bytes = b"") -> str:
         digest = base64.b64encode(hashlib.md5(body, usedforsecurity=False).digest()).decode()
@@ -274,6 +274,8 @@ def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
     why = message.partition(": [")[0][:200] or code or response.reason
     if message.startswith(_GARAGE_LACKS_KEY):
         return Unknown(f"{status} {why}")
+    if status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", ""):
+        return Missing(f"{status} {why}")
     return (Failure if passing else Final)(f"{status} {why}")
 
 

@@ -15,19 +15,27 @@ class NoBucket(StoreRefused):
     """The job has never had a ticket."""
 
 
+class NoCopy(StoreRefused):
+    """Most endpoints answer that the object is missing or damaged."""
+
+
 class Failure(Exception):
     """One try at one endpoint failed."""
 
 
 class Final(Failure):
-    """The endpoint works, and refuses the request or has no whole copy."""
+    """The endpoint works, and will not do it."""
 
 
 class Unknown(Final):
     """The cluster's own store has never admitted the job."""
 
 
-class Corrupt(Final):
+class Missing(Final):
+    """It has no whole copy."""
+
+
+class Corrupt(Missing):
     pass
 
 

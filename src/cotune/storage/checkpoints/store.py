@@ -30,7 +30,9 @@ from cotune.storage.checkpoints.failures import (
     Failure,
     Final,
     Full,
+    Missing,
     NoBucket,
+    NoCopy,
     StoreError,
     StoreRefused,
     Unknown,
@@ -50,6 +52,12 @@ _WARN_EVERY_S = 30.0
 _READS_OF_A_STRAY = 2
 _MAX_RECORD_BYTES = 4 << 20
 _UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
+# Short, and said first, as a job's other ranks hear only the start of an error.
+_NO_COPY = (
+    "the store has no whole copy of this checkpoint, and a job never goes behind one. Start any"
+    " store node that is down; if none is, run `cotune fork JOB --from-step S` with an earlier"
+    " step that `cotune explain JOB` lists"
+)
 
 T = TypeVar("T")
 
@@ -126,7 +134,10 @@ class Store:
         # Each download fills its buffers in a burst, and one at a time can fill a small grant.
         is_slow = self._pacer and self._pacer.quantum < PIECE_BYTES
         async with self._turn if is_slow else contextlib.nullcontext():
-            return await self._get(shard.key, shard.digest, lambda bucket: bucket.get(shard.key))
+            try:
+                return await self._get(shard.key, shard.digest, lambda b: b.get(shard.key))
+            except NoCopy as error:
+                raise NoCopy(f"{_NO_COPY} ({error})") from None
 
     async def get_record(self, keys: Iterable[str]) -> bytes:
         key, digest = min(hashed(keys).items())
@@ -216,7 +227,8 @@ class Store:
             if _most_are(Unknown, failures) and clock() >= min(refused_until, deadline):
                 raise NoBucket(f"cannot {action}: {answers}")
             if clock() >= refused_until or kinds == {Corrupt}:
-                raise StoreRefused(f"cannot {action}: {answers}")
+                kind = NoCopy if _most_are(Missing, failures) else StoreRefused
+                raise kind(f"cannot {action}: {answers}")
             if clock() >= deadline or Full in kinds:
                 raise StoreError(f"cannot {action}: {answers}")
             if clock() >= warn_at:
