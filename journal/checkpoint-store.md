@@ -88,5 +88,6 @@ dependency for one function, so `signing.py` does it in twenty lines, tested aga
 ## What is left
 
 Two store nodes asked for the same new job's ticket at the same moment could each make a bucket, and the later would
-hide the earlier. Callers always try the nodes in order, so this needs one to freeze inside that call while the job
-goes on to save a checkpoint.
+hide the earlier. Callers always try the nodes in order, and a node takes over any bucket that another has opened to
+the key. So this needs both to find none, and one to freeze inside the call that names its own while the job goes on
+to save a checkpoint. The job would then stop at its next restart; the hidden bucket is not deleted.

@@ -242,12 +242,24 @@ No run had a mixed round, a wrong sum, an unsaved or skipped version, a restart 
 19. **An acknowledged checkpoint was lost with two of the three stores' disks,** which is outside the promises. The replacement took 87 s, not
     55, and overlapped the audit's own wipe. The third store had been paused during the upload, and did not get its copy in the 75 s
     that followed, 30 of them calm. The job stopped, and did not go back to an older step.
+    *Cause:* in that run the third store was still catching up after a restart when its peer went; that was not reproduced. A gap beside it was:
+    a store healed only when Garage reported a peer as back, and Garage may never report a pause. After one of a minute, on loopback, it still
+    lacked rows 100 s later in 3 runs of 3, and called itself healed. *Cure:* each store compares its row counts with the others' every 5 s, and
+    heals if it lags twice running. It then had everything in 4, 4 and 21 s, and 2,534 uploads in a minute raised no false alarm. Counts cannot
+    show two stores that missed equally many rows; those wait for Garage's own pass. A read that finds no whole copy now says so, and to fork.
 20. **A job opened at a setting that had diverged.** Its retreat was saved, but its workers died before a step ran under it. At the relaunch
     that version was dropped, as its grant no longer fitted, and the tuner went on "from where it was": the last confirmed setting.
     The ledger's memory of the failure was whole. `e5d86d8` has this fault.
 21. **A store that starts on a full disk dies with a traceback,** as it cannot write its process ID. It came back once there was room.
+    *Cause:* the lock's file was emptied first, and another writer took the freed block. *Cure:* the ID is written over the last. On a full
+    tmpfs, a store and a replica that had run before started, the store to wait for room, and a new node failed with one line.
 22. **One job never got its ticket,** even 100 s after the last fault, though a later job and a fork got theirs. Two hosts were asking for it
-    while stores were killed and wiped. The cause is unknown: the audit kept no error text, as it now does.
+    while stores were killed and wiped. The audit kept no error text, as it now does, so the cause below fits the record but is not proved by it.
+    *Cause:* Garage's `CreateBucket` names the bucket and then opens it to the key, in separate writes. We meant to finish that, but Garage 2.2 lists
+    for a key only the buckets that it may use. So we saw none, asked for another, and were told "Local alias already exists" for ever. It needs no second
+    issuer: killing the stores during admissions left 3 jobs of 15 so. *Cure:* open first and name last, each by a call that may be repeated, and if the name
+    is taken, finish the bucket that has it. Nothing is deleted or renamed. The same kills then left none of 21, and two issuers with kills and pauses none of 29.
+    `fork` shared the fault, as it issues a ticket. `revoke` and `rotate` write nothing to Garage.
 
 The audit was wrong four times, and was changed after the run that showed it. Nobody else has reviewed these changes.
 

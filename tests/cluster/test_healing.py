@@ -3,7 +3,10 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from cotune.cluster import create_cluster, healing
+from cotune.cluster.garage import GarageError
 from cotune.cluster.store_supervisor import StoreSupervisor
 
 
@@ -41,6 +44,8 @@ class RestartedPeers:
     async def call(self, operation, body=None, *, node="self"):
         if operation == "ImportKey":
             self.have_the_key = set(self.reached)
+        elif operation == "CreateBucket":
+            return {"id": "new"}
         elif node not in self.tried:
             self.tried.add(node)
             return {"error": {node: "connection reset"}, "success": {}}
@@ -49,10 +54,30 @@ class RestartedPeers:
 
 
 def test_a_new_jobs_key_is_made_only_once_every_connected_node_has_answered(tmp_path, monkeypatch):
-    monkeypatch.setattr("cotune.cluster.store_supervisor._buckets_of", AsyncMock(return_value=None))
+    monkeypatch.setattr("cotune.cluster.buckets._buckets_of", AsyncMock(return_value=None))
     monkeypatch.setattr("cotune.cluster.store_supervisor._REACHING_S", 60)
     supervisor, garage = StoreSupervisor(create_cluster(tmp_path), 0, Mock()), RestartedPeers()
     supervisor._serving, supervisor._connected = garage, {0, 1, 2}
     supervisor._require_all_to_know_jobs = AsyncMock()
     asyncio.run(supervisor._admit("new"))
     assert garage.have_the_key == set(supervisor._ids)
+
+
+def test_a_node_that_lags_unnoticed_heals_again_but_not_for_rows_on_their_way(
+    tmp_path, monkeypatch
+):
+    lacking = AsyncMock(side_effect=[False, True, False, GarageError("frozen"), True, True])
+    supervisor, heals = StoreSupervisor(create_cluster(tmp_path), 0, Mock()), []
+
+    async def heal(*_):
+        heals.append((lacking.await_count, supervisor._describe().healed))
+        if len(heals) == 2:
+            raise EOFError
+        return []
+
+    for name, value in {"lacks_rows": lacking, "heal": heal, "_COUNT_S": 0, "_CALM_S": 0}.items():
+        monkeypatch.setattr(f"cotune.cluster.store_supervisor.{name}", value)
+    supervisor._connected = {0, 1, 2}
+    with pytest.raises(EOFError):
+        asyncio.run(asyncio.wait_for(supervisor._serve(Mock()), 60))
+    assert heals == [(0, False), (6, False)]

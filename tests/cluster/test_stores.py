@@ -1,6 +1,7 @@
 """Real Garage nodes under their supervisors."""
 
 import asyncio
+import contextlib
 import os
 import time
 from types import SimpleNamespace
@@ -12,7 +13,8 @@ from prometheus_client import CollectorRegistry
 
 from cotune.cluster import admin, calls, health, issue_ticket
 from cotune.cluster.blocks import Blocks
-from cotune.cluster.garage import layout_file
+from cotune.cluster.buckets import make_bucket
+from cotune.cluster.garage import Garage, layout_file
 from cotune.cluster.metrics import NodeMetrics
 from cotune.cluster.store_supervisor import _applied_layout
 from cotune.core.errors import CotuneError
@@ -156,7 +158,7 @@ def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, mon
         cut_short(rig.processes, tail)
         with pytest.raises(Full):
             await Witnesses(access, None, 0).prove([block_name(tail)])
-        with pytest.raises(StoreRefused, match="has all of its blocks"):
+        with pytest.raises(StoreRefused, match=r"cotune fork.*has all of its blocks"):
             await asyncio.wait_for(Store(access, patience=1800).get(shard), 60)
 
         # Until its next audit, it may still name a block that an earlier test cut short.
@@ -176,6 +178,8 @@ def test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics(rig, mon
         assert registry.get_sample_value("cotune_node_serving", {"node": "controller:0"}) == 0
 
         await Store(access).empty()
+        with pytest.raises(StoreRefused, match=r"cotune fork.*404 Key not found"):
+            await Store(access).get(shard)
         await eventually(lambda: lacks(0))
 
     monkeypatch.setattr(store_module, "GRACE_S", 0.2)
@@ -220,6 +224,77 @@ def test_every_node_takes_a_ticket_as_soon_as_it_is_issued(rig):
                 msgspec.structs.replace(access, endpoints=(each,)) for each in access.endpoints
             )
             await asyncio.gather(*(Store(each, patience=0).put(1, 1, b"x") for each in alone))
+
+    asyncio.run(run())
+
+
+@contextlib.asynccontextmanager
+async def garage_of(rig, number):
+    child = rig[number].family[1]
+    async with aiohttp.ClientSession(
+        connector=aiohttp.UnixConnector(f"/proc/{child.pid}/cwd/admin.sock"),
+        headers={"Authorization": f"Bearer {rig.cluster.key('garage-admin').hex()}"},
+    ) as session:
+        yield Garage(child, session)
+
+
+class Interrupted:
+    """An issuer's Garage, which stands still after some calls until it is told to go on."""
+
+    def __init__(self, garage, calls):
+        self.garage, self.calls = garage, calls
+        self.stopped, self.going_on = asyncio.Event(), asyncio.Event()
+
+    async def call(self, *words, **query):
+        if not self.calls:
+            self.stopped.set()
+            await self.going_on.wait()
+        self.calls -= 1
+        return await self.garage.call(*words, **query)
+
+
+@pytest.mark.parametrize("calls", range(5))
+def test_an_issuer_that_stalls_at_any_call_neither_blocks_a_job_nor_hides_its_data(rig, calls):
+    async def run():
+        job = f"stalled-{calls}"
+        async with garage_of(rig, 1) as garage:
+            slow = Interrupted(garage, calls)
+            first = asyncio.create_task(make_bucket(slow, rig.cluster.garage_access(job), job))
+            await slow.stopped.wait()
+            store = Store((await issue_ticket(rig.cluster, job)).store, patience=0)
+            shard = await store.put(1, 1, b"weights")
+            slow.going_on.set()
+            (error,) = await asyncio.gather(first, return_exceptions=True)
+        assert error is None or "ImportKey" in str(error)
+        await issue_ticket(rig.cluster, job)
+        assert await store.get(shard) == b"weights"
+
+    asyncio.run(run())
+
+
+def test_two_issuers_at_once_leave_a_ticket_that_works(rig):
+    async def run():
+        async with garage_of(rig, 1) as one, garage_of(rig, 2) as other:
+            for job in ("both-0", "both-1", "both-2"):
+                making = (make_bucket(g, rig.cluster.garage_access(job), job) for g in (one, other))
+                await asyncio.gather(*making, return_exceptions=True)
+                await Store((await issue_ticket(rig.cluster, job)).store, patience=0).check()
+
+    asyncio.run(run())
+
+
+def test_a_bucket_that_is_named_but_not_open_to_its_key_is_found_again(rig):
+    """As when Garage dies in a call that is to do both. It then lists no bucket for the key."""
+
+    async def run():
+        store = Store((await issue_ticket(rig.cluster, "half")).store, patience=0)
+        shard, key = await store.put(1, 1, b"weights"), rig.cluster.garage_access("half").key_id
+        async with garage_of(rig, 0) as garage:
+            (made,) = (await garage.call("GetKeyInfo", id=key))["buckets"]
+            pair = {"bucketId": made["id"], "accessKeyId": key}
+            await garage.call("DenyBucketKey", pair | {"permissions": made["permissions"]})
+        await issue_ticket(rig.cluster, "half", timeout=30)
+        assert await store.get(shard) == b"weights"
 
     asyncio.run(run())
 

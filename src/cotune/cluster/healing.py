@@ -124,14 +124,14 @@ async def _fetch_rows(garage: Garage, node_ids: Collection[str], tables: Tables)
     """Ends when no row is lacking, however many comparisons a peer still has queued."""
 
     async def until_none_lacks() -> None:
-        while await _lacks_rows(garage, node_ids, tables):
+        while await lacks_rows(garage, node_ids, tables):
             await asyncio.sleep(_RETRY_S)
 
     async def keep_comparing() -> None:
         while True:
             await _compare_tables(garage, node_ids, tables)
 
-    if await _lacks_rows(garage, node_ids, tables):
+    if await lacks_rows(garage, node_ids, tables):
         await race(until_none_lacks(), keep_comparing())
 
 
@@ -151,7 +151,7 @@ async def _holds_anything(garage: Garage, node_ids: Collection[str]) -> bool:
     return any(rows for each in counts for rows in each.values())
 
 
-async def _lacks_rows(garage: Garage, node_ids: Collection[str], tables: Tables) -> bool:
+async def lacks_rows(garage: Garage, node_ids: Collection[str], tables: Tables = _TABLES) -> bool:
     theirs = [await _count_rows(garage, node) for node in node_ids]
     await asyncio.sleep(_POLL_S)  # For rows that are on their way.
     ours = await _count_rows(garage, "self")

@@ -11,6 +11,7 @@ import msgspec
 import structlog
 
 from cotune.cluster.blocks import Blocks
+from cotune.cluster.buckets import give_bucket, make_bucket, named_bucket
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.garage import (
@@ -23,7 +24,15 @@ from cotune.cluster.garage import (
     run_garage,
 )
 from cotune.cluster.gate import Gate
-from cotune.cluster.healing import catch_up, heal, learn_jobs, mend, needs_mending, reach
+from cotune.cluster.healing import (
+    catch_up,
+    heal,
+    lacks_rows,
+    learn_jobs,
+    mend,
+    needs_mending,
+    reach,
+)
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
@@ -35,15 +44,14 @@ _POLL_S = 0.1
 _CALM_S = 1.0
 _RETRY_S = 1.0
 _AUDIT_S = 60.0
+_COUNT_S = 5.0
 _REACHING_S = 3.0
 _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
 _NEARLY_FULL_BYTES = 64 << 20
-_NOT_FOUND = 404
 # Garage's layout file is a version marker, and then MessagePack.
 _LAYOUT_MARKER_BYTES = 6
-_READ_WRITE = {"read": True, "write": True}
 
 _log = structlog.get_logger()
 
@@ -101,7 +109,7 @@ class StoreSupervisor:
             self._excused |= set(request.numbers)
         elif isinstance(request, Admit):
             async with self._admitting:
-                await self._admit(request.job)
+                await self._admit(request.job, request.spread)
             if request.spread and (garage := self._serving):
                 await learn_jobs(garage, [self._ids[number] for number in self._connected])
         return self._describe()
@@ -189,7 +197,10 @@ class StoreSupervisor:
             await garage.call("ApplyClusterLayout", {"version": 1})
 
     async def _serve(self, garage: Garage) -> None:
-        """Heal again whenever a node is back, as either side may have missed writes meanwhile."""
+        """Heal again whenever a node is back, as either side may have missed writes meanwhile.
+
+        Garage may never report a pause or a cut, so also heal whenever this node lags.
+        """
         while len(self._connected) < _QUORUM or not self._revocations.current:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
@@ -197,6 +208,7 @@ class StoreSupervisor:
         clock = asyncio.get_running_loop().time
         waits = pauses(_RETRY_S, _AUDIT_S)
         in_step, audited_at, pause = {self._number}, clock(), next(waits)
+        counted_at = clock()
         while True:
             in_step &= (nodes := self._connected)
             if nodes - in_step and len(nodes) >= _QUORUM:
@@ -209,7 +221,21 @@ class StoreSupervisor:
                 await self._audit(garage)
                 waits = waits if self._is_damaged else pauses(_RETRY_S, _AUDIT_S)
                 audited_at, pause = clock(), next(waits)
+            elif clock() - counted_at > _COUNT_S:
+                if await self._lags(garage):
+                    _log.warning("missed_writes")
+                    in_step, self._healed_with = {self._number}, {self._number}
+                counted_at = clock()
             await asyncio.sleep(_POLL_S)
+
+    async def _lags(self, garage: Garage) -> bool:
+        """It must lack rows twice, as some may only be on their way."""
+        ids = [self._ids[number] for number in self._connected - {self._number}]
+        with contextlib.suppress(GarageError):
+            if await lacks_rows(garage, ids):
+                await asyncio.sleep(_CALM_S)
+                return await lacks_rows(garage, ids)
+        return False
 
     @contextlib.contextmanager
     def _healing(self) -> Iterator[None]:
@@ -231,27 +257,20 @@ class StoreSupervisor:
         except GarageError:
             self._found_damage = True
 
-    async def _admit(self, job: str) -> None:
+    async def _admit(self, job: str, is_refused: bool = False) -> None:
         if (garage := self._serving) is None:
             raise CotuneError(self._describe().detail)
         access = self._cluster.garage_access(job)
-        if buckets := await _buckets_of(garage, access.key_id):
-            return await _allow(garage, access.key_id, buckets[0])
+        if bucket := await named_bucket(garage, access):
+            if is_refused:
+                await give_bucket(garage, access, bucket)
+            return
         await self._require_all_to_know_jobs()
         # A node that missed the key would refuse the job for minutes. A frozen one is not awaited.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REACHING_S):
                 await reach(garage, [self._ids[number] for number in self._connected])
-        if (buckets := await _buckets_of(garage, access.key_id)) is None:
-            key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}
-            await garage.call("ImportKey", key)
-        if buckets:
-            await _allow(garage, access.key_id, buckets[0])
-        else:
-            # Only this key knows the bucket's name. A global name would be in a table that Garage's
-            # repair leaves out.
-            alias = {"accessKeyId": access.key_id, "alias": access.bucket, "allow": _READ_WRITE}
-            await garage.call("CreateBucket", {"localAlias": alias})
+        await make_bucket(garage, access, job)
 
     async def _require_all_to_know_jobs(self) -> None:
         """Or the bucket might exist after all, and a second would hide its checkpoints."""
@@ -301,21 +320,3 @@ def _applied_layout(file: Path) -> bytes:
     except (FileNotFoundError, msgspec.DecodeError):
         return b""
     return layout if versions[-1]["version"] else b""
-
-
-async def _buckets_of(garage: Garage, key_id: str) -> list[Any] | None:
-    """Those that the key can name; None if there is no such key."""
-    try:
-        buckets = (await garage.call("GetKeyInfo", id=key_id))["buckets"]
-    except GarageError as error:
-        if error.status != _NOT_FOUND:
-            raise
-        return None
-    return [each for each in buckets if each["localAliases"]]
-
-
-async def _allow(garage: Garage, key_id: str, bucket: Any) -> None:
-    """Garage names a new bucket and then opens it to the key, and may have died in between."""
-    if not bucket["permissions"]["write"]:
-        grant = {"bucketId": bucket["id"], "accessKeyId": key_id, "permissions": _READ_WRITE}
-        await garage.call("AllowBucketKey", grant)
