@@ -268,10 +268,12 @@ class JobRecord:
 
     @cached_property
     def _power_cuts(self) -> dict[int, list[tuple[float, float]]]:
-        """By host, from its last count of bytes to its next boot."""
+        """By host, from the last record that it or this job's workers on it wrote, to its boot."""
         found = defaultdict(list)
-        for host in PODS:
-            for before, event in pairwise(self.record.of("bytes", "boot", host=host)):
+        for pod, host in enumerate(PODS):
+            events = [each for each in self.of("sent", "got") if self.pod_of(each) == pod]
+            events += self.record.of("bytes", "boot", host=host)
+            for before, event in pairwise(sorted(events, key=lambda each: each["at"])):
                 found[host] += [(before["at"], event["at"])] * (event["kind"] == "boot")
         return found
 
