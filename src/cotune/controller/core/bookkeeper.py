@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from itertools import accumulate
 from math import inf
 
+from msgspec.structs import replace
+
 from cotune.controller.core.advice import advise, price_of
 from cotune.core.accounts import Account, Quote
 from cotune.core.configuration import Configuration, Setting
@@ -68,7 +70,8 @@ class Bookkeeper:
             account.stalled()
         account.add(step, ended_at)
         account.odometer.thin(checkpoint.step for checkpoint in checkpoints)
-        self.recent.append(step)
+        # The codecs' errors can be most of a step's size, and the trace has the one that is shown.
+        self.recent.append(replace(step, signals=replace(step.signals, codec_errors=())))
 
     def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
         quote = self.account.quote
