@@ -1,7 +1,7 @@
 """Takes what only one rank holds up the vote tree to the lead, and so within the grant.
 
-Everyone on the way keeps the newest of each rank, and the lead's children keep its keepsake. One
-that is sent before a vote has therefore reached another worker by that step's commit.
+Everyone on the way keeps the newest of each rank. A keepsake also goes down every other branch, so
+that it outlives any machine, the lead's too. It travels ahead of the vote that follows it.
 """
 
 from collections.abc import Iterable, Sequence
@@ -13,22 +13,23 @@ from cotune.worker.core.round_messages import OwnPart
 class OwnParts:
     def __init__(self, rank: int, parent: int | None, children: Sequence[int]) -> None:
         self._rank, self._parent, self._children = rank, parent, children
-        self._newest: dict[tuple[int, bool], OwnPart] = {}
+        # Each with the neighbour that it came from.
+        self._newest: dict[tuple[int, bool], tuple[OwnPart, int]] = {}
 
     def add(self, part: OwnPart, sender: int) -> list[Send]:
         key = part.rank, part.keepsake
-        if sender == self._parent or (key in self._newest and self._newest[key].step > part.step):
+        if key in self._newest and self._newest[key][0].step > part.step:
             return []
-        self._newest[key] = part
-        return [Send(self._takers(part), part)]
+        self._newest[key] = part, sender
+        return [Send(self._takers(part, sender), part)]
 
     def relink(self, peer: int) -> list[Send]:
-        return [Send((peer,), part) for part in self._newest.values() if peer in self._takers(part)]
+        held = self._newest.values()
+        return [Send((peer,), part) for part, sender in held if peer in self._takers(part, sender)]
 
-    def _takers(self, part: OwnPart) -> Sequence[int]:
-        if self._parent is not None:
-            return (self._parent,)
-        return self._children if part.keepsake and part.rank == self._rank else ()
+    def _takers(self, part: OwnPart, sender: int) -> Sequence[int]:
+        neighbours = self._parent, *(self._children if part.keepsake else ())
+        return tuple(peer for peer in neighbours if peer is not None and peer != sender)
 
 
 def newest_by_rank(parts: Iterable[OwnPart]) -> dict[int, OwnPart]:

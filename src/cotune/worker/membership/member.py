@@ -185,6 +185,13 @@ class Member:
         holdings, start = self._holdings, self._start
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         near = {self._placement.rank, *holdings.neighbours}
+        # A lead that was in the last generation holds them all itself.
+        if (
+            start
+            and self._placement.rank in start.heirs
+            and call.committed[0] < self._last_generation
+        ):
+            near |= holdings.keepsakes.keys()
         return Present(
             call.call,
             self._placement.pod,
