@@ -173,7 +173,7 @@ class Replica:
             match item:
                 case Send():
                     for uplink in cluster.uplinks:
-                        uplink.deliver(self, item.update)
+                        uplink.deliver(self, item)
                 case Transaction():
                     Process(cluster.loop, None).after(cluster.network.delay(), self._commit, item)
                 case Collect(record=record) if record:
@@ -263,9 +263,9 @@ class Uplink:
         leader.hear(self._job, report)
         self._tell_of_hang_up(leader)  # A connection's end never overtakes what was sent on it.
 
-    def deliver(self, leader: Replica, update: Update) -> None:
-        if leader is self._leader and not self._loses(leader):
-            self._cluster.network.scatter(CONTROLLER, self._process, self._receive, update)
+    def deliver(self, leader: Replica, send: Send) -> None:
+        if leader is self._leader and send.is_for(self._last_report) and not self._loses(leader):
+            self._cluster.network.scatter(CONTROLLER, self._process, self._receive, send.update)
 
     def _receive(self, update: Update) -> None:
         if self in self._cluster.uplinks:

@@ -78,7 +78,8 @@ class Switchboard:
         if caller := self._callers.get(JOB + send.job):
             message = encode(send.update)
             for channel in caller.channels:
-                channel.send(message)
+                if send.is_for(caller.reports.get(channel)):
+                    channel.send(message)
 
     async def run(self) -> None:
         """Send heartbeats, and hang up on the silent."""

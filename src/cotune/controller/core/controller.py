@@ -120,8 +120,8 @@ class Controller:
         owes = job.hear(now, report)
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
-        if refusal:
-            return [self._send(job, refusal=refusal)]
+        if refusal and report.request:  # Another launch of the job may be training.
+            return [replace(self._send(job, refusal=refusal), asker=report.request.token)]
         work: list[Work] = []
         saved = job.saved
         evicted = bool(job.request) and (job.trains_on(now) or self.links.may_be_using_grant(job))

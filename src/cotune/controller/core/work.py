@@ -7,7 +7,7 @@ from msgspec import Struct
 from cotune.controller.core.records import JobRecord
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
-from cotune.core.messages import Update
+from cotune.core.messages import Report, Update
 from cotune.core.transactions import Transaction
 
 
@@ -56,6 +56,14 @@ class Send(Struct, frozen=True):
 
     job: str
     update: Update
+    # Only to the lead whose request has this token.
+    asker: int | None = None
+
+    def is_for(self, last: Report | None) -> bool:
+        """`last` is a lead's newest report."""
+        return self.asker is None or bool(
+            last and last.request and last.request.token == self.asker
+        )
 
 
 class Collect(Struct, frozen=True):
