@@ -74,11 +74,12 @@ def free_port():
         return str(probe.getsockname()[1])
 
 
-def launch(name, race, seed, variables, engine="cotune"):
+def launch(name, race, seed, variables, engine="cotune", tolerance=None):
     """What rank 0 printed."""
     master = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port(), "WORLD_SIZE": str(PODS)}
     shared = ENVIRONMENT | master | variables | {"OMP_NUM_THREADS": "1"}
-    command, ranks = [sys.executable, RANK_SCRIPT, name, race, str(seed), engine], []
+    command = [sys.executable, RANK_SCRIPT, name, race, str(seed), engine, json.dumps(tolerance)]
+    ranks = []
     with ExitStack() as stack:
         out, log = (stack.enter_context(tempfile.TemporaryFile("w+")) for _ in range(2))
         for rank in map(str, range(PODS)):
@@ -111,7 +112,7 @@ def verdict(race, ours, ddp, crossing_s):
     return {"cotune": mine, "ddp": theirs, "ratio": mine / theirs, "kept": kept}
 
 
-def compare(name, races, links, seed, gradient_bytes):
+def compare(name, races, links, seed, gradient_bytes, tolerance):
     """A row for each link and race."""
     ddp = {race: launch(name, race, seed, {}, "ddp") for race in races}
     slow_s = STEPS_PER_CROSSING * ddp[races[0]]["median_step_s"]
@@ -119,18 +120,18 @@ def compare(name, races, links, seed, gradient_bytes):
         crossing_s = slow_s if link == "slow" else 0.0
         with cluster(gradient_bytes / crossing_s if crossing_s else None) as admit:
             for race in races:
-                ours = launch(name, race, seed, admit(race))
+                ours = launch(name, race, seed, admit(race), tolerance=tolerance)
                 runs = {"runs": {"cotune": ours, "ddp": ddp[race]}}
                 row = {"workload": name, "link": link, "race": race} | runs
                 yield row | verdict(race, ours, ddp[race], crossing_s)
 
 
-def report(name, races, links, seed):
+def report(name, races, links, seed, tolerance):
     """One workload's failure is a row too, so that it costs no other its result."""
     weights = find(name).model().parameters()
     gradient_bytes, rows = sum(weight.nbytes for weight in weights if weight.requires_grad), []
     try:
-        for row in compare(name, races, links, seed, gradient_bytes):
+        for row in compare(name, races, links, seed, gradient_bytes, tolerance):
             rows.append(row)
             line = "{workload:14} {link} {race} {cotune:8.4g} over DDP's {ddp:8.4g} = {ratio:.3f}"
             flag = "ok" if row["kept"] else "HARM"
@@ -147,6 +148,7 @@ def main(
     idle_only: Annotated[bool, typer.Option(help="Leave out the slow link.")] = False,
     set_aside: Annotated[bool, typer.Option(help="Add those set aside: final figures.")] = False,
     seed: int = 1,
+    tolerance: Annotated[float | None, typer.Option(help="0.02 lets the jobs stream.")] = None,
     at_once: Annotated[int, typer.Option(help="Workloads; each needs over two cores.")] = 1,
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:
@@ -159,7 +161,7 @@ def main(
         raise typer.BadParameter(f"{unplanned[0]} has no budget")
     links = ("idle",) if idle_only else ("idle", "slow")
     with ThreadPoolExecutor(at_once) as pool:
-        reports = pool.map(lambda name: report(name, races, links, seed), names)
+        reports = pool.map(lambda name: report(name, races, links, seed, tolerance), names)
         rows = [row for some in reports for row in some]
     if as_json:
         print(json.dumps({"rows": rows}))

@@ -51,13 +51,13 @@ class Run:
         return (self.outcome or self.judge.outcome()) | losses | {"settings": self.settings}
 
 
-def on_cotune(run):
+def on_cotune(run, tolerance):
     workload = run.workload
     loader = DataLoader(run.numbers, run.micro_batch, collate_fn=workload.batch)
     options = {"epochs": 1, "scheduler": run.scheduler, "max_grad_norm": workload.max_grad_norm}
     if run.to_target:
         options |= {"target_loss": workload.target_loss, "stop_at_target": False}
-    job = Job(run.model, run.optimizer, loader, **options)
+    job = Job(run.model, run.optimizer, loader, tolerance=tolerance, **options)
     for step in job.steps():
         run.judge.begin_step()
         for batch in step:
@@ -96,8 +96,11 @@ def on_stock_ddp(run):
 
 
 if __name__ == "__main__":
-    name, race, seed, engine = sys.argv[1:]
+    name, race, seed, engine, tolerance = sys.argv[1:]
     run = Run(find(name), race == "target", int(seed))
-    {"cotune": on_cotune, "ddp": on_stock_ddp}[engine](run)
+    if engine == "ddp":
+        on_stock_ddp(run)
+    else:
+        on_cotune(run, json.loads(tolerance))
     if RANK == 0:
         print(json.dumps(run.result()))

@@ -3,8 +3,8 @@
     python benchmarks/savings.py scenarios/small.toml scenarios/dozen.toml [--jobs 3]   # simulated
     python benchmarks/savings.py --live lstm-lm student    # live training, of a fixed budget
 
-A job is run with default options; in observe mode, which is what a claim assumes; and, live, with
-each option that `explain` advised. Other jobs stay as they were. Times are from step 1.
+A job is tuned (live, with tolerance=0.02); run in observe mode, which a claim assumes; and, live,
+with each option that `explain` advised. Other jobs stay as they were. Times are from step 1.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -105,7 +105,8 @@ def live(name):
     def run(options):
         """A cluster of its own, so that no run learns from another."""
         with no_harm.cluster(gradient_bytes / CROSSING_S) as admit:
-            return launch(admit, "job", name, options)
+            word = {} if "extra_training" in options else {"tolerance": 0.02}
+            return launch(admit, "job", name, word | options)
 
     tuned = run({})
     found = list(claims(name, tuned.job.totals, run({"mode": "observe"}).job.totals))

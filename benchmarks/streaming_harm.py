@@ -3,9 +3,9 @@
     python benchmarks/streaming_harm.py train resnet ratings --pods 2 --pods 4 > runs/ends.jsonl
     python benchmarks/streaming_harm.py score runs/ends.jsonl
 
-Each run is the owner's whole recipe, streamed from its first step at the fewest bits that a job
-gets by default. It is paired with an exact run of the same seed and pods. `score` exits with 1 if a
-model's mean passes the promised limit.
+Each run is the owner's whole recipe, streamed from its first step at the fewest bits that
+tolerance=0.02 allows. It is paired with an exact run of the same seed and pods. `score` exits with
+1 if a model's mean passes that limit.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -41,9 +41,10 @@ class Run(NamedTuple):
     bits: float
 
 
-def default_bits(model: str, pods: int) -> list[float]:
+def usual_bits(model: str, pods: int) -> list[float]:
     """Empty if the job would train as one model."""
-    spec = Script(find(model), seed=0).job._spec.placed(dict.fromkeys(range(pods), 1))
+    job = Script(find(model), seed=0, tolerance=LIMIT).job
+    spec = job._spec.placed(dict.fromkeys(range(pods), 1))
     return sorted(each.bits for each in spec.harmless if each.streams)[:1]
 
 
@@ -68,7 +69,7 @@ def train(
     part: Annotated[str, typer.Option(help="Such as 0/4, for one of four machines.")] = "0/1",
     processes: int = os.cpu_count() or 1,
 ) -> None:
-    cells = {(it, count): bits or default_bits(it, count) for it in models for count in pods}
+    cells = {(it, count): bits or usual_bits(it, count) for it in models for count in pods}
     runs = [
         Run(model, count, seed, each)
         for seed in range(first_seed, first_seed + seeds)

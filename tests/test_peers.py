@@ -159,8 +159,8 @@ def test_a_race_keeps_an_owners_annealed_recipe(model):
     assert suite.recipe(model, "annealed", find(model).budget) == find(model)
 
 
-def test_joint_gives_its_job_no_option_but_those_named():
-    assert contenders.cotune_options("joint@/a+b=c", 1)["job"] == {}
+def test_joint_gives_its_job_no_option_but_a_tolerance_and_those_named():
+    assert contenders.cotune_options("joint@/a+b=c", 1)["job"] == {"tolerance": 0.02}
     given = contenders.cotune_options(contenders.checked("fixed:2:1:8+family=a+weight=0.5"), 1)
     assert given["job"] == {"pin": [2, 1, 8], "family": "a", "weight": 0.5}
 

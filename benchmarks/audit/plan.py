@@ -52,7 +52,7 @@ JOBS = (
         "early", (1, 0), TUNED | {"pin": (2, 1, "split")}, begins=0.15, ends=0.45, outcome="reached"
     ),
     JobPlan("late", (2, 1), TUNED | {"pin": (1, 2, "late")}, begins=0.55, ends=0.8),
-    JobPlan("twice", (0, 1), {}, copied=0.35, outcome="finished"),
+    JobPlan("twice", (0, 1), {"tolerance": 0.02}, copied=0.35, outcome="finished"),
     # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
     JobPlan(
         "revoked", (0, 2), {"pin": (4, 1, "on-time")}, begins=0.3, ends=0.75, outcome="cancelled"

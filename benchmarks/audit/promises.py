@@ -35,7 +35,8 @@ BURST_S = CONTROL_INTERVAL_S / 4
 ROLL_CALL_BYTES = 4096
 RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
-LEAST_HARMLESS_BITS = 8
+# For a job that ends only at its target, and for any other.
+LEAST_MILD_BITS, LEAST_HARMLESS_BITS = 8, 16
 # By the number of pods.
 LEAST_HARMLESS_STREAMED = {2: 0.35, 3: 0.7}
 # A store node or a replica that missed a revocation asks the others this often.
@@ -254,7 +255,10 @@ def no_harm_by_default(job: JobRecord):
     for entry in job.entries:
         bits, accumulation, landing = entry.setting
         pods = len(set(job.plan.pods))
-        harmless = LEAST_HARMLESS_STREAMED[pods] if landing else LEAST_HARMLESS_BITS
+        harmless = LEAST_MILD_BITS if "target_loss" in options else LEAST_HARMLESS_BITS
+        if landing:
+            may_stream = "target_loss" in options or options.get("tolerance")
+            harmless = LEAST_HARMLESS_STREAMED[pods] if may_stream else math.inf
         # With no target the schedule is finite, and no evidence will do.
         is_tried = entry.warrant == "evidence" and "target_loss" in options
         least = options.get("min_bits", 0 if is_tried else harmless)

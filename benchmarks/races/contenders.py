@@ -10,7 +10,7 @@ from .suite import PEERS, stored, swept
 
 HELP = (
     f"{', '.join(PEERS)}; peers, for those of them that are swept and can matter; joint, which is"
-    " cotune with default options; fixed:BITS:ACCUMULATION[:LANDING]. To the last two add"
+    " cotune with tolerance=0.02; fixed:BITS:ACCUMULATION[:LANDING]. To the last two add"
     " +OPTION=VALUE for each further option of the Job, and then @FOLDER for another checkout"
 )
 _OURS = re.compile(r"joint|fixed:\d+(\.\d+)?:\d+(:(\d+|on-time|split|late))?")
@@ -53,6 +53,8 @@ def cotune_options(contender, compute_s):
     kind, *pin = name.split(":")
     job = {key: _value(value) for key, value in (each.split("=", 1) for each in given)}
     job |= {"pin": [float(pin[0]), *map(_value, pin[1:])]} if pin else {}
+    if not (pin or "extra_training" in job):
+        job.setdefault("tolerance", 0.02)  # Or a job with a budget would not stream.
     return {"job": job, "give_up_s": round(GIVE_UP[kind] * compute_s, 1)}
 
 

@@ -39,6 +39,7 @@ def test_unsupported_set_ups(model, optimizer, words):
         ({"mode": "observer"}, "observe, rate-only, full"),
         ({"pin": (3, 1)}, "the rungs are"),
         ({"pin": (4, 1), "min_bits": 8}, "outside its limits"),
+        ({"pin": (1, 1, "split"), "tolerance": 0}, "tolerance=0 forbids that"),
         ({"accumulation": 1.5}, "whole number"),
         ({"max_global_batch": 64}, "batch_size"),
         ({"lr": 0.1}, "function"),

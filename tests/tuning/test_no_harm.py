@@ -19,6 +19,7 @@ from cotune.torch import Job
 from cotune.tuning.policies import make_policy
 from cotune.tuning.policy import LONGEST_TRIAL_S, Decision
 from cotune.worker.core.round_health import Health
+from cotune.worker.core.spine_wait import SpineWait
 from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, Runner, World
 from tests.pytorch.toys import Line
 
@@ -100,9 +101,50 @@ FINITE = [
 
 @pytest.mark.parametrize("target", [None, 1.1])
 @pytest.mark.parametrize("schedule", FINITE, ids=lambda options: next(iter(options)))
-def test_a_finite_schedule_keeps_its_batch_and_streams_harmlessly(schedule, target):
-    run = Run(declared(accumulation=2, target_loss=target, **schedule), CONGESTED_S)
-    assert set(run.train(40)) == {Setting(0.35, 2, landing="split")}
+@pytest.mark.parametrize("word", [{}, {"tolerance": 0.02}], ids=list)
+def test_a_finite_schedule_keeps_its_batch_and_streams_only_if_asked(schedule, target, word):
+    run = Run(declared(accumulation=2, target_loss=target, **schedule, **word), CONGESTED_S)
+    assert set(run.train(40)) == {Setting(0.35, 2, landing="split") if word else Setting(16, 2)}
+
+
+@pytest.mark.parametrize(("word", "least"), [({}, 16), ({"tolerance": 0.02}, 0.35)])
+def test_a_budget_far_beyond_the_target_is_still_a_budget(word, least):
+    run = Run(declared(max_steps=10**6, target_loss=1e-6, **word), CONGESTED_S)
+    assert min(each.bits for each in run.train(300)) == least
+
+
+@pytest.mark.parametrize("word", [{}, {"min_bits": 1, "epochs": 50}], ids=list)
+def test_a_tolerance_of_0_forbids_streaming_whatever_else_allows_it(word):
+    run = Run(declared(target_loss=1.01, tolerance=0, **word), CONGESTED_S)
+    assert not any(each.streams for each in run.train(100)) and not run.job.spec.may_stream
+
+
+@pytest.mark.parametrize("finite", [False, True])
+def test_no_evidence_lets_a_policy_give_a_finite_job_a_setting_that_may_hurt(finite):
+    world = World()
+    world.start(harmless=(), finite=finite)
+    world.wishes["job"] = Decision("job", FAST, OPEN, WHY, warrant="evidence")
+    world.tick()
+    world.settle()
+    assert world.newest().setting == (SAFE if finite else FAST)
+
+
+@pytest.mark.parametrize(
+    ("options", "crossing_s", "lines"),
+    [
+        ({}, CONGESTED_S, 1),
+        ({}, IDLE_S, 0),
+        ({"tolerance": 0}, CONGESTED_S, 0),
+        ({"tolerance": 0.02}, 100 * CONGESTED_S, 0),
+        ({"mode": "observe"}, CONGESTED_S, 0),
+    ],
+)
+def test_a_job_that_the_spine_holds_up_is_told_once_how_to_stream(options, crossing_s, lines):
+    run, wait = NoisyRun(declared(epochs=50, **options), crossing_s), SpineWait()
+    run.speed, run.stall = 1.0, 0.0
+    run.train(40)
+    hints = [hint for step in run.steps if (hint := wait.hint(run.job.spec, step))]
+    assert ["tolerance=0.02" in hint for hint in hints] == [True] * lines
 
 
 @pytest.mark.parametrize("options", [{}, {"target_loss": 1.1, "scheduler": "kept by the script"}])
@@ -116,9 +158,12 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
         ({"min_bits": 0.5}, 0.5, 1),
         ({"min_bits": 0.125}, 0.125, 1),
         ({"min_bits": 4}, 4, 1),
-        ({"max_local_steps": 1}, 8, 1),
-        ({"max_accumulation": 4}, 0.35, 4),
-        ({"max_global_batch": 8}, 0.35, 2),
+        ({"max_local_steps": 1}, 16, 1),
+        ({"max_local_steps": 16}, 16, 1),
+        ({"max_local_steps": 1, "tolerance": 0.02}, 16, 1),
+        ({"max_accumulation": 4}, 16, 4),
+        ({"max_accumulation": 4, "tolerance": 0.02}, 0.35, 4),
+        ({"max_global_batch": 8, "tolerance": 0.02}, 0.35, 2),
     ],
 )
 def test_the_owners_word_allows_what_it_names_and_no_more(word, fewest_bits, largest):
@@ -268,10 +313,12 @@ def test_a_warm_up_alone_is_no_finite_schedule(scheduler, decays):
     model = Line((2, 2))
     optimizer = torch.optim.AdamW(model.parameters())
     job = Job(model, optimizer, [0], scheduler=scheduler(optimizer), target_loss=1.0)
-    assert job._spec.finite == job._spec.decays == decays
+    assert job._spec.finite == decays
 
 
-@pytest.mark.parametrize(("word", "goes_low"), [({}, False), ({"min_bits": 0.125}, True)])
+@pytest.mark.parametrize(
+    ("word", "goes_low"), [({"tolerance": 0.02}, False), ({"min_bits": 0.125}, True)]
+)
 def test_a_finite_schedule_takes_a_low_rung_on_its_owners_word_but_not_on_a_reading(word, goes_low):
     run = Run(declared(scheduler=True, epochs=6, **word), CONGESTED_S, slowdown=-0.15)
     settings = run.train(600)
@@ -333,5 +380,5 @@ def test_a_risky_setting_holds_checkpoints_back_only_for_a_while(failovers):
 
 
 def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
-    run = Run(declared(max_samples=10**9), CONGESTED_S)
+    run = Run(declared(max_samples=10**9, tolerance=0.02), CONGESTED_S)
     assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} == {0.35}

@@ -1,4 +1,4 @@
-"""When a job with default options streams, and at how many bits."""
+"""When a job whose owner lets it stream does so, and at how many bits."""
 
 from pathlib import Path
 
@@ -28,7 +28,7 @@ def opening(load, idle_crossing_s, pods=2, **options):
     policy = make_policy("joint", FleetSpec(tuple(LinkSpec(n, capacity) for n in range(pods))))
     for pod in range(0 if load is None else pods):
         policy.observe_link(0.0, LinkSample(pod, 1.0, load * capacity, 0.0))
-    spec = declared(dict.fromkeys(range(pods), 1), max_steps=300, **options)
+    spec = declared(dict.fromkeys(range(pods), 1), max_steps=300, **{"tolerance": 0.02} | options)
     policy.admit(0.0, spec, None)
     decision = policy.start(0.0, spec.name, "first", 0, {})
     assert not decision.risky
@@ -50,7 +50,7 @@ def test_with_no_monitor_a_link_is_known_to_be_slow_by_its_capacity(idle_crossin
     assert opening(None, idle_crossing_s) == first
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 8), (8, 8)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 16), (8, 16)])
 def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
     setting = opening(0.9, 5.0, pods)
     assert (setting.bits, setting.streams) == (bits, pods <= 4)
@@ -61,7 +61,7 @@ class Signs(torch.optim.Optimizer):
         super().__init__(parameters, {"lr": 1e-3})
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 8)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 16)])
 def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
     monkeypatch.setattr(torch.optim, "AdamW", Signs)
     setting = opening(0.9, 5.0, pods)
@@ -69,8 +69,10 @@ def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods
 
 
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
-    assert opening(0.9, 5.0, min_bits=1) == Setting(1, 1, landing="split")
-    assert opening(0.9, 5.0, min_bits=8) == opening(0.9, 5.0, max_local_steps=1) == Setting(8, 1)
+    assert opening(0.9, 5.0, min_bits=1, tolerance=None) == Setting(1, 1, landing="split")
+    assert opening(0.9, 5.0, min_bits=8) == Setting(8, 1)
+    assert opening(0.9, 5.0, max_local_steps=1) == Setting(16, 1)
+    assert opening(0.9, 5.0, tolerance=None) == Setting(16, 1)
 
 
 class DearRun(Run):
@@ -86,7 +88,7 @@ class DearRun(Run):
 
 @pytest.mark.parametrize(("share", "goes_back"), [(0.0, False), (0.15, False), (1.0, True)])
 def test_on_a_link_that_has_cleared_only_dear_streaming_is_given_up(share, goes_back):
-    run = DearRun(declared(epochs=50), crossing_s=0.01)
+    run = DearRun(declared(epochs=50, tolerance=0.02), crossing_s=0.01)
     whole, run.capacity = run.capacity, run.capacity / 300
     run.others = whole - run.capacity
     run.streaming_s = share * MICRO_BATCH_S
@@ -98,7 +100,7 @@ def test_on_a_link_that_has_cleared_only_dear_streaming_is_given_up(share, goes_
 @pytest.mark.parametrize(
     ("terms", "fewest_bits"),
     [
-        ({"tolerance": 0}, 8),
+        ({"tolerance": 0}, 16),
         ({"tolerance": 0.01}, 0.7),
         ({"tolerance": 0.06}, 0.125),
         ({"extra_training": 0.05}, 0.7),

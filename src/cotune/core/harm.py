@@ -5,10 +5,12 @@ from typing import NamedTuple
 
 from cotune.core.configuration import Setting
 
-# Summed at fewer bits, a model with tables has ended 6% above exact training.
-HARMLESS_BITS = 8.0
-# The share by which a final loss may exceed DDP's, unless the owner says otherwise.
-PROMISED_TOLERANCE = 0.02
+# At 8 bits one large value drowns the rest of its block, and a model has ended 52% above DDP's.
+HARMLESS_BITS = 16.0
+# For a job that ends only at its target, which harm costs only time.
+MILD_BITS = 8.0
+# What an owner passes to let a job stream. A job that ends only at its target has it unasked.
+USUAL_TOLERANCE = 0.02
 # Of a tolerance, what the harm that has been measured may take up.
 _MARGIN = 0.875
 # Streaming has been shown harmless on so many pods, and has been measured on so many.
@@ -29,12 +31,12 @@ class Terms(NamedTuple):
 
     pods: int
     has_stock_optimizer: bool = True
-    tolerance: float = PROMISED_TOLERANCE
+    tolerance: float = USUAL_TOLERANCE
     extra_training: float = 0.0
 
     @property
     def usual(self) -> "Terms":
-        """Had its owner said nothing."""
+        """Had its owner given the usual tolerance, and no more."""
         return Terms(self.pods, self.has_stock_optimizer)
 
     def shortfall(self, setting: Setting) -> float:
@@ -50,11 +52,17 @@ class Terms(NamedTuple):
         return self.extra_training and min(self.shortfall(setting), self.extra_training)
 
     def allow(self, setting: Setting) -> bool:
-        """Whether its exchange keeps any model and schedule within them. Its batch may not."""
+        """Whether they let a job stream so. They say nothing of a sum's bits, or of the batch."""
         if not setting.streams:
-            return setting.bits >= HARMLESS_BITS
-        are_wide = self.tolerance > PROMISED_TOLERANCE or self.extra_training > 0
+            return False
+        are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
         most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
         # With nothing on time, a stiff model can collapse.
         is_measured = self.pods <= most_pods and setting.parts()[0] > 0
         return is_measured and self.shortfall(setting) <= self.extra_training
+
+    def tolerance_for(self, setting: Setting) -> float | None:
+        """The least that would allow it, in whole percent, and not under the usual one."""
+        percents = range(round(100 * USUAL_TOLERANCE), 101)
+        wider = (self._replace(tolerance=percent / 100) for percent in percents)
+        return next((terms.tolerance for terms in wider if terms.allow(setting)), None)

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.harm import HARMLESS_BITS, PROMISED_TOLERANCE, Terms
+from cotune.core.harm import HARMLESS_BITS, MILD_BITS, USUAL_TOLERANCE, Terms
 
 Mode = Literal["observe", "rate-only", "full"]
 
@@ -44,8 +44,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     fixed_batch: bool = False
     # The job may end, or its learning rate run down, before it reaches a target.
     finite: bool = False
-    # Its scheduler is of a kind that runs the rate down. Any other fall shows in `Signals`.
-    decays: bool = False
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None
     gradient_bytes: int
@@ -63,7 +61,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     weight: float = 1.0
     mode: Mode = "full"
     # The share by which its final loss may exceed DDP's, and that of extra data to keep it there.
-    tolerance: float = PROMISED_TOLERANCE
+    tolerance: float = USUAL_TOLERANCE
     extra_training: float = 0.0
     target_is_held_out: bool = False
     # One of `torch.optim`'s, or a subclass.
@@ -87,6 +85,14 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def may_stream(self) -> bool:
         return any(setting.streams for setting in self.offered)
 
+    @property
+    def tolerance_to_stream(self) -> float | None:
+        """What its owner could pass, if only their word keeps the job from streaming."""
+        streamed = [each for each in self.offered if each.streams]
+        if not self.finite or self.mode != "full" or not all(map(self.needs_evidence, streamed)):
+            return None
+        return min(filter(None, map(self.terms.tolerance_for, streamed)), default=None)
+
     def allows(self, setting: Setting | None) -> bool:
         """An operator may pin a job to stream at any bits, down to the fewest on offer."""
         if setting is None or not setting.streams:
@@ -102,11 +108,14 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
-        least = min(HARMLESS_BITS, own.bits) if min_bits is None else min_bits
+        unasked = HARMLESS_BITS if self.finite else MILD_BITS
+        least = min(unasked, own.bits) if min_bits is None else min_bits
+        # A count of local steps lowers a floor, but is no word for streaming.
+        spread = 1 if self.finite and min_bits is None else local_steps
         harmless = tuple(
             each
             for each in self.offered
-            if each.bits * (local_steps if each.streams else 1) >= least
+            if each.bits * (spread if each.streams else 1) >= least
             and (each.accumulation == own.accumulation or frees_batch)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
@@ -121,9 +130,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
         batches = {each.accumulation for each in self.harmless}
         mild = (
-            each
-            for each in self.offered
-            if each.streams and each.accumulation in batches and spec.terms.allow(each)
+            each for each in self.offered if each.accumulation in batches and spec.terms.allow(each)
         )
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 

@@ -42,6 +42,9 @@ class Limits:
 
     def offered(self) -> tuple[Setting, ...]:
         default, largest = self.default, self._largest_accumulation()
+        for name, share in ("tolerance", self.tolerance), ("extra_training", self.extra_training):
+            if share is not None and not (isinstance(share, int | float) and 0 <= share <= 1):
+                raise InputError(f"{name} is a share from 0 to 1, as 0.05 is for 5%; not {share!r}")
         least = 0.0 if self.min_bits is None else self.min_bits
         if not (isinstance(least, int | float) and least >= 0):
             raise InputError(f"min_bits must be a number, 0 or more, not {least!r}")
@@ -51,8 +54,8 @@ class Limits:
             rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
             raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
         require_positive(int, pin=default.accumulation, max_local_steps=self.max_local_steps)
-        if default.streams and self.max_local_steps == 1:
-            raise InputError("the job is pinned to stream, but max_local_steps=1 forbids that")
+        if default.streams and (ban := self._ban_on_streaming):
+            raise InputError(f"the job is pinned to stream, but {ban} forbids that")
         if (self.pin or (FULL_BITS,))[0] < least or default.accumulation > largest:
             raise InputError(
                 f"the job's own setting, {default}, is outside its limits: at least "
@@ -62,21 +65,21 @@ class Limits:
             return (default,)
         accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
         ways = [Setting(bits, 1) for bits in RUNGS]
-        if self.max_local_steps != 1:
+        if not self._ban_on_streaming:
             ways += [Setting(bits, 1, landing="split") for bits in STREAMED_BITS]
         allowed = (way for way in ways if way.bits >= least)
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
     def vouch(self, spec: JobSpec) -> JobSpec:
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
-        for name, share in ("tolerance", self.tolerance), ("extra_training", self.extra_training):
-            if share is not None and not (isinstance(share, int | float) and 0 <= share <= 1):
-                raise InputError(f"{name} is a share from 0 to 1, as 0.05 is for 5%; not {share!r}")
         if self.extra_training and not spec.length:
             budget = "max_steps, or epochs or max_samples with a loader that has a length"
             raise InputError(f"extra_training lengthens a budget, so it needs {budget}")
         if self.extra_training:
             spec = replace(spec, extra_training=self.extra_training, tolerance=0.0)
+        elif spec.finite and self.min_bits is None and self.pin is None:
+            # A run cannot see its own harm, and this one cannot make up for it.
+            spec = replace(spec, tolerance=0.0)
         if self.tolerance is not None:
             spec = replace(spec, tolerance=self.tolerance)
         return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1)
@@ -97,6 +100,12 @@ class Limits:
         if epochs and epoch_batches:
             ends.append(epochs * math.ceil(epoch_batches / own))
         return min(ends, default=None)
+
+    @property
+    def _ban_on_streaming(self) -> str | None:
+        if self.max_local_steps == 1:
+            return "max_local_steps=1"
+        return "tolerance=0" if self.tolerance == 0 and not self.extra_training else None
 
     def _largest_accumulation(self) -> int:
         largest = self.max_accumulation or max(DEFAULT_MAX_ACCUMULATION, self.default.accumulation)

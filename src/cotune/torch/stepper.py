@@ -190,7 +190,6 @@ class Stepper(Generic[Batch]):
             default=limits.default,
             # With no target, the script ends the job by a count of its own.
             finite=has_budget or schedule.decays or target_loss is None,
-            decays=schedule.decays,
             length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),

@@ -286,7 +286,7 @@ class SearchPolicy:
 def _first_streamed(spec: JobSpec) -> Setting | None:
     """Harm comes early in a run, so a wider allowance waits until the job has been timed."""
     alike = (each for each in spec.harmless if each.accumulation == spec.default.accumulation)
-    allowed = [each for each in alike if each.streams and spec.terms.allow(each)]
+    allowed = [each for each in alike if spec.terms.allow(each)]
     usual = [each for each in allowed if spec.terms.usual.allow(each)]
     return min(usual) if usual else max(allowed, default=None)
 

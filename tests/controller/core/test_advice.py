@@ -108,3 +108,11 @@ def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch
         ("extra_training=0.24", False),
     ]
     assert "Its owner's terms: tolerance=0.02 on the final loss." in text
+
+
+def test_a_job_with_no_word_to_stream_is_told_the_least_one(capsys, monkeypatch):
+    usual, fewer = (Setting(bits, 1, landing="split") for bits in (0.35, 0.125))
+    monkeypatch.setitem(globals(), "ROUND_S", {CHOSEN: 6.0, usual: 2.2, fewer: 1.0, SAFE: 40.0})
+    told, text = explained(capsys, finite=True, tolerance=0.0)
+    assert [each.option for each in told.advice] == ["tolerance=0.06", "tolerance=0.02"]
+    assert "(tolerance=0.02 would let it stream)" in text

@@ -32,17 +32,11 @@ def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
     safe = (spec.default, *spec.harmless)
     options: dict[str, float] = {}
     if all(setting.bits < each.bits for each in safe if each.streams == setting.streams):
-        tolerance = _tolerance_for(spec, setting)
+        tolerance = spec.terms.tolerance_for(setting)
         options |= {"tolerance": tolerance} if tolerance else {"min_bits": setting.bits}
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
     return options
-
-
-def _tolerance_for(spec: JobSpec, setting: Setting) -> float | None:
-    """The least, in whole percent, under which a setting streams within the owner's terms."""
-    wider = (spec.terms._replace(tolerance=percent / 100) for percent in range(1, 101))
-    return next((terms.tolerance for terms in wider if terms.allow(setting)), None)
 
 
 def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> str:
@@ -69,9 +63,12 @@ def advise(
         found = own and _advice('mode="full"', own, preferred, compute_s, can_hurt=False)
         return (found,) if found else ()
     best: dict[str, Advice | None] = {}
+    to_stream = spec.tolerance_to_stream
     for each in sorted(usable, key=lambda each: each.left_s or 0.0):
         price, options = prices.get(each.setting), options_for(spec, each.setting)
         key = next(iter(options)) if len(options) == 1 else ""
+        if key == "tolerance" and options[key] == to_stream:
+            key = "streaming"  # The least word is named, though a wider one may gain more.
         if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
             best[key] = _advice(_written(options), preferred, price, compute_s, can_hurt=True)
             if key == "tolerance" and spec.length:
@@ -93,6 +90,8 @@ def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advi
 def terms_of(spec: JobSpec) -> str:
     """What its owner has asked of its loss."""
     terms = [f"tolerance={spec.tolerance:g} on the final loss"]
+    if to_stream := spec.tolerance_to_stream:
+        terms[0] += f" (tolerance={to_stream:g} would let it stream)"
     if spec.extra_training:
         terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
     if spec.target_is_held_out:

@@ -51,6 +51,8 @@ def _objection(decision: Decision, job: Job, spec: JobSpec) -> tuple[Setting, Re
             return spec.default, Reason("opening", "a job starts from its owner's recipe")
         if spec.needs_evidence(wanted):
             return _safe(held, spec), Reason("harm", f"nothing shows that {wanted} does no harm")
+    elif spec.finite and spec.needs_evidence(wanted):
+        return _safe(held, spec), Reason("harm", f"only the owner's word can allow {wanted}")
     # The policy did not choose what follows, and may have seen a coarser setting fail.
     finer = held if held and (held.streams, held.bits) > (wanted.streams, wanted.bits) else wanted
     if wanted.accumulation != spec.default.accumulation and (spec.fixed_batch or job.counts_steps):

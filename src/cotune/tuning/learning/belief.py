@@ -134,7 +134,7 @@ class Belief:
             exposed=grid.on_time,
             recipe=self.default,
             recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],
-            ruled_out=bars + _UNAFFORDABLE * self._unaffordable(progress_left),
+            ruled_out=bars + _UNAFFORDABLE * self._unaffordable(),
             unproven=unproven,
             progress_left=progress_left,
         )
@@ -160,22 +160,12 @@ class Belief:
         phase, noise_scale = phase_of(trace.progress) + RIPPLE_PHASE, self.memory.noise_scale.value
         return Points(grid.knobs, self._codes, each * phase, each * noise_scale, each * trace.pods)
 
-    def _unaffordable(self, progress_left: float) -> Mask:
+    def _unaffordable(self) -> Mask:
         """A finite schedule cannot make up lost progress, and no measurement that we have is sharp
         enough to show that its final loss would be within the promise."""
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
-        return np.asarray(barred | self.trials.can_hurt & self._is_finite(progress_left))
-
-    def _is_finite(self, progress_left: float) -> bool:
-        """The rate's own record has the last word. A cap far beyond the target is no limit."""
-        spec, memory = self.spec, self.memory
-        if memory.trace.is_cooling or self._signals.rate_has_fallen:
-            return True
-        needed = memory.trace.batches + progress_left
-        has_slack = spec.target_loss is not None and not spec.decays and memory.step > 100
-        return spec.finite and not (
-            has_slack and (spec.length or 0) * spec.default.accumulation > 3 * needed
-        )
+        has_fallen = self.memory.trace.is_cooling or self._signals.rate_has_fallen
+        return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))
 
     def _progress_left(self) -> float:
         """By the schedule, or the curve; failing those, as much again, or a few hundred steps."""

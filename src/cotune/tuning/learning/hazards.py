@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from cotune.core.configuration import Configuration, Reason, Setting
+from cotune.core.harm import MILD_BITS
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.learning.failures import Failure, FailureKind
@@ -100,8 +101,8 @@ class Hazards:
     def _is_as_written(self, setting: Setting) -> bool:
         """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
         spec = self._spec
-        is_alike = self._differs_only_in_exchange(setting) and spec.terms.usual.allow(setting)
-        return setting == spec.default or is_alike
+        is_fine = spec.terms.usual.allow(setting) if setting.streams else setting.bits >= MILD_BITS
+        return setting == spec.default or (is_fine and self._differs_only_in_exchange(setting))
 
     def _differs_only_in_exchange(self, setting: Setting) -> bool:
         own = self._spec.default

@@ -35,6 +35,7 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
+from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
@@ -91,6 +92,7 @@ class JobLead:
         )
         self.attend = self._gathering.attend
         self._health = Health(context.spec.default.accumulation)
+        self._spine_wait = SpineWait()
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
@@ -250,6 +252,8 @@ class JobLead:
         self._trained, self._reached = applied.finished, applied.reached
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
+        if self._muster and (hint := self._spine_wait.hint(self._muster.spec, measurement)):
+            _log.warning("%s", hint)
         if isinstance(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
         self._perform(self._lead.committed(now, measurement))

@@ -1,0 +1,34 @@
+"""Notices a job that the spine holds up, and that only its owner's word keeps from streaming."""
+
+from cotune.core.jobs import JobSpec
+from cotune.core.measurements import Measurement
+
+# The wait is judged over this many steps or more, and this long or longer.
+_STEPS, _SECONDS = 3, 5.0
+_WORTH_SAYING = 0.25
+
+
+class SpineWait:
+    def __init__(self) -> None:
+        self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
+        self._has_said = False
+
+    def hint(self, spec: JobSpec, step: Measurement) -> str | None:
+        """Call for each step. Gives a line for the log, once."""
+        if self._has_said or not step.parts:
+            return None
+        self._steps += 1
+        self._step_s += step.step_s
+        self._spine_s += step.parts.spine_s
+        if self._steps < _STEPS or self._step_s < _SECONDS:
+            return None
+        share = self._spine_s / self._step_s
+        self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
+        if share < _WORTH_SAYING or step.setting.streams or not spec.tolerance_to_stream:
+            return None
+        self._has_said = True
+        return (
+            f"the job waits for the spine for {share:.0%} of its time. With "
+            f"tolerance={spec.tolerance_to_stream:g} it may stream, which sends far less, "
+            "but can raise its final loss"
+        )
