@@ -457,7 +457,12 @@ def stranded_for_ever() -> Build:
 
 
 def gives_way_unsaved() -> Build:
-    return mock.patch.object(Job, "trains_on", lambda job, now: False)
+    stack = contextlib.ExitStack()
+    for module in ("author", "controller"):
+        stack.enter_context(
+            mock.patch(f"cotune.controller.core.{module}.awaited_by", lambda *_: None)
+        )
+    return stack
 
 
 def naps_unnoticed() -> Build:

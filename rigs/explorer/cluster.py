@@ -20,7 +20,7 @@ from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.messages import CUT_OFF_S, Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
-from cotune.history.events import AnyEvent, EntrySaved
+from cotune.history.events import EntrySaved
 from cotune.lab.ledger import write
 from cotune.storage.checkpoints import StoreError
 from cotune.tuning.fixed import FixedPolicy
@@ -78,7 +78,7 @@ class Restless(FixedPolicy):
 
 class Cluster:
     def __init__(
-        self, network: Network, fleet: FleetSpec, record: Callable[[AnyEvent], None]
+        self, network: Network, fleet: FleetSpec, record: Callable[[EntrySaved], None]
     ) -> None:
         self.network, self.fleet, self._record = network, fleet, record
         self.loop, self.random = network.loop, network.random

@@ -3,13 +3,14 @@
 from itertools import pairwise
 from math import inf
 
+from cotune.core.errors import CotuneError
 from cotune.history.events import GenerationEntered, Regrouped, RoundApplied, StepMeasured
 from rigs.explorer.world import World
 
 
 def judge_losses(world: World) -> list[str]:
-    judges = _steps_done_again, _two_sides, _stale_steps, _unsaved, _evictions, _undos
-    return [breach for judge in judges for breach in judge(world)]
+    judges = _steps_done_again, _passed_over, _two_sides, _stale_steps, _unsaved, _ways_out
+    return [breach for judge in (*judges, _undos) for breach in judge(world)]
 
 
 def late_landings(world: World) -> list[RoundApplied]:
@@ -45,6 +46,13 @@ def _steps_done_again(world: World) -> list[str]:
     return breaches
 
 
+def _passed_over(world: World) -> list[str]:
+    return [
+        f"lost work: generation {generation} began behind rank {worker.rank}, which was in reach"
+        for generation, worker in world.passed_over
+    ]
+
+
 def _two_sides(world: World) -> list[str]:
     """Each crew has a rank of the one before, which cannot go on without it.
 
@@ -76,20 +84,18 @@ def _unsaved(world: World) -> list[str]:
     ]
 
 
-def _evictions(world: World) -> list[str]:
-    """A launch that nothing else troubles saves its last step before it gives way."""
-    entries = world.cluster.entries
-    undone = any(entry.configuration.undoes for entry in entries)
-    if undone or world.launch != 1 or world.faults != {"relaunch"}:
-        return []
-    saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
-    return [
-        f"lost work: step {step} was left to a second launch"
-        for generation, step in (
-            it.model.applied for it in world.workers if it.error and it.model.applied
-        )
-        if not any(its == generation and last >= step for its, last in saved)
-    ]
+def _ways_out(world: World) -> list[str]:
+    """Whatever ends a worker, its last step is saved or stashed, or another goes on from there."""
+    breaches = []
+    for worker in world.workers:
+        applied = worker.model.applied
+        if not (worker.error and applied and worker.model.has_stepped) or worker.left_it:
+            continue
+        # A trainer that raises is asked for nothing more, and a replaced process leaves no job.
+        is_own = not isinstance(worker.error, CotuneError) or "taken over" in str(worker.error)
+        if not (is_own or world.may_not_save(applied[0])):
+            breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
+    return breaches
 
 
 def _undos(world: World) -> list[str]:

@@ -22,6 +22,12 @@ from rigs.toy import Toy
 if TYPE_CHECKING:
     from rigs.explorer.world import World
 
+BUG, MISSING_FILE = "a bug in the script", "a file is missing on this machine"
+
+
+class ScriptError(Exception):
+    pass
+
 
 class Model(Toy):
     def __init__(self, world: World, rank: int) -> None:
@@ -36,12 +42,17 @@ class Model(Toy):
         # The first step that it applied after each long pause, and when it had woken.
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
+        self.cannot_load = self._crashes = self.has_stepped = False
+
+    def crash(self) -> None:
+        """The script raises in its next step."""
+        self._crashes = True
 
     def assign(self, shift: Shift) -> None:
         self.shift, self.has_joined = shift, True
 
     def note_applying(self) -> None:
-        process = CURRENT.get()
+        process, self.has_stepped = CURRENT.get(), True
         if process.paused_at >= self._began and process.woke_at - process.paused_at > Naps.LONG_S:
             self.on_waking[process.woke_at] = self.configuration.generation, self.state.step + 1
 
@@ -60,6 +71,8 @@ class Model(Toy):
 
     async def compute(self, step: int) -> None:
         world = self._world
+        if self._crashes:
+            raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
@@ -74,6 +87,11 @@ class Model(Toy):
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())
         return await super().snapshot(shard)
+
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
+        if self.cannot_load:
+            raise ScriptError(MISSING_FILE)
+        return await super().restore(fetch, shards)
 
     def is_finite(self, step: int) -> bool:
         return (self.rank, step) not in self._world.bad_batches

@@ -12,11 +12,13 @@ from cotune.history.check import check
 from cotune.history.events import Regrouped, RoundAborted, RoundApplied, StepMeasured
 from cotune.worker.core.lead import HEALTHY_STEPS
 from rigs.explorer.losses import judge_losses, late_landings
+from rigs.explorer.model import BUG, MISSING_FILE
 from rigs.explorer.network import CONTROLLER, STORE, Blocks
 from rigs.explorer.world import Worker, World
 
 # All that a worker may say when it has been replaced, or when it comes too late for the job's end.
-FAIR_ERRORS = ("has taken over", "another lead has begun", "already finished", "has finished")
+FAIR_ERRORS = ("has taken over", "already finished", "has finished")
+FENCED = "another lead has begun"
 LEFT_BEHIND = ("out of reach", "has not answered")
 DIVERGED = "training diverged"
 
@@ -88,6 +90,22 @@ class Faults:
         self._world.launch += 1
         for rank in self._world.ranks:
             self._world.start(rank)
+
+    def start_anew(self) -> None:
+        """The launcher starts every rank again, though one old process lives."""
+        world, spared = self._world, self._random.randrange(1, len(self._world.pods))
+        world.restart(world.ranks[spared], 2 * self._random.random())
+        for rank in world.ranks.keys() - {spared}:
+            world.kill(rank, 2 * self._random.random())
+
+    def bad_replacement(self) -> None:
+        world, rank = self._world, self._a_rank()
+        lives = sum(worker.rank == rank for worker in world.workers)
+        world.mistakes[rank, lives + 1] = self._random.choice(["unknown pod", "failed load"])
+        world.kill(rank, self._a_while())
+
+    def script_error(self) -> None:
+        self._world.ranks[self._a_rank()].model.crash()
 
     def isolate(self) -> None:
         node = self._world.ranks[self._a_rank()].process.node
@@ -235,12 +253,27 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
         # Fair only if it slept through a restore, while a later generation saved newer steps.
         newest = world.cluster.entries[worker.entries_at_end - 1].checkpoint
         return newest is not None and int(missing[1]) < newest.step
+    if _is_own_or_shared_failure(world, worker):
+        return True
     stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
     # Only a process that was never in a generation cannot ask the ledger what became of it.
     waits = unsaved or (stranded and not worker.model.has_joined)
     fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
+    # Another launch has every rank, and a process that never trained may yet belong to it.
+    others = (it for it in world.workers if it is not worker and it.born_at <= worker.ended_at)
+    rivals = [it for it in others if it.rank == worker.rank and it.ended_at > worker.born_at]
+    fair += (FENCED,) if rivals and worker.model.has_joined else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
+
+
+def _is_own_or_shared_failure(world: World, worker: Worker) -> bool:
+    """A script's error fails the job. A new process's mistake fails none that has trained."""
+    text = str(worker.error)
+    if BUG in text:
+        return True
+    is_mistake = MISSING_FILE in text or "no link for pod" in text
+    return is_mistake and (bool(worker.mistake) or not worker.model.has_stepped)
 
 
 def _judge_ledger(world: World, unsaved: bool) -> list[str]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -13,8 +14,16 @@ from typing import Any, TypeVar
 from unittest import mock
 
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.messages import REDONE_STEPS
 from cotune.core.tickets import Address, StoreAccess, Ticket
-from cotune.history.events import FORMAT, AnyEvent, RunStarted, SpineCounted, StepMeasured
+from cotune.history.events import (
+    FORMAT,
+    AnyEvent,
+    EntrySaved,
+    RunStarted,
+    SpineCounted,
+    StepMeasured,
+)
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import GRACE_S, Placement
@@ -30,6 +39,8 @@ E = TypeVar("E")
 INTERVAL_S = 0.5
 PATIENCE_S = 60.0
 CAPACITY = 1e8
+UNKNOWN_POD = 99
+_CALM_S = 1.0
 STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
 TICKET = Ticket(
     job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
@@ -43,6 +54,9 @@ class Worker:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
         self.model = StreamingModel(world, rank)
+        lives = 1 + sum(worker.rank == rank for worker in world.workers)
+        self.mistake, self.born_at = world.mistakes.get((rank, lives)), world.loop.time()
+        self.model.cannot_load = self.mistake == "failed load"
         self._exchange = partial(Exchange, world.network, world.exchanges)
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
@@ -52,11 +66,13 @@ class Worker:
             self.model.applied = before.model.applied
         self._inherited, self.returned = self.model.applied, False
         self.error: Exception | None = None
+        self.ended_at = math.inf
+        self.process.on_death.append(lambda: setattr(self, "ended_at", world.loop.time()))
         placement = Placement(
             ticket=world.ticket,
             rank=rank,
             workers=len(world.pods),
-            pod=world.pods[rank],
+            pod=UNKNOWN_POD if self.mistake == "unknown pod" else world.pods[rank],
             lead=Address("lead", 1 + launch),
             spare_ports=tuple(1 + launch + n * SPARE_PORTS_APART for n in range(1, 8)),
             host="worker",
@@ -82,6 +98,11 @@ class Worker:
         applied = self.model.applied
         return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
 
+    @property
+    def _is_told_to_end(self) -> bool:
+        """A failure or a second launch may have cut its save short."""
+        return not self._world.faults.isdisjoint({"script_error", "relaunch", "start_anew"})
+
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
             self._note_unsaved(may_stash=self._world.hindered_at >= self._signalled_at)
@@ -89,16 +110,16 @@ class Worker:
 
     def _on_released(self) -> None:
         # A refusal may be on its way to the worker as the signal comes.
-        self._note_unsaved(may_stash=self._world.cluster.refused_at >= self._signalled_at - 2)
+        is_refused = self._world.cluster.refused_at >= self._signalled_at - 2
+        self._note_unsaved(may_stash=is_refused or self._is_told_to_end)
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
     def _note_unsaved(self, may_stash: bool) -> None:
         """A stash will do only if the store has refused, or a fault has used up the grace."""
         may_stash |= self.model.applied == self._inherited
-        cluster, applied = self._world.cluster, self.model.applied
-        checkpoint = cluster.entries[-1].checkpoint if cluster.entries else None
+        applied = self.model.applied
         is_calm = applied and not self._world.may_not_save(applied[0])
-        if applied and is_calm and applied[1] > (checkpoint.step if checkpoint else 0):
+        if applied and is_calm and applied[1] > self._world.saved_step:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
     def _has_on_disk(self, step: int) -> bool:
@@ -119,8 +140,10 @@ class Worker:
             if not self.process.alive:
                 return  # It was killed, and the loop is only tidying up.
             self.error = error
-        self.ended_at = world.loop.time()
         self.entries_at_end = len(world.cluster.entries)
+        step = self.model.applied[1] if self.model.applied else 0
+        # Its last step is in the store, or on its disk.
+        self.left_it = step <= world.saved_step or self._has_on_disk(step)
         self.process.kill()
         world.exited(self)
 
@@ -146,7 +169,9 @@ class World:
         self.events: list[AnyEvent] = [
             RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))
         ]
-        self.cluster = Cluster(self.network, fleet, self.events.append)
+        self.cluster = Cluster(self.network, fleet, self._on_saved)
+        # Generations that began behind a step that a process within everyone's reach held.
+        self.passed_over: list[tuple[int, Worker]] = []
         self.exchanges: dict[Address, Exchange] = {}
         # Each rank has a machine to itself.
         self.disks: dict[Path, dict[Label, bytes]] = {}
@@ -159,6 +184,8 @@ class World:
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8
         self.quorum, self.elastic = 0.5, True
+        # By rank, and the number of its process: "unknown pod" or "failed load".
+        self.mistakes: dict[tuple[int, int], str] = {}
         self.slowness: dict[int, float] = {}
         self.first_weights: Callable[[int], int] = lambda rank: 0
         # The newest (generation, step) that any worker has begun.
@@ -195,11 +222,16 @@ class World:
             worker.process.kill()
             self.restart(worker, back_after)
 
+    @property
+    def saved_step(self) -> int:
+        checkpoint = self.cluster.entries[-1].checkpoint if self.cluster.entries else None
+        return checkpoint.step if checkpoint else 0
+
     def may_not_save(self, generation: int) -> bool:
         """Whether a step of that generation may have been given up for a reason."""
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
-        return bool(stepped or went_back or self.poison or self.bad_batches)
+        return bool(stepped or went_back or self.poison)
 
     def exited(self, worker: Worker) -> None:
         if worker.error and self.restarts_failed:
@@ -232,6 +264,17 @@ class World:
 
     def of(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
+
+    def _on_saved(self, event: EntrySaved) -> None:
+        self.events.append(event)
+        begun = event.entry.configuration
+        if event.entry.kind != "generation" or self.hindered_at > self.loop.time() - _CALM_S:
+            return
+        for worker in self.workers:
+            held = worker.model.applied if worker.process.alive else None
+            is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
+            if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held[0]):
+                self.passed_over.append((begun.generation, worker))
 
     def _is_hindered(self) -> bool:
         cluster, processes = self.cluster, (worker.process for worker in self.workers)

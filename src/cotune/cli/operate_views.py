@@ -171,13 +171,14 @@ def _entry_row(entry: Choice) -> tuple[str, ...]:
     configuration = entry.configuration
     if entry.kind in ("checkpoint", "finish"):
         return (str(entry.number), entry.kind, _number(entry.checkpoint_step, "{}"))
+    why = _DEFERRED if entry.kind == "deferral" else configuration.reason.text
     return (
         str(entry.number),
         _KINDS.get(entry.kind, entry.kind),
         str(configuration.effective_step),
         str(configuration.setting) + (" (trial)" if configuration.risky else ""),
         rate(configuration.grant.ceiling),
-        _DEFERRED if entry.kind == "deferral" else configuration.reason.text,
+        f"{entry.given_up}; {why}" if entry.given_up else why,
     )
 
 

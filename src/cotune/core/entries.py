@@ -36,15 +36,37 @@ EntryKind = Literal["generation", "change", "deferral", "checkpoint", "finish"]
 JobOutcome = Literal["reached", "finished", "missed", "failed", "cancelled"]
 
 
-class Ending(Struct, frozen=True):
+class Ending(Struct, frozen=True, omit_defaults=True):
     outcome: JobOutcome
     # For a failure.
     why: str = ""
+    # The controller took its lead's absence for a failure. Other workers may yet go on.
+    is_presumed: bool = False
 
 
 def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:
     """Of a job that has trained to its end."""
     return "reached" if reached else "finished" if target_loss is None else "missed"
+
+
+LossCause = Literal["diverged", "undone", "gone", "silent", "unusable"]
+_LOSSES: dict[LossCause, str] = {
+    "diverged": "training diverged",
+    "undone": "a trial was undone",
+    "gone": "no worker that held them is left",
+    "silent": "no worker that held them came back or saved them in time",
+    "unusable": "what the workers hold of them is not whole, or may not be sound",
+}
+
+
+class GivenUp(Struct, frozen=True):
+    """Committed steps that a generation starts behind: from its own first, up to `last`."""
+
+    last: int
+    cause: LossCause
+
+    def told(self, first: int) -> str:
+        return f"steps {first} to {self.last} are given up: {_LOSSES[self.cause]}"
 
 
 class Entry(Struct, frozen=True):
@@ -67,3 +89,4 @@ class Entry(Struct, frozen=True):
     ending: Ending | None = None
     # A state in the workers' memory, or on their disks. It is never behind `checkpoint`.
     carried: Position | None = None
+    given_up: GivenUp | None = None

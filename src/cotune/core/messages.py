@@ -27,6 +27,10 @@ LEDGER_BEHIND = "ledger-behind"
 # The characters in any text that a job sends.
 MAX_TEXT = 256
 MAX_DOORS = 4
+# A token's bits above these name the launch that its lead belongs to.
+TOKEN_BITS = 32
+# A crew may do its last step again: one pod can always have applied it alone.
+REDONE_STEPS = 1
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
@@ -55,6 +59,8 @@ class GenerationRequest(Struct, frozen=True):
     doors: tuple[Address, ...] = ()
     # What an earlier launch left on their disks.
     stashed: Position | None = None
+    # The latest step that any of them has, even if they cannot go on from it.
+    holds: Position | None = None
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -88,8 +94,15 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     spec: JobSpec | None = None
     # An earlier launch's generation, one of whose doors has been silent since the last report.
     unanswered: int = 0
-    # Its workers go on from their last step in the next generation, so another launch must wait.
-    regroups: bool = False
+    # The latest step that its workers could save. No generation begins behind it.
+    holds: Position | None = None
+    # Its generation waits for ranks, so this renews no lease, and only repeats `holds`.
+    is_stuck: bool = False
+    # A generation whose doors it has tried: none has a later step than its crew; or one has.
+    deserted: int = 0
+    sighted: int = 0
+    # With `entry`: the doors of its generation.
+    doors: tuple[Address, ...] = ()
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -114,6 +127,10 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     share: float = 1.0
     # The capacity of the job's links. No two launches can pass a ceiling as high as that.
     capacity: float = inf
+    # The token of the request that waits, or that is refused.
+    asker: int | None = None
+    # It waits for the lead that `holds` this to go on from there, or to save it.
+    awaited: Position | None = None
 
 
 class Presence(Struct, frozen=True, tag=True):

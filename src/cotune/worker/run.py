@@ -10,7 +10,7 @@ from cotune.collective import OpenExchange, TreeExchange
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.worker.context import Context
-from cotune.worker.core.round_messages import Hello, Stop
+from cotune.worker.core.round_messages import Hello
 from cotune.worker.membership.member import Member
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
@@ -43,16 +43,14 @@ async def run_worker(
         context = Context(placement, trainer, recorder, tasks, randomness, exchange, spec, holdings)
         member = Member(context, hello, notice or Notice())
         async with member.serving():
-            failure = None
             try:
                 await tasks.outcome
             except Exception as error:
-                failure = Stop(f"rank {placement.rank} failed: {type(error).__name__}: {error}")
-                member.fail(failure)
+                await member.fail(error)
                 raise
             finally:
                 await tasks.stop()
-                member.close(failure)
+                member.close()
 
 
 def _check(placement: Placement, spec: JobSpec) -> None:

@@ -185,7 +185,11 @@ def test_a_relaunch_waits_only_until_it_finds_a_door_of_the_first_vacant(world, 
         assert not again.configuration
         assert set(again.heard_of(Knock)) == {Knock(1, door) for door in doors}
         again.do(again.lead.vacated(world.now, 1))
-        world.settle()
+    else:  # The other may still have the first's steps behind it.
+        assert not again.configuration
+        for door in doors:
+            again.do(again.lead.found(world.now, Knock(1, door), None))
+    world.settle()
     assert again.configuration.generation == 2
 
 

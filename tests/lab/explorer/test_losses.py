@@ -5,6 +5,7 @@ from itertools import cycle
 import pytest
 from msgspec.structs import replace
 
+from cotune.controller.core.holders import Holders
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.errors import CotuneError
 from cotune.history.events import (
@@ -17,6 +18,7 @@ from cotune.history.events import (
 from cotune.history.results.regroups import regroups
 from cotune.tuning.policy import Decision
 from cotune.worker.core import copies
+from cotune.worker.membership import vacancy
 from rigs.explorer import broken
 from rigs.explorer.cluster import Restless
 from rigs.explorer.losses import judge_losses, late_landings
@@ -428,7 +430,11 @@ def test_streaming_pods_each_undo_a_trial_from_their_own_copy(monkeypatch):
         assert {state.pod for state in worker.model.restored[1:]} == {world.pods[worker.rank]}
 
 
-def test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step():
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step(monkeypatch, is_seen):
+    if not is_seen:  # Only its disk shows that it is still there.
+        monkeypatch.setattr(vacancy, "MAX_DOORS", 0)
+        monkeypatch.setattr(Holders, "claimed", lambda *_: [])
     for moment in range(10):
         world = calm(steps=30, checkpoint_every=600)
         world.cluster.store_is_full = True
@@ -474,7 +480,9 @@ def test_a_worker_that_is_cut_off_as_it_fetches_learns_that_the_job_has_finished
         (broken.united_unsettled, test_pods_that_unite_just_after_a_fault_settle_first),
         (
             broken.claims_ignored,
-            lambda _: test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step(),
+            lambda patch: test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step(
+                patch, 0
+            ),
         ),
         (
             broken.doubt_forgotten,

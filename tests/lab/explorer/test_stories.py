@@ -247,7 +247,9 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
 
     def relaunch():
         def blocks(*ends):
-            return set(ends) == {0, CONTROLLER}
+            return set(ends) == {0, CONTROLLER} or {
+                end in range(4) for end in ends if end not in (CONTROLLER, STORE)
+            } == {True, False}
 
         world.network.cut(blocks)
         world.at(10, world.network.heal, blocks)  # Once it is no longer waited for.
@@ -305,7 +307,9 @@ def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypat
     world.at(3, Faults(world).relaunch)
     finish(world)
     rounds = world.of(RoundApplied)
-    first, second = ([e.at for e in rounds if e.stamp.generation == number] for number in (1, 2))
+    first, second = (
+        [e.at for e in rounds if (e.stamp.generation > 1) == is_it] for is_it in (0, 1)
+    )
     assert 39 < max(first) < min(second) < 45
 
 

@@ -72,8 +72,11 @@ def report_fault(job: str, report: Report) -> str | None:
         if any(generation > request.after for generation, _ in held):
             return "its workers hold a state of a generation that none was in"
         counts += (count for position in (*held, request.stashed or ()) for count in position)
-        is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in request.doors)
-        if len(request.doors) > MAX_DOORS or not all(is_sound):
+        counts += request.holds or ()
+    counts += report.holds or ()
+    for doors in (report.doors, request.doors if request else ()):
+        is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in doors)
+        if len(doors) > MAX_DOORS or not all(is_sound):
             return "its workers' addresses are out of range"
     texts = [report.ending.why] if report.ending else []
     manifests = [report.checkpoint] if report.checkpoint else []

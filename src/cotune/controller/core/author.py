@@ -6,15 +6,15 @@ from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
-from cotune.controller.core.origins import origin_of
+from cotune.controller.core.origins import awaited_by, given_up, origin_of
 from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
 from cotune.controller.core.rules import within_limits
 from cotune.core.configuration import Configuration, Grant, Position, Reason
-from cotune.core.entries import Ending, Entry, EntryKind, Manifest
+from cotune.core.entries import Ending, Entry, EntryKind, GivenUp, Manifest
 from cotune.core.messages import GenerationRequest
 from cotune.tuning.policy import Decision
 
-_GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again")
+_GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again", is_presumed=True)
 
 
 class Author:
@@ -82,7 +82,7 @@ class Author:
         origin = origin_of(job, request)
         goes_on = origin.carried and origin.carried == request.live
         is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
-        if (is_unsure and not goes_on) or job.trains_on(now):
+        if (is_unsure and not goes_on) or awaited_by(now, job, request):
             return None
         if self._links.may_be_using_grant(job):
             if not job.has_halved(now):
@@ -110,8 +110,9 @@ class Author:
             configuration = _version(job, generation, step, decision, grant)
         if not self._links.lets_start(configuration.grant, job, spec):
             return None
+        lost = given_up(job, request, origin)
         job.generation_opened(now, step)
-        record = _appended(job, "generation", configuration, carried=origin.carried)
+        record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
             record = replace(record, carried=carried)
@@ -159,7 +160,9 @@ def _appended(
     checkpoints: tuple[Manifest, ...] | None = None,
     ending: Ending | None = None,
     carried: Position | None = None,
+    lost: GivenUp | None = None,
 ) -> JobRecord:
     kept = checkpoints or job.latest.checkpoints
-    entry = Entry(job.number + 1, kind, configuration, kept[-1] if kept else None, ending, carried)
+    checkpoint = kept[-1] if kept else None
+    entry = Entry(job.number + 1, kind, configuration, checkpoint, ending, carried, lost)
     return replace(job.latest, entry=entry, checkpoints=kept)

@@ -17,6 +17,7 @@ from cotune.controller.core.commands import apply_command, require_at_rest, unkn
 from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
+from cotune.controller.core.origins import awaited_by
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.controller.core.shelf import load_jobs
@@ -121,11 +122,13 @@ class Controller:
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
         if refusal and report.request:  # Another launch of the job may be training.
-            return [replace(self._send(job, refusal=refusal), asker=report.request.token)]
+            token = report.request.token
+            return [Send(job.name, replace(job.update(refusal=refusal), asker=token), token)]
         work: list[Work] = []
         saved = job.saved
-        evicted = bool(job.request) and (job.trains_on(now) or self.links.may_be_using_grant(job))
-        job.waits_for_copy(now, evicted, report.unanswered)
+        awaited = awaited_by(now, job, job.request) if job.request else None
+        evicted = bool(job.request and (awaited or self.links.may_be_using_grant(job)))
+        job.waits_for_copy(now, evicted, report.unanswered, awaited)
         if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
             work.append(self._send(job))
         if owes or job.request:
@@ -280,7 +283,7 @@ class Controller:
             return [self._send(job, refusal=Reason("refused", why))]
         spec = report.spec
         usable = spec and not spec_fault(job.name, spec, self.links.specs)
-        job.testimony.hear(report.witnessed, report.entry, spec if usable else None)
+        job.testimony.hear(report, spec if usable else None)
         return [] if job.testimony.evidence else [self._send(job)]
 
     def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.findings import Findings
+from cotune.controller.core.holders import Holders
 from cotune.controller.core.lease import (
     ANSWER_S,
     LEASE_S,
@@ -32,7 +33,7 @@ from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
 FORSAKEN_AFTER_S = 600.0
-EXITED = Ending("failed", "its lead exited before the job's end")
+EXITED = Ending("failed", "its lead exited before the job's end", is_presumed=True)
 CANCELLED = Reason("cancelled", "an operator cancelled the job")
 
 
@@ -82,7 +83,7 @@ class Job:
         # From the lead.
         self.progress = StepEstimate(now, control_interval)
         self.lease = Lease(now, control_interval, record.silent_s)
-        self.testimony = Testimony()
+        self.testimony, self.holders = Testimony(), Holders(self.lease.silent_after_s / 2)
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
@@ -94,8 +95,7 @@ class Job:
         self.opening: Decision | None = None
         # Since when the request has waited for another copy of the job to save, or stop sending.
         self._evicting_since, self._has_silent_door = inf, False
-        # The last generation whose workers said that they would go on in the next.
-        self._regroups_after = 0
+        self._awaited: Position | None = None
         self.decision: Decision | None = None
         # Of the newest generation, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
@@ -215,12 +215,10 @@ class Job:
         return max(now - self._trial_began_at, steps * self.progress.step_s)
 
     def trains_on(self, now: float) -> bool:
-        """Another launch asks to start, and the one before it still reports, so it can save."""
-        is_fresh = self.request and not self.request.live
-        goes_on = self.ended_generation < self.generation or self._regroups_after == self.generation
-        may_run = self.holds_share and goes_on
+        """Its newest generation still reports, so it can save for another launch."""
+        may_run = self.holds_share and self.ended_generation < self.generation
         is_heard = self.lease.silence(now) < self.lease.silent_after_s / 2
-        return bool(is_fresh and may_run and is_heard and self.latest.doors)
+        return bool(may_run and is_heard and self.latest.doors)
 
     def has_halved(self, now: float) -> bool:
         """The launch that another waits for is dead, or has left that one half of its share."""
@@ -253,6 +251,8 @@ class Job:
             CANCELLED if saved.cancelled else refusal,
             self.latest.doors if evicts else (),
             saved.silent_launch.share_left if saved.silent_launch else 1.0,
+            asker=self.request.token if self.request and evicts else None,
+            awaited=self._awaited if evicts else None,
         )
 
     # What its leads do.
@@ -287,10 +287,10 @@ class Job:
         if newest is None:
             return False
         self._confirm(now, newest, report.committed)
+        self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
             self.ended_generation = newest.generation
-            self._regroups_after = newest.generation * report.regroups
-        if report.generation != newest.generation or not self.live:
+        if report.generation != newest.generation or not self.live or report.is_stuck:
             return self.must_save
         self.in_touch = self.surveyed = True
         if report.announced >= self.progress.announced:
@@ -322,7 +322,10 @@ class Job:
     def requested(self, request: GenerationRequest) -> None:
         self._ask(request)
 
-    def waits_for_copy(self, now: float, sending: bool, unanswered: int) -> None:
+    def waits_for_copy(
+        self, now: float, sending: bool, unanswered: int, awaited: Position | None
+    ) -> None:
+        self._awaited = awaited
         self._evicting_since = min(now, self._evicting_since) if sending else inf
         self._has_silent_door = unanswered == self.generation
 
@@ -341,6 +344,7 @@ class Job:
 
     def hung_up(self, now: float, last: Report) -> None:
         """The process that sent `last` has exited."""
+        self.holders.hung_up(now, last)
         token = last.request.token if last.request else None
         if self.request and self.request.token == token:
             self._ask(None)
@@ -490,7 +494,9 @@ class Job:
 
     def _ask(self, request: GenerationRequest | None) -> None:
         self.request, self.opening = request, None
-        self._evicting_since = self._evicting_since if request else inf
+        if not request:
+            self._evicting_since = inf
+            self.holders.forget_request()
 
     def _save_at_once(self) -> None:
         self.must_save = True

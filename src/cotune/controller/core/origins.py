@@ -1,13 +1,21 @@
-"""Which state a new generation starts from: one that workers hold, or else the checkpoint."""
+"""Which state a new generation starts from: one that workers hold, or else the checkpoint.
+
+Going back is a decision. A request that would start behind committed steps waits for as long as a
+lead says that it can save them, and for a bounded time if their holders are silent.
+"""
 
 from collections.abc import Mapping
+from math import inf
 from typing import NamedTuple
 
+from cotune.controller.core.holders import LONGEST_WAIT_S
 from cotune.controller.core.job import Job
 from cotune.core.configuration import Position
-from cotune.core.entries import Manifest
+from cotune.core.entries import GivenUp, LossCause, Manifest
 from cotune.core.jobs import StartCause
-from cotune.core.messages import GenerationRequest
+from cotune.core.messages import REDONE_STEPS, TOKEN_BITS, GenerationRequest
+
+_TIMED_STEPS = 10
 
 
 class Origin(NamedTuple):
@@ -29,6 +37,62 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
     return Origin(cause, carried, carried[1] if carried else saved_step)
+
+
+def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | None:
+    """The state that the request must wait for, as its holder may yet bring it or save it."""
+    origin, front = origin_of(job, request), _front(job)
+    goes_back = origin.cause in ("diverged", "undone")
+    if goes_back and request.holds:
+        return None
+    own = request.holds[1] if request.holds else 0
+    reach = max(origin.step, own) + REDONE_STEPS * bool(origin.carried or own)
+    claimed = (it for it in job.holders.claimed(now) if it[1] > reach and _leads_to(it, job))
+    if claim := max(claimed, default=None):
+        return claim
+    if request.live and front[1] <= reach:
+        return None
+    if job.trains_on(now):
+        return front
+    if not (job.live and job.latest.doors) or job.holders.are_gone(request, job.generation):
+        return None
+    wait_s = 0.0 if goes_back or front[1] <= reach else _worth_s(job, request, front[1] - reach)
+    return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
+
+
+def given_up(job: Job, request: GenerationRequest, origin: Origin) -> GivenUp | None:
+    own = request.holds[1] if request.holds and _leads_to(request.holds, job) else 0
+    if (last := max(_front(job)[1], own)) <= origin.step:
+        return None
+    cause: LossCause = "unusable" if own > origin.step else "silent"
+    if origin.cause == "diverged" or origin.cause == "undone":
+        cause = origin.cause
+    elif cause == "silent" and (job.ending or job.holders.are_gone(request, job.generation)):
+        cause = "gone"
+    return GivenUp(last, cause)
+
+
+def _front(job: Job) -> Position:
+    """The newest generation's last step that is known of, or else the one that it began after."""
+    if job.trace.position[0] == job.generation:
+        return job.trace.position
+    return job.generation, dict(job.latest.carried).get(job.generation, (0, 0))[1]
+
+
+def _leads_to(held: Position, job: Job) -> bool:
+    """Whether the newest generation is that state's, or has gone on from it."""
+    generation, step, carried = job.generation, inf, dict(job.latest.carried)
+    while generation > held[0] and generation in carried:
+        generation, step = carried[generation]
+    return generation == held[0] and held[1] <= step
+
+
+def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:
+    """A new launch waits no longer than doing the steps again takes: their holders may be dead."""
+    if 0 < request.token >> TOKEN_BITS == (job.latest.token or 0) >> TOKEN_BITS:
+        return LONGEST_WAIT_S
+    recent = [span.seconds for span in job.trace.last_steps(_TIMED_STEPS)]
+    return min(LONGEST_WAIT_S, steps * sum(recent) / max(len(recent), 1))
 
 
 def descends(held: Position, checkpoint: Manifest | None, carried: Mapping[int, Position]) -> bool:

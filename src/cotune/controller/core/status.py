@@ -93,6 +93,8 @@ class Choice(Struct, frozen=True):
     kind: EntryKind
     configuration: Configuration
     checkpoint_step: int | None
+    # The committed steps that a generation began behind, and why.
+    given_up: str | None = None
 
 
 class Steps(Struct, frozen=True, kw_only=True):
@@ -182,6 +184,7 @@ def explain(
             entry.kind,
             in_own_steps(entry.configuration, odometer),
             odometer.after(entry.checkpoint.step) if entry.checkpoint else None,
+            _given_up(entry, odometer),
         )
         for entry in log
     ]
@@ -214,6 +217,13 @@ def explain(
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,
     )
+
+
+def _given_up(entry: Entry, odometer: Odometer) -> str | None:
+    if not (lost := entry.given_up):
+        return None
+    first = odometer.during(entry.configuration.effective_step)
+    return replace(lost, last=max(first, odometer.after(lost.last))).told(first)
 
 
 def find_job(controller: Controller, now: float, name: str) -> Job:

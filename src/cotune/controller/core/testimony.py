@@ -5,6 +5,8 @@ from msgspec.structs import replace
 from cotune.controller.core.records import JobRecord
 from cotune.core.entries import Entry
 from cotune.core.jobs import JobSpec
+from cotune.core.messages import Report
+from cotune.core.tickets import Address
 
 
 class Testimony:
@@ -12,13 +14,14 @@ class Testimony:
         # The highest entry number that any lead has seen. It never decreases.
         self.number = 0
         self.evidence: tuple[Entry, JobSpec] | None = None
+        self._doors: tuple[Address, ...] = ()
         # An operator has said to go on from `evidence`.
         self.accepted = False
 
-    def hear(self, number: int, entry: Entry | None, spec: JobSpec | None) -> None:
-        self.number = max(self.number, number)
+    def hear(self, report: Report, spec: JobSpec | None) -> None:
+        self.number, entry = max(self.number, report.witnessed), report.entry
         if spec and entry and entry.number == self.number:
-            self.evidence = entry, spec
+            self.evidence, self._doors = (entry, spec), report.doors
 
     def accept(self) -> None:
         self.accepted = True
@@ -31,4 +34,6 @@ class Testimony:
         kept = record.checkpoints
         if entry.checkpoint and entry.checkpoint not in kept:
             kept = (entry.checkpoint,)  # Earlier ones may have been collected since.
-        return replace(record, spec=spec, entry=entry, checkpoints=kept, token=None, doors=())
+        return replace(
+            record, spec=spec, entry=entry, checkpoints=kept, token=None, doors=self._doors
+        )

@@ -24,7 +24,9 @@ from cotune.core.messages import (
     KEEPALIVE_S,
     LEDGER_BEHIND,
     MAX_TEXT,
+    REDONE_STEPS,
     REPORT_GAP,
+    TOKEN_BITS,
     GenerationRequest,
     Report,
     Update,
@@ -40,11 +42,13 @@ from cotune.worker.core.lead_work import (
     Dismissed,
     Evicted,
     Knock,
+    Refused,
     Regroup,
     Work,
 )
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
+from cotune.worker.core.search import Search
 from cotune.worker.core.snapshots import Snapshots, first_wait, is_in_doubt
 from cotune.worker.core.witnessing import checkpoint_step_of, contradiction
 
@@ -53,8 +57,7 @@ HEALTHY_STEPS = 3
 # A crew that has missed a generation gives absent ranks this long to bring its steps. They may
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
-# A token's bits above these name the launch that its lead belongs to.
-TOKEN_BITS = 32
+REPLACED = Reason("fenced", "another lead has begun to start this job, and takes its place")
 
 
 class Lead:
@@ -67,8 +70,12 @@ class Lead:
         self._phase: Literal["running", "between", "finished"] = "between"
         self._ending: Ending | None = None
         self._stopped = False
-        # It is between generations, with steps that the next is to go on from.
-        self.regroups = False
+        # The latest step that its workers have, and whether it offers to save that.
+        self._holds: Position | None = None
+        self._offers = saves
+        # Of its last request; and those of the generation before that it need not wait for.
+        self._doors: tuple[Address, ...] = ()
+        self._search = Search()
         self._alarmed: Reason | None = None
         self._spec: JobSpec | None = None
         self._request: GenerationRequest | None = None
@@ -155,13 +162,24 @@ class Lead:
         too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
-        self.regroups &= held[0] is not None
+        self._doors, self._search = doors, Search()
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
-        self._request = GenerationRequest(after, token, spec, cause, *held, doors, stashed)
+        self._request = GenerationRequest(
+            after, token, spec, cause, *held, doors, stashed, self._holds or held[0]
+        )
         return self._follow_ledger(now) or self._report(now)
+
+    def hold(self, now: float, step: Position | None, can_save: bool = True) -> list[Work]:
+        """Its workers' latest step, for which any other crew is to wait while it `can_save`."""
+        before, self._holds, self._offers = self._claim, step, can_save and self._saves
+        return self._report(now) if self._phase == "between" and self._claim != before else []
+
+    @property
+    def _claim(self) -> Position | None:
+        return self._holds if self._offers else None
 
     def share(self, is_cut_off: bool) -> float:
         """Of its grant, that the job may use. A launch may begin beside one that is cut off."""
@@ -177,8 +195,14 @@ class Lead:
             return None
         if token >> TOKEN_BITS != launch and after < generation:
             return Reason("fenced", f"another lead has begun generation {generation} of this job")
-        is_over = entry.ending and entry.ending.outcome != "failed"
-        return Reason("too-late", "the job has already finished") if is_over else None
+        ending = entry.ending
+        if ending and ending.outcome != "failed":
+            return Reason("too-late", "the job has already finished")
+        # A crew that has missed a generation, and may not overrule it, has no way to go on.
+        is_left_behind = after < generation and self._request and self._overrules_at == inf
+        if ending and (is_left_behind or not ending.is_presumed):
+            return Reason("failed", f"the job has failed: {ending.why}")
+        return None
 
     def _follow_ledger(self, now: float) -> list[Work]:
         request, entry = self._request, self._entry
@@ -195,10 +219,9 @@ class Lead:
             self._backlog.unsent.extend(setbacks)
             self._left, self._committed_version = setbacks[-1].generation, setbacks[-1].version
 
-    def end_generation(self, now: float, regroups: bool = False) -> list[Work]:
+    def end_generation(self, now: float) -> list[Work]:
         """A worker was lost. This also withdraws a request that has not been answered."""
         self._leave_generation()
-        self.regroups = regroups and self._saves
         return self._report(now)
 
     def step(
@@ -241,6 +264,7 @@ class Lead:
 
     def committed(self, now: float, measurement: Measurement) -> list[Work]:
         self._backlog.unsent.append(measurement)
+        self._holds = measurement.generation, measurement.step
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
         urgent = measurement.version > self._committed_version
@@ -289,25 +313,28 @@ class Lead:
         if (waiting or unsent) and now - self._reported_at >= self._interval:
             return self._follow_ledger(now) or self._report(now)
         quiet_s = now - max(self._reported_at, self._kept_alive_at)
-        if whole and self._phase == "running" and quiet_s >= KEEPALIVE_S and not unsent:
+        is_stuck = self._phase == "running" and not whole
+        is_due = self._claim or (whole and self._phase == "running")
+        if is_due and quiet_s >= KEEPALIVE_S and not unsent:
             # It must not hold back the report of the step under way.
             self._kept_alive_at = now
-            return self._report(self._reported_at)
+            return self._report(self._reported_at, is_stuck)
         return []
 
     def receive(self, now: float, update: Update) -> list[Work]:
         if self._stopped:
             return []
         if words := contradiction(self._entry, update):
-            testimony = Report(self._witnessed, entry=self._entry, spec=self._spec)
+            testimony = Report(
+                self._witnessed, entry=self._entry, spec=self._spec, doors=self._doors
+            )
             return [*self._alarm(Reason(LEDGER_BEHIND, words)), testimony]
         if refusal := update.refusal:
-            return self._alarm(refusal) if refusal.code == LEDGER_BEHIND else self._stop(refusal)
-        is_evicted = self._phase == "running" and update.evicted == self._generation
-        if is_evicted and not self._saves:
+            return self._hear_refusal(refusal, update.asker)
+        work = self._hear_eviction(update)
+        if work and not self._saves:
             return self.give_way(now)
         self._backlog.forget(update.saved)
-        work: list[Work] = [Evicted()] * is_evicted
         entry, known = update.entry, self._entry
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
@@ -315,15 +342,48 @@ class Lead:
             work += self._witness(now, entry, update.token)
         if update.resend:
             work += self.connected(now)
-        if (request := self._request) and update.evicted > self._vacated:
-            if set(update.doors) & set(request.doors):  # No two can listen at one address.
-                return work + self.vacated(now, update.evicted)
-            work += (Knock(update.evicted, door) for door in update.doors)
+        if self._request and update.evicted:
+            work += self._try_doors(now, update.evicted, update.doors)
         return work
 
+    def _hear_refusal(self, refusal: Reason, asker: int | None) -> list[Work]:
+        if refusal.code == LEDGER_BEHIND:
+            return self._alarm(refusal)
+        if asker is None or refusal.code != "refused":
+            return self._stop(refusal)
+        if not (self._request and self._request.token == asker):
+            return []
+        return [Refused(refusal)] if self._request.live else self._stop(refusal)
+
+    def _hear_eviction(self, update: Update) -> list[Work]:
+        if not update.evicted or update.asker in self._tokens or self._phase == "finished":
+            return []
+        if self._phase == "running":
+            is_meant = update.evicted == self._generation
+        elif is_meant := self._claim is not None and update.awaited == self._claim:
+            self._overrules_at = -inf  # No crew has a later step.
+        return [Evicted(update.asker and update.asker >> TOKEN_BITS)] if is_meant else []
+
+    def _try_doors(self, now: float, generation: int, doors: Sequence[Address]) -> list[Work]:
+        unknown, work = self._search.of(generation, doors), []
+        if set(doors) & set(self._doors):  # No two can listen at one address.
+            work = self.vacated(now, generation)
+        to_try = doors if generation > self._vacated else unknown
+        return [*work, *(Knock(generation, door) for door in to_try)]
+
     def give_way(self, now: float) -> list[Work]:
-        text = "another lead has begun to start this job, and takes its place"
-        return self.end_generation(now) + self._stop(Reason("fenced", text))
+        self._offers = False
+        return self.end_generation(now) + self._stop(REPLACED)
+
+    def found(self, now: float, knock: Knock, holds: Position | None) -> list[Work]:
+        """What the process at a door holds; nothing, also if there is none."""
+        if not (request := self._request):
+            return []
+        own = [held[1] + REDONE_STEPS for held in (request.holds, request.stashed) if held]
+        is_later = holds and holds[1] > max([self.checkpoint_step, *own])
+        is_of_use = bool(is_later and (self._saves or request.live))
+        is_over = self._search.note(knock.generation, knock.door, is_of_use)
+        return self._report(now) if is_over else []
 
     def vacated(self, now: float, generation: int) -> list[Work]:
         """A worker of this generation is gone, so it is over."""
@@ -355,9 +415,10 @@ class Lead:
             return work
         if generation > self._generation:
             text = f"another lead has begun generation {generation} of this job"
-            if self._launch and not self.superseded(self._generation, self._launch):
+            reason = self.superseded(self._generation, self._launch)
+            if self._launch and not reason:
                 return [*work, *self.end_generation(now), Regroup("lost-worker", text)]
-            return work + self._stop(Reason("fenced", text))
+            return work + self._stop(reason or Reason("fenced", text))
         if entry.kind == "finish":
             return work + self._stop(Reason("finished", "the job has finished"))
         if self._phase == "running":
@@ -395,7 +456,7 @@ class Lead:
             self._trusted_from = 0
         assert self._spec
         self._copies = Copies(now, self._spec, lacks_copy, self._trusted_from)
-        self._request, self._hurried, self.regroups = None, False, False
+        self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
@@ -405,7 +466,7 @@ class Lead:
             now, step, HEALTHY_STEPS, wait, step - checkpoint_step_of(entry)
         )
         self.announce(self._announced)
-        return Begin(configuration, entry.checkpoint, entry.carried)
+        return Begin(configuration, entry.checkpoint, entry.carried, entry.given_up)
 
     def _leave_generation(self) -> None:
         self._phase, self._left = "between", max(self._left, self._generation)
@@ -420,7 +481,7 @@ class Lead:
         self._stopped = True
         return [Dismissed(reason)]
 
-    def _report(self, now: float) -> list[Work]:
+    def _report(self, now: float, is_stuck: bool = False) -> list[Work]:
         if self._stopped:
             return []
         self._reported_at = now
@@ -446,7 +507,10 @@ class Lead:
                     request=self._request,
                     checkpoint=self._snapshots.published,
                     unanswered=self._unanswered,
-                    regroups=self.regroups,
+                    holds=self._claim,
+                    is_stuck=is_stuck,
+                    deserted=self._search.deserted,
+                    sighted=self._search.take_sighting(),
                 )
             )
         self._unanswered = 0

@@ -5,7 +5,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from cotune.core.configuration import Configuration, Grant, Position, Reason
-from cotune.core.entries import Manifest
+from cotune.core.entries import GivenUp, Manifest
 from cotune.core.jobs import StartCause
 from cotune.core.messages import Report
 from cotune.core.tickets import Address
@@ -17,6 +17,7 @@ class Begin(Struct, frozen=True):
     configuration: Configuration
     checkpoint: Manifest | None
     carried: Position | None = None
+    given_up: GivenUp | None = None
 
 
 class Regroup(Struct, frozen=True):
@@ -34,14 +35,22 @@ class Cut(Struct, frozen=True):
 
 
 class Knock(Struct, frozen=True):
-    """Call `vacated` if nothing listens at this door of an earlier launch, or `unanswered`."""
+    """Try a door of an earlier crew: call `unanswered`, or `found`; and `vacated` if it is."""
 
     generation: int
     door: Address
 
 
 class Evicted(Struct, frozen=True):
-    """Another launch waits to start. Save the last step if that can be done, and `give_way`."""
+    """Another crew waits for the last step. Save it; and `give_way`, if that is another launch."""
+
+    launch: int | None
+
+
+class Refused(Struct, frozen=True):
+    """This crew may not start, though it holds the job's state. Another may be requested."""
+
+    reason: Reason
 
 
 class Acknowledged(Struct, frozen=True):
@@ -49,7 +58,10 @@ class Acknowledged(Struct, frozen=True):
 
 
 class Dismissed(Struct, frozen=True):
-    """The job is over for this lead. Codes: finished, too-late, cancelled, fenced, refused."""
+    """The job is over for this lead.
+
+    Codes: finished, too-late, failed, cancelled, fenced, refused.
+    """
 
     reason: Reason
 
@@ -62,5 +74,5 @@ class Alarm(Struct, frozen=True):
 
 # A `Report` is to be sent to the leading replica, or dropped if there is none.
 Work: TypeAlias = (
-    Report | Begin | Regroup | Cut | Knock | Evicted | Acknowledged | Dismissed | Alarm
+    Report | Begin | Regroup | Cut | Knock | Evicted | Refused | Acknowledged | Dismissed | Alarm
 )

@@ -8,6 +8,7 @@ from cotune.core.configuration import Position
 from cotune.core.jobs import JobSpec
 from cotune.worker.core.handover import Inventory, heirs, sources
 from cotune.worker.core.lead_work import Begin
+from cotune.worker.core.round_health import NON_FINITE_LIMIT
 from cotune.worker.core.round_messages import Held, Present, Source, Start
 
 UNKNOWN_POD = -1
@@ -30,6 +31,7 @@ class Muster:
         self.answers, self.is_asked_to_save, self._inventory = answers, is_asked_to_save, inventory
         self.crew = (lead, *(rank for rank in answers if rank != lead))
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
+        self._old_pods = set(pods)
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
@@ -37,8 +39,9 @@ class Muster:
         self.launch = self.launch or launch
         newest = (each for each in answers.values() if each.last_generation == self.after)
         self.setbacks = max((each.setbacks for each in newest), key=len)
-        # A further step shows whether the weights are sound, if no lead has seen to that.
-        tries_first = inventory.is_in_doubt and not self.setbacks and len(answers) >= least
+        # A further step shows whether the weights are sound, unless enough have failed to.
+        self.has_diverged = len(self.setbacks) >= NON_FINITE_LIMIT
+        tries_first = inventory.is_in_doubt and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
 
@@ -55,6 +58,14 @@ class Muster:
     def stashed(self) -> Position | None:
         stashed = self._inventory.stashed
         return stashed.position if stashed and not self._would_save_in_doubt else None
+
+    @property
+    def suspects(self) -> list[int]:
+        """The new ranks that a refusal of this crew is most likely about."""
+        new = [rank for rank in self.crew if self.answers[rank].is_new]
+        old_pods = {its.pod for its in self.answers.values() if not its.is_new} | self._old_pods
+        moved = [rank for rank in new if self.answers[rank].pod not in old_pods]
+        return moved or (new[:1] if self.crew[0] in new else new)
 
     @property
     def _would_save_in_doubt(self) -> bool:

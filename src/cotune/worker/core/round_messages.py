@@ -156,6 +156,8 @@ class Whereabouts(Message, frozen=True):
     lead: tuple[int, Address] | None = None
     # The generation that it leads.
     running: int = 0
+    # Its last step, unless it is about to end.
+    holds: Position | None = None
 
 
 # From any rank straight to the lead, across generations.
@@ -269,6 +271,8 @@ class Present(Message, frozen=True):
     # The streamed step whose pieces it still holds, and the one that lacks only those here.
     landed: Position | None = None
     unlanded: Position | None = None
+    # It has not trained yet, nor begun a job from a checkpoint or a stash.
+    is_new: bool = False
 
 
 class Leaving(Message, frozen=True):
@@ -299,6 +303,10 @@ class Stop(Message, frozen=True):
     is_fenced: bool = False
     # It has ended well, and so has the crew of this generation.
     finished_in: int = 0
+    # The newest checkpoint's step, if a later one is worth a stash.
+    saved_step: int | None = None
+    # It is a new process's error, which ends none that has trained.
+    is_newcomers: bool = False
 
 
 class Ping(Message, frozen=True):

@@ -6,6 +6,7 @@ cut-off worker is then never slower than starting again with it.
 """
 
 from collections.abc import Collection, Mapping
+from math import inf
 
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
@@ -69,6 +70,8 @@ class Roster:
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self.leaving: dict[int, float] = {}
+        # Since when the lead itself wants that.
+        self.must_save_since = inf
         # Training is over and its state is stored, so a lost worker no longer matters.
         self.closed = False
         self.ending: Finished | Stop | None = None
@@ -104,7 +107,11 @@ class Roster:
 
     @property
     def may_lose_some(self) -> bool:
-        return self.least < self._workers or bool(self.leaving)
+        return self.least < self._workers or self.is_asked_to_save
+
+    @property
+    def is_asked_to_save(self) -> bool:
+        return bool(self.leaving) or self.must_save_since < inf
 
     def missing(self, now: float) -> list[int]:
         """The ranks that are away, and without which the job cannot go on."""
@@ -122,7 +129,7 @@ class Roster:
         return dict(sorted(self._present.items()))
 
     def leaving_for(self, now: float) -> float:
-        return now - min(self.leaving.values(), default=now)
+        return now - min(now, self.must_save_since, *self.leaving.values())
 
     def is_unopposed(self, crew: Collection[int]) -> bool:
         """Whether the other ranks are too few to be training by themselves."""
@@ -203,7 +210,7 @@ class Roster:
 
     def release(self, saved_step: int | None) -> Mail:
         """Nothing more can be done for those that are leaving."""
-        self.leaving = {}
+        self.leaving, self.must_save_since = {}, inf
         mail = self._to_all(Released(saved_step))
         return mail + self.end_generation("rejoined", "the job was saved for a pre-emption")
 
@@ -225,7 +232,7 @@ class Roster:
         return {rank for rank, at in self._lost_at.items() if at <= now}
 
     def _suffice(self, now: float, crew: Collection[int]) -> bool:
-        if len(crew) >= self.least or not self.leaving:
+        if len(crew) >= self.least or not self.is_asked_to_save:
             return len(crew) >= self.least
         return self.is_unopposed(crew) or self.leaving_for(now) >= MINORITY_WAITS_S
 

@@ -41,6 +41,6 @@ class SoloLead(Lead):
     def finish(self, now: float, ending: Ending) -> list[Work]:
         return self._stop(Reason("finished", "the job has finished"))
 
-    def _report(self, now: float) -> list[Work]:
+    def _report(self, now: float, is_stuck: bool = False) -> list[Work]:
         self._backlog.unsent.clear()
         return []

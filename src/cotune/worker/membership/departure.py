@@ -51,6 +51,12 @@ class Departure:
         self._released.set()
         return True
 
+    async def conclude(self, saved_step: int) -> None:
+        """No lead will do more. Returns once any later step is in the stash, or cannot be."""
+        self._saved_step = max(self._saved_step, saved_step)
+        self._released.set()
+        await asyncio.wait([self._task])
+
     def cancel(self) -> None:
         self._task.cancel()
 

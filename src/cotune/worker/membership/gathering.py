@@ -41,10 +41,11 @@ class Gathering:
         own_rank: int,
         on_change: Callable[[], None],
         on_uploaded: Callable[[Uploaded], None],
+        on_failed: Callable[[Stop], None],
         hears: Callable[[int], bool],
     ) -> None:
         self._roster, self._own_rank, self._hears = roster, own_rank, hears
-        self._on_change, self._on_uploaded = on_change, on_uploaded
+        self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
         self._clock = asyncio.get_running_loop().time
         self._takes_spares_at = self._clock() + SPARE_WAITS_S
         self._channels: dict[int, Channel] = {}
@@ -80,6 +81,12 @@ class Gathering:
         for rank, message in mail:
             if channel := self._channels.get(rank):
                 channel.send(msgspec.msgpack.encode(message))
+
+    def turn_away(self, rank: int, refusal: Stop) -> None:
+        if rank in self._channels:
+            self.post([(rank, refusal)])
+            self._drop(rank, f"it is turned away: {refusal.why}", silent=True).close()
+            self._leave(rank)
 
     async def see_off(self) -> None:
         """Wait until every rank has heard that the job is over."""
@@ -176,7 +183,10 @@ class Gathering:
                 if nap:
                     self._vouched[rank] = nap
                     self._vouch(ask=False)
-            case Stop() | Finished():
+            case Stop():
+                self._on_failed(message)
+                self._leave(rank)
+            case Finished():
                 self.post(self._roster.end_job(message))
                 self._leave(rank)
 

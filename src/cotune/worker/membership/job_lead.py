@@ -6,16 +6,20 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 
-from cotune.core.configuration import Configuration, Grant, Reason, Setting
+import msgspec
+from msgspec.structs import replace
+
+from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, Report
+from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
+from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.handover import Inventory
-from cotune.worker.core.lead import TOKEN_BITS, Lead
+from cotune.worker.core.lead import REPLACED, Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.round import Sequel
@@ -23,6 +27,7 @@ from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Finished,
+    Held,
     Hello,
     Objection,
     Orders,
@@ -48,7 +53,7 @@ REMINDER_S = 30.0
 LAST_WORD_S = 2.0
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
 LAST_STEPS_S = 2.0
-# How long a second launch is kept waiting for this one to save.
+# How long a launch that is to end may take to save. Its workers then stash their step.
 HANDOVER_S = 120.0
 
 _log = logging.getLogger(__name__)
@@ -77,7 +82,7 @@ class JobLead:
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._liaison = Liaison(context, self._lead, self._perform)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
-        self._launch = 1 + self._randomness.getrandbits(30)
+        self._launch = last.launch if last else 1 + self._randomness.getrandbits(30)
         self._roster = Roster(
             self._clock(),
             workers,
@@ -88,17 +93,18 @@ class JobLead:
             committed=live.position if live else ORIGIN,
         )
         self._gathering = Gathering(
-            self._roster, place.rank, self._review, self._on_uploaded, hears
+            self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
         )
-        self.attend = self._gathering.attend
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait = SpineWait()
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
         self._recorded = asyncio.Event()
-        # When another launch asked to start, and the step that is being saved for it.
-        self._evicted_at, self._handed_over = math.inf, 0
+        # How this launch ends once it has saved; and the last step that it has tried to save.
+        self._parting: Stop | None = None
+        self._tried: Held | None = None
+        self._has_veterans = False
         self._enter(generation=0, restored_step=0, crew=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
 
@@ -142,8 +148,9 @@ class JobLead:
         try:
             if self._roster.ending:
                 await self._gathering.see_off()
-            if isinstance(self._roster.ending, Stop) and self._lead.holds_generation:
-                failed = Ending("failed", self._roster.ending.why)
+            stop = self._roster.ending if isinstance(self._roster.ending, Stop) else None
+            if stop and self._lead.holds_generation and not self._spares_the_job(stop):
+                failed = Ending("failed", stop.why)
                 self._perform(self._lead.finish(self._clock(), failed))
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
@@ -152,21 +159,87 @@ class JobLead:
             self._gathering.close()
             await self._liaison.close()
 
-    def end_job(self, ending: Finished | Stop) -> None:
+    def fail(self, failure: Stop) -> None:
+        """Its own worker has failed, so only the others' stashes are left."""
+        cause = self._parting if self._parting and not self._parting.is_fenced else failure
+        self._end_unsaved(cause)
+
+    def _end_job(self, ending: Finished | Stop) -> None:
         self._gathering.post(self._roster.end_job(ending))
+        self._perform(self._lead.hold(self._clock(), None))
+
+    def _end_unsaved(self, stop: Stop) -> None:
+        self._end_job(replace(stop, saved_step=self._lead.checkpoint_step))
+
+    def _spares_the_job(self, failure: Stop) -> bool:
+        return failure.is_newcomers and self._has_veterans
+
+    def _on_failed(self, failure: Stop) -> None:
+        if self._roster.closed:
+            self._end_unsaved(failure)
+        elif self._spares_the_job(failure) and not self._roster.ending:
+            _log.warning("the job goes on without a new worker: %s", failure.why)
+        else:
+            self._wind_up(failure)
+
+    def _on_refused(self, reason: Reason) -> None:
+        suspects = self._muster.suspects if self._muster else []
+        self._muster, refusal = None, Stop(reason.text, is_newcomers=bool(suspects))
+        self._perform(self._lead.end_generation(self._clock()))
+        if not suspects or self._placement.rank in suspects:
+            return self._end_unsaved(refusal)
+        for rank in suspects:
+            self._gathering.turn_away(rank, refusal)
+
+    def _on_evicted(self, launch: int | None) -> None:
+        if self._roster.closed:
+            return
+        if launch != self._launch:
+            self._wind_up(Stop(REPLACED.text, is_fenced=True))
+        elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
+            self._save()
+
+    def _wind_up(self, stop: Stop) -> None:
+        """Ends this launch, as a signal would: once its last step is saved, or cannot be."""
+        if self._parting or self._roster.ending:
+            return
+        self._parting, live = stop, self._newest
+        is_ahead = live and (self._roster.running or live.position[1] > self._lead.checkpoint_step)
+        if is_ahead and self._placement.keeps_checkpoints:
+            self._save()
+        else:
+            self._part(stop)
+
+    def _save(self) -> None:
+        self._roster.must_save_since = min(self._roster.must_save_since, self._clock())
+        self._review()
+
+    def _part(self, stop: Stop) -> None:
+        if stop.is_fenced:
+            self._perform(self._lead.give_way(self._clock()))
+        else:
+            self._end_unsaved(stop)
+
+    @property
+    def _newest(self) -> Held | None:
+        held = (self._holdings.live, *(its.live for its in self._roster.answers.values()))
+        return max(filter(None, held), key=lambda it: (it.progress, it.position), default=None)
 
     def _dismiss(self, reason: Reason) -> None:
         well = reason.code == "finished" and self._roster.closed
-        self.end_job(Finished() if well else self._stop_for(reason))
+        self._end_job(Finished() if well else self._stop_for(reason))
 
-    def outdated(self, hello: Hello) -> Stop | None:
-        """Why, by the ledger, that process has nothing to wait for."""
+    async def attend(self, channel: Channel, hello: Hello) -> None:
+        if self._parting and self._parting.is_fenced and not hello.last_generation:
+            return channel.send(msgspec.msgpack.encode(self._parting))
         reason = self._lead.superseded(hello.last_generation, hello.launch)
-        return self._stop_for(reason) if reason else None
+        await self._gathering.attend(channel, hello, self._stop_for(reason) if reason else None)
 
     def _stop_for(self, reason: Reason) -> Stop:
         finished_in = self._lead.finished_in if reason.code == "too-late" else 0
-        return Stop(reason.text, reason.code == "fenced", finished_in)
+        is_over = reason.code in ("finished", "too-late", "cancelled")
+        saved_step = None if is_over else self._lead.checkpoint_step
+        return Stop(reason.text, reason.code in ("fenced", "failed"), finished_in, saved_step)
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay
@@ -182,15 +255,13 @@ class JobLead:
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening:
-                self.end_job(Stop(why))
+                self._end_job(Stop(why))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             orders = Orders(last=self._saving, settle=self._can_settle(following.grant))
             sequel = Sequel(following, unsaved, orders)
-        elif self._handed_over:
-            return None
         elif self._regroup and self._stopping:  # Every worker has applied the last step.
             self._end_generation(*self._regroup)
             return None
@@ -204,24 +275,10 @@ class JobLead:
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
-            is_undone = self._regroup and self._regroup[0] == "undone"
-            if self._is_evicted and not (opening or is_undone):
-                return self._hand_over(step, sequel.configuration)
             sequel = self._order(now, sequel, opening)
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
-
-    @property
-    def _is_evicted(self) -> bool:
-        return self._evicted_at < math.inf
-
-    def _hand_over(self, step: int, following: Configuration) -> Sequel:
-        self._handed_over, self._saving = step, True
-        return Sequel(following, True, Orders(last=True, settle=self._can_settle(following.grant)))
-
-    def _give_way(self) -> None:
-        self._perform(self._lead.give_way(self._clock()))
 
     def _can_settle(self, grant: Grant) -> bool:
         return self._steering.settles_for_signal(grant, self._placement.grace)
@@ -249,7 +306,7 @@ class JobLead:
             steering.spec = steering.spec.as_one_model()
             if not setting.streams and len(set(self._pods)) > 1:  # So that the tuner hears of it.
                 self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
-        self._trained, self._reached = applied.finished, applied.reached
+        self._trained, self._reached, self._has_veterans = applied.finished, applied.reached, True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
         if self._muster and (hint := self._spine_wait.hint(self._muster.spec, measurement)):
@@ -263,14 +320,8 @@ class JobLead:
         wait = self._lead.would_repeat_setting and not applied.finished
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
-        elif self._handed_over and self._lead.weights_in_doubt:
-            self._give_way()
-        elif self._handed_over:
-            self._lead.hurry()
-            self._uploads.expect(measurement.step)
-            self._review_uploads()
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
-            self.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
+            self._end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
@@ -284,26 +335,37 @@ class JobLead:
 
     def _on_divergence(self, why: str) -> None:
         if self._health.hopeless or not self._placement.ticket.controllers:
-            self.end_job(Stop(why))
+            self._end_job(Stop(why))
         else:
             self._end_generation("diverged", why)
 
     def _end_generation(self, cause: StartCause, why: str) -> None:
         self._gathering.post(self._roster.end_generation(cause, why))
-        regroups = cause in ("rejoined", "lost-worker") and not self._handed_over
-        self._perform(self._lead.end_generation(self._clock(), regroups))
+        self._perform(self._lead.end_generation(self._clock()))
 
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
-        roster = self._roster
+        roster, live = self._roster, self._newest
+        self._has_veterans |= any(not its.is_new for its in roster.answers.values())
+        if not roster.ending:
+            is_untried = not (live and self._tried and live.progress <= self._tried.progress)
+            self._perform(
+                self._lead.hold(self._clock(), live.position if live else None, is_untried)
+            )
         if roster.running and self._liaison.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
             return self._request_generation()
-        if roster.leaving and not (self._saving or roster.closed):
+        if self._trained and not (
+            roster.leaving or roster.joiners or roster.missing(self._clock())
+        ):
+            return  # Its last step is being saved already.
+        if roster.is_asked_to_save and not (self._saving or roster.closed):
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
+            if not roster.leaving:
+                why = self._parting.why if self._parting else "other workers wait for its steps"
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
             can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
             needed_s = self._steering.step_s * (2 - self._stopping)
@@ -321,35 +383,35 @@ class JobLead:
         return bool(
             muster
             and muster.answers == answers
-            and muster.is_asked_to_save == self._is_asked_to_save
+            and muster.is_asked_to_save == self._roster.is_asked_to_save
         )
-
-    @property
-    def _is_asked_to_save(self) -> bool:
-        return bool(self._roster.leaving)
 
     def _request_generation(self) -> None:
         now, place, trainer = self._clock(), self._placement, self._trainer
-        if self._is_evicted and not self._lead.regroups:
-            return self._give_way()
+        if self._parting and self._parting.is_fenced:
+            for rank, its in list(self._roster.answers.items()):
+                if not its.last_generation and rank != place.rank:  # It may be the other launch's.
+                    self._gathering.turn_away(rank, self._parting)
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
         own_shard = isinstance(trainer, HasOwnPart)
         personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
         held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
-        spec, saving = self._steering.spec, self._is_asked_to_save
+        spec, saving = self._steering.spec, self._roster.is_asked_to_save
         muster = Muster(
             place.rank, answers, held, self._pods, spec, self._launch, saving, self._roster.least
         )
-        self._muster = muster
+        self._muster, self._launch = muster, muster.launch
         self._lead.inherit(muster.setbacks)
         cause = self._roster.cause
-        if len(muster.setbacks) >= NON_FINITE_LIMIT:
+        if muster.has_diverged:
             cause = "diverged"
         elif muster.saving and cause != "diverged":
             cause = "pre-empted"
         self._roster.cause = cause
+        if muster.saving and not (any(muster.held) or muster.stashed or cause == "diverged"):
+            return self._release(None)  # A generation would only give up what others may hold.
         token = muster.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
@@ -389,12 +451,15 @@ class JobLead:
         level = logging.INFO if roster.cause == "first" else logging.WARNING
         words = "generation %d resumes after step %d, with %d workers: %s"
         _log.log(level, words, generation, step, len(muster.crew), roster.why)
+        if begin.given_up:
+            _log.warning("%s", begin.given_up.told(step + 1))
         roster.ration(self._liaison.share())
         self._gathering.post(roster.start(muster.starts(roster.call, begin)))
 
     def _release(self, saved_step: int | None) -> None:
-        if self._handed_over:
-            return self._give_way()
+        if self._parting:
+            return self._part(self._parting)
+        self._tried = self._newest if saved_step is None else None
         self._gathering.post(self._roster.release(saved_step))
         self._perform(self._lead.end_generation(self._clock()))
 
@@ -409,7 +474,7 @@ class JobLead:
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
             case Uploaded(step=step, error=error) if step == self._last_step:
-                return self.end_job(Stop(self._unsaved(step, error)))
+                return self._end_unsaved(Stop(self._unsaved(step, error)))
             case Uploaded(step=step, error=error):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
@@ -435,7 +500,7 @@ class JobLead:
                 doubt = self._doubt()
             else:
                 has_run = any(newest_of(roster.answers))
-                doubt = Doubt.TROUBLE if roster.leaving else Doubt(Doubt.IDLE * has_run)
+                doubt = Doubt.TROUBLE if roster.is_asked_to_save else Doubt(Doubt.IDLE * has_run)
             self._gathering.probe(
                 doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
             )
@@ -450,18 +515,15 @@ class JobLead:
             missing = roster.missing(now)
             self._whole_at = self._whole_at if missing else now
             self._perform(self._lead.tick(now, not missing))
-            if (
-                self._is_evicted
-                and not roster.closed
-                and (missing or now - self._evicted_at > HANDOVER_S)
-            ):
-                self._give_way()
-            elif now - self._closed_at > patience:
+            if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
-                is_saved = self._lead.checkpoint_step >= self._last_step
-                self.end_job(Finished() if is_saved else Stop(f"its end may not be saved: {why}"))
+                if self._lead.checkpoint_step >= self._last_step:
+                    self._end_job(Finished())
+                self._end_unsaved(Stop(f"its end may not be saved: {why}"))
+            elif self._is_past_saving(now):
+                self._release(None)
             elif not roster.closed and now - self._whole_at > patience:
-                self.end_job(Stop(f"ranks {missing} have been out of reach for {patience:g} s"))
+                self._wind_up(Stop(f"ranks {missing} have been out of reach for {patience:g} s"))
             elif not roster.running and (
                 why_not := self._lead.superseded(*newest_of(roster.answers))
             ):
@@ -469,6 +531,11 @@ class JobLead:
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
+
+    def _is_past_saving(self, now: float) -> bool:
+        is_hopeless = self._parting and not self._parting.is_fenced and self._liaison.lacks_leader
+        is_overdue = now - self._roster.must_save_since > HANDOVER_S
+        return bool(is_hopeless or is_overdue) and not self.is_ending
 
     def _say_what_is_awaited(self, ranks: list[int]) -> None:
         if self._roster.closed:
@@ -485,8 +552,6 @@ class JobLead:
                     self._liaison.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
-                case ledger_side.Regroup() if self._is_evicted:
-                    self._give_way()
                 case ledger_side.Regroup("undone", why):
                     self._regroup = "undone", why
                 case ledger_side.Regroup(cause, why) if self._roster.running:
@@ -497,13 +562,15 @@ class JobLead:
                         self._relay_cut(self._cut)
                 case ledger_side.Knock():
                     self._liaison.knock(item)
-                case ledger_side.Evicted():
-                    self._evicted_at = min(self._evicted_at, self._clock())
+                case ledger_side.Evicted(launch):
+                    self._on_evicted(launch)
+                case ledger_side.Refused(reason):
+                    self._on_refused(reason)
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
-                    if self._saving and self._roster.running and manifest.step >= self._handed_over:
+                    if self._saving and self._roster.running:
                         self._release(manifest.step)
                 case ledger_side.Dismissed(reason):
                     self._recorded.set()

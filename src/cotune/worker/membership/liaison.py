@@ -3,7 +3,6 @@
 import asyncio
 import math
 from collections.abc import Callable, Iterable
-from functools import partial
 
 from cotune.core.messages import Update
 from cotune.transport.uplink import Uplink
@@ -46,8 +45,7 @@ class Liaison:
         return self._lead.share(is_cut_off=now - self._cut_off_at < _HEARING_S)
 
     def knock(self, at: Knock) -> None:
-        tell = partial(self._on_unanswered, at.generation)
-        self._calls.start(knock(self._ticket, at.door, tell))
+        self._calls.start(self._knock(at))
 
     async def close(self) -> None:
         await self._calls.stop()
@@ -55,9 +53,13 @@ class Liaison:
     def _on_leader(self) -> None:
         self._perform(self._lead.connected(self._clock()))
 
-    def _on_unanswered(self, generation: int, is_vacant: bool) -> None:
-        tell = self._lead.vacated if is_vacant else self._lead.unanswered
-        self._perform(tell(self._clock(), generation))
+    async def _knock(self, at: Knock) -> None:
+        found, lead = await knock(self._ticket, at.door), self._lead
+        if found == "silent":
+            return self._perform(lead.unanswered(self._clock(), at.generation))
+        if found == "vacant":
+            self._perform(lead.vacated(self._clock(), at.generation))
+        self._perform(lead.found(self._clock(), at, None if found == "vacant" else found))
 
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))

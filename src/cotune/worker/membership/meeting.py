@@ -51,8 +51,13 @@ class Door:
         self.address = server.address
         return server
 
-    async def choose(self, last: int = 0, skip: Collection[int] = ()) -> Whereabouts | None:
-        """Who leads, or is to; None if nobody that could has answered. `last` led before."""
+    async def choose(
+        self, last: int = 0, skip: Collection[int] = (), shunned: Address | None = None
+    ) -> Whereabouts | None:
+        """Who leads, or is to; None if nobody that could has answered. `last` led before.
+
+        The one at the door `shunned` counts only if it is training.
+        """
         ranks = [*dict.fromkeys([last, 0, *sorted(self.known)])]
         # One that is said to lead may share its rank with another process, or with this one.
         skip = {*skip, self._placement.rank} - {self._said_to_lead}
@@ -62,6 +67,7 @@ class Door:
         for some in (ranks[:2], ranks[2:]) if self._own().role == "waits" else (ranks,):
             found = found or [*filter(None, await asyncio.gather(*map(self._ask, some)))]
             found = [each for each in found if each and each.role in ("leads", "seeks")]
+            found = [each for each in found if each and (each.running or each.door != shunned)]
         return _best([*found, self._own()])
 
     async def call(self, door: Address) -> Channel:
@@ -96,9 +102,7 @@ class Door:
         try:
             # A whole job that is starting may keep rank 0 busy, and has nobody else to turn to.
             async with asyncio.timeout(_PROBE_S if self.known else HANDSHAKE_TIMEOUT_S):
-                with contextlib.closing(await self.call(door)) as channel:
-                    channel.send(msgspec.msgpack.encode(self._own()))
-                    answer = msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
+                answer = await _greet(await self.call(door), self._own())
         except OSError as error:
             # A refusal is final only if there is no other place to look.
             if isinstance(error, Refused) and len(doors) == 1 and not self.known:
@@ -114,10 +118,17 @@ class Door:
             self._said_to_lead, self.known[other.lead[0]] = other.lead
 
 
-async def try_door(ticket: Ticket, door: Address) -> None:
+async def try_door(ticket: Ticket, door: Address) -> Whereabouts:
     """Raises `OSError` unless one of the job's workers answers there."""
     async with asyncio.timeout(_PROBE_S):
-        (await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)).close()
+        channel = await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)
+        return await _greet(channel, Whereabouts(0, door, "waits"))
+
+
+async def _greet(channel: Channel, own: Whereabouts) -> Whereabouts:
+    with contextlib.closing(channel):
+        channel.send(msgspec.msgpack.encode(own))
+        return msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
 
 
 def seen_from(first: Address, address: Address) -> Address:

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError
 from cotune.core.messages import ORIGIN
-from cotune.transport import Channel, ChannelClosed
+from cotune.storage.checkpoints import StoreError
+from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
 from cotune.worker.core.pulse import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
@@ -71,6 +72,7 @@ class Member:
         # The lead that it follows has it in a generation. Another's may be using the grant.
         self._is_led = False
         self._departure: Departure | None = None
+        self._has_trained = False
         notice.on_change = self._on_notice
 
     @contextlib.asynccontextmanager
@@ -83,17 +85,21 @@ class Member:
             self._on_notice()
             yield
 
-    def fail(self, failure: Stop) -> None:
+    async def fail(self, error: Exception) -> None:
+        """Tells the others. The trainer is whole only after an error that came from outside it."""
+        why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
+        failure = Stop(why, is_newcomers=self._is_new)
         if lead := self._succession.lead:
-            lead.end_job(failure)
+            lead.fail(failure)
+        self._send(failure)
+        if isinstance(error, StoreError | Refused):
+            await self._part(self._checkpoint_step)
 
-    def close(self, failure: Stop | None) -> None:
+    def close(self) -> None:
         """Call once the tasks have stopped."""
         if self._generation:
             self._generation.close()
         self._holdings.drop_copy()
-        if failure:
-            self._send(failure)
         if self._channel:
             self._channel.close()
 
@@ -107,11 +113,25 @@ class Member:
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
-        if isinstance(ending, Stop):
-            raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
         self._send(ending)
+        if isinstance(ending, Stop):
+            await self._part(ending.saved_step)
+            raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
         await self._holdings.stash.drop()
         self._context.tasks.settle()
+
+    async def _part(self, saved_step: int | None) -> None:
+        """The one way out for a worker that may hold later steps than `saved_step`."""
+        self._succession.is_parting = True
+        if saved_step is not None and self._placement.keeps_checkpoints and self._start:
+            self._on_resigned()
+            await self._depart().conclude(saved_step)
+
+    def _depart(self) -> Departure:
+        self._departure = self._departure or Departure(
+            self._context, self._steady, lambda: bool(self._setback.steps), self._notice.release
+        )
+        return self._departure
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
         """Returns how the job ended, or None if only the channel did."""
@@ -137,6 +157,10 @@ class Member:
                     self._begin(order)
                 case Ration(share) if self._generation:
                     self._generation.ration(share)
+                case Spare() if self._holdings.live and self._placement.keeps_checkpoints:
+                    self._succession.stand_apart()
+                    channel.close()
+                    return None
                 case Spare():
                     self._hello = replace(self._hello, is_spare=not self._start)
                 case Setback():
@@ -153,15 +177,33 @@ class Member:
                     if nap > self._naps_cleared:
                         self._naps_cleared = nap
                         self._cleared.set()
-                case Stop(is_fenced=True) if not (self._start or self._succession.lead):
+                case Stop() if self._is_for_others(order):
                     self._send(order)
                     channel.close()
+                    await self._succession.resign()
                     await asyncio.sleep(_LOOK_AGAIN_S)
                     return None
                 case Stop(finished_in=last) if last and last == self._last_generation:
                     return Finished()
                 case Finished() | Stop():
                     return order
+
+    def _is_for_others(self, stop: Stop) -> bool:
+        return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._is_new)
+
+    @property
+    def _is_new(self) -> bool:
+        """All that it holds was handed to it."""
+        live, carried = self._holdings.live, self._start and self._start.carried
+        return not (
+            self._has_trained or (live and (not live.since or (carried and carried.stashed)))
+        )
+
+    @property
+    def _checkpoint_step(self) -> int:
+        """As far as it has heard."""
+        checkpoint = self._start and self._start.checkpoint
+        return max(self._saved_step or 0, checkpoint.step if checkpoint else 0)
 
     @property
     def _last_generation(self) -> int:
@@ -206,6 +248,7 @@ class Member:
             holdings.stash.has_own_part,
             holdings.landed[0] if holdings.landed else None,
             (unlanded.generation, unlanded.step) if unlanded else None,
+            self._is_new,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -224,7 +267,11 @@ class Member:
         if generation.training:  # It comes again after each reconnection.
             self._doubting.set()
         else:
-            self._start, self._setback = start, Setback(())
+            self._start, self._setback, self._has_trained = start, Setback(()), not self._is_new
+            live, first = self._holdings.live, start.configuration.effective_step
+            if live and live.position[1] >= first:
+                words = "rank %d gives up steps %d to %d, as the job goes on from before them"
+                _log.warning(words, self._placement.rank, first, live.position[1])
             self._hello = replace(self._hello, is_spare=False)
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
@@ -237,12 +284,14 @@ class Member:
         self._called.set()
 
     def _on_notice(self) -> None:
+        if self._notice.error:
+            self._context.tasks.settle(self._notice.error)
+        if self._notice.error or self._succession.is_parting:
+            return
         if self._departure and not self._notice.given:
             self._departure.cancel()
             self._departure = None
-        if self._notice.error:
-            self._context.tasks.settle(self._notice.error)
-        elif self._notice.waits:
+        if self._notice.waits:
             live = self._holdings.live
             unsaved = live and live.position[1] not in (0, self._saved_step)
             busy = self._generation and self._generation.training
@@ -250,12 +299,7 @@ class Member:
                 if self._is_let_go:  # Released already, and signalled again.
                     self._departure = None
                 self._send(Leaving())
-                self._departure = self._departure or Departure(
-                    self._context,
-                    self._steady,
-                    lambda: bool(self._setback.steps),
-                    self._notice.release,
-                )
+                self._depart()
             else:
                 self._notice.release()
         elif not self._notice.given:
@@ -352,10 +396,10 @@ class Member:
         live = self._holdings.live
         if self._generation and self._generation.finished and not (live and live.spread):
             if place.keeps_checkpoints:
-                return Stop(f"its end may not be saved: {why}")
+                return Stop(f"its end may not be saved: {why}", saved_step=self._checkpoint_step)
             _log.warning("training has finished, but %s", why)
             return Finished()
-        return Stop(why)
+        return Stop(why, saved_step=self._checkpoint_step)
 
     def _report(self, uploaded: Uploaded) -> None:
         self._uploaded[uploaded.index] = uploaded

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import AsyncIterator, Callable
 
 from cotune.core.backoff import pauses
@@ -19,6 +20,8 @@ _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
 # How often a lead that lacks some ranks looks for another lead, and so tells rank 0 of itself.
 _LOOK_AROUND_S = 1.0
+# How long a worker whose rank a new process has taken stays away, to save what it holds.
+_APART_S = 30.0
 
 _log = logging.getLogger(__name__)
 
@@ -45,6 +48,11 @@ class Succession:
         self._last = 0
         # No heir has answered for long. The job may be over, which only a lead can learn.
         self._is_stranded = False
+        self._clock = asyncio.get_running_loop().time
+        # The door of a lead that has no room for this worker, and until when it keeps away.
+        self._apart: tuple[Address | None, float] = None, -math.inf
+        # It has been told to end, so nobody is to wait for its steps.
+        self.is_parting = False
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -64,14 +72,33 @@ class Succession:
         self._start = start
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
 
+    def stand_apart(self) -> None:
+        """From the lead that it follows, whose crew may lack this worker's steps."""
+        if self._followed and not self.lead:
+            self._apart = self._followed[1], self._clock() + _APART_S
+
+    @property
+    def _shunned(self) -> Address | None:
+        return self._apart[0] if self._clock() < self._apart[1] else None
+
+    async def resign(self) -> None:
+        if lead := self.lead:
+            self.lead = None
+            self._on_resigned()
+            await lead.close()
+
     async def reach(self) -> Channel | None:
         """A channel to the lead; None if there has been none for too long."""
-        clock = asyncio.get_running_loop().time
+        clock, door = self._clock, self.door
         deadline, remind_at = clock() + self._placement.patience, clock() + REMINDER_S
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
         self._followed, self._is_stranded = None, False
         while clock() < deadline:
-            chosen = self._whereabouts() if self.lead else await self.door.choose(self._last)
+            chosen = (
+                self._whereabouts()
+                if self.lead
+                else await door.choose(self._last, shunned=self._shunned)
+            )
             if chosen and chosen.door == self.door.address and not self.lead:
                 self._take_the_lead()
             elif chosen and chosen.role == "leads":
@@ -90,17 +117,19 @@ class Succession:
         return None
 
     def _whereabouts(self) -> Whereabouts:
-        rank, door = self._placement.rank, self.door.address
+        rank, door, live = self._placement.rank, self.door.address, self._context.holdings.live
+        holds = live.position if live and not self.is_parting else None
         if self.lead:
-            return Whereabouts(rank, door, "leads", (rank, door), self.lead.running)
+            return Whereabouts(rank, door, "leads", (rank, door), self.lead.running, holds)
         if self._followed:
-            return Whereabouts(rank, door, "follows", self._followed)
-        is_heir = rank == 0 or (self._start and (rank in self._start.heirs or self._is_stranded))
-        return Whereabouts(rank, door, "seeks" if is_heir else "waits")
+            return Whereabouts(rank, door, "follows", self._followed, holds=holds)
+        is_alone = self._is_stranded or self._shunned
+        is_heir = rank == 0 or (self._start and (rank in self._start.heirs or is_alone))
+        return Whereabouts(rank, door, "seeks" if is_heir else "waits", holds=holds)
 
     async def _attend(self, channel: Channel, hello: Hello) -> None:
         if self.lead:
-            await self.lead.attend(channel, hello, self.lead.outdated(hello))
+            await self.lead.attend(channel, hello)
 
     def _take_the_lead(self) -> None:
         if self._start:
@@ -112,8 +141,9 @@ class Succession:
         chosen = None
         while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
             await asyncio.sleep(_LOOK_AROUND_S)
-            chosen = await self.door.choose(skip=lead.connected)
+            chosen = await self.door.choose(skip=lead.connected, shunned=self._shunned)
+            if self.lead is not lead:
+                return
             chosen = None if lead.is_ending else chosen
-        self.lead, self._last = None, chosen.rank
-        self._on_resigned()
-        await lead.close()
+        self._last = chosen.rank
+        await self.resign()

@@ -3,41 +3,56 @@
 A generation needs all its workers, and each keeps its door open for as long as it lives. So one
 door whose machine answers that nothing listens there shows that the generation is over. Behind a
 silent one it may be cut off and training, at half its rate, so the next launch takes the rest.
+That its steps are gone too takes every door: each is vacant, or has nothing later.
 """
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Mapping
+from typing import Literal
 
+from cotune.core.configuration import Position
 from cotune.core.messages import MAX_DOORS
 from cotune.core.tickets import Address, Ticket
-from cotune.transport.hosts import EVERYWHERE, address_towards, listening_address
+from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
 from cotune.worker.core.round_messages import Present
 from cotune.worker.membership.meeting import seen_from, try_door
 from cotune.worker.placement import Placement
 
+# Between a loopback address and the machine that it is on.
+_ON = " on "
+
 
 def landmarks(place: Placement, answers: Mapping[int, Present]) -> tuple[Address, ...]:
-    """A few of a crew's doors, on as many machines."""
-    doors = [seen_from(place.lead, answers[rank].ports.door) for rank in sorted(answers)]
-    firsts: dict[str, Address] = {}
-    for door in doors:
-        firsts.setdefault(door.host, door)
-    chosen = list(dict.fromkeys([*firsts.values(), *doors]))[:MAX_DOORS]
+    """A few of a crew's doors, in as many pods and on as many machines; its veterans' first."""
+    met: Counter[int | str] = Counter()
+    order = []
+    for rank in sorted(answers, key=lambda rank: (answers[rank].is_new, rank)):
+        its, door = answers[rank], seen_from(place.lead, answers[rank].ports.door)
+        order.append((its.is_new, met[its.pod] > 0, met[door.host], rank, door))
+        met.update([its.pod, door.host])
     with contextlib.suppress(OSError):
         for controller in place.ticket.controllers[:1]:
+            chosen = (door for *_, door in sorted(order)[:MAX_DOORS])
             return tuple(Address(_numeric(host, controller), port) for host, port in chosen)
     return ()
 
 
 def _numeric(host: str, controller: Address) -> str:
-    """A name may come to mean another machine."""
-    address = listening_address(host)
-    return address_towards(controller) if address == EVERYWHERE else address
+    """A name may come to mean another machine, and a loopback address means any."""
+    address, machine = listening_address(host), address_towards(controller)
+    if address == EVERYWHERE:
+        return machine
+    is_private = is_loopback(address) or address == "::1"
+    return address + _ON + machine if is_private and address != machine else address
 
 
-async def knock(ticket: Ticket, door: Address, if_unanswered: Callable[[bool], None]) -> None:
-    """`if_unanswered` is told whether the door is vacant, or only silent."""
+async def knock(ticket: Ticket, door: Address) -> Position | Literal["vacant", "silent"] | None:
+    """What the worker there holds, if one answers."""
+    host, _, machine = door.host.partition(_ON)
     try:
-        await try_door(ticket, door)
+        if machine and machine != address_towards(ticket.controllers[0]):
+            return "silent"
+        return (await try_door(ticket, Address(host, door.port))).holds
     except OSError as error:
-        if_unanswered(isinstance(error, ConnectionRefusedError))
+        return "vacant" if isinstance(error, ConnectionRefusedError) else "silent"

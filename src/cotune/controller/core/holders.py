@@ -1,0 +1,58 @@
+"""What is known of the processes that hold a job's unsaved steps."""
+
+from math import inf
+
+from cotune.controller.core.lease import ANSWER_S, EXIT_GRACE_S
+from cotune.core.configuration import Position
+from cotune.core.messages import GenerationRequest, Report
+
+# The longest that a request waits for a holder that no controller hears.
+LONGEST_WAIT_S = 120.0
+
+
+class Holders:
+    """None of this is saved: leads repeat it. A word stands for `lasts_s` unless they do."""
+
+    __slots__ = ("_asked_at", "_claims", "_deserted", "_lasts_s", "_sighted_until")
+
+    def __init__(self, lasts_s: float) -> None:
+        self._lasts_s = lasts_s
+        # By generation: the latest step that a lead says it can save, and until when that stands.
+        self._claims: dict[int, tuple[int, float]] = {}
+        self._asked_at, self._sighted_until = inf, -inf
+        # A request's token, and the generation at whose doors its lead found no later step.
+        self._deserted = 0, 0
+
+    def hear(self, now: float, report: Report, generation: int) -> None:
+        if report.holds and report.holds[0] <= generation:
+            self._claims = {of: its for of, its in self._claims.items() if its[1] > now}
+            of, step = report.holds
+            if step >= self._claims.get(of, (0, now))[0]:
+                self._claims[of] = step, now + self._lasts_s
+        if report.request:
+            self._asked_at = min(self._asked_at, now)
+            if report.deserted:
+                self._deserted = report.request.token, report.deserted
+            if report.sighted == generation:
+                self._sighted_until = now + self._lasts_s
+
+    def hung_up(self, now: float, last: Report) -> None:
+        """Another of its workers may be about to take the lead, and speak for the same step."""
+        if last.holds and (claim := self._claims.get(last.holds[0])) and claim[0] <= last.holds[1]:
+            self._claims[last.holds[0]] = claim[0], min(claim[1], now + EXIT_GRACE_S)
+
+    def forget_request(self) -> None:
+        self._asked_at = inf
+
+    def claimed(self, now: float) -> list[Position]:
+        return [(of, step) for of, (step, until) in self._claims.items() if until > now]
+
+    def are_gone(self, request: GenerationRequest, generation: int) -> bool:
+        return self._deserted == (request.token, generation)
+
+    def may_answer(self, now: float, is_worth_waiting: bool) -> bool:
+        """Whether to wait on for one that is not gone. Its door gets the time to be tried."""
+        waited_s = now - self._asked_at
+        if now < self._sighted_until:
+            return waited_s < LONGEST_WAIT_S
+        return waited_s < ANSWER_S or is_worth_waiting

@@ -1,0 +1,218 @@
+"""Whatever ends a launch, it saves first; and a job goes back only by a decision that it names."""
+
+import pytest
+
+from cotune.controller.core.holders import LONGEST_WAIT_S
+from cotune.core.entries import GivenUp
+from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied
+from cotune.storage.checkpoints import StoreRefused
+from rigs.explorer.cluster import Store
+from rigs.explorer.network import CONTROLLER
+from rigs.explorer.schedule import Faults
+from tests.lab.explorer.test_losses import assert_no_step_again, streaming
+from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
+
+
+def unsaved(monkeypatch=None, steps=100, **options):
+    """A job that takes no checkpoint by itself. It streams if it may patch the policy."""
+    options |= {"steps": steps, "checkpoint_every": 600}
+    return streaming(monkeypatch, **options) if monkeypatch else calm(**options)
+
+
+def when(world, condition, action):
+    world.at(0.001, lambda: action() if condition() else when(world, condition, action))
+
+
+def pause(world, worker, seconds):
+    worker.process.pause()
+    world.at(seconds, worker.process.resume)
+
+
+def given_up(world):
+    return [entry.given_up for entry in world.cluster.entries if entry.given_up]
+
+
+def last_step(world):
+    return max(event.stamp.step for event in world.of(RoundApplied))
+
+
+def stashed(world):
+    return {label.state.position[1] for disk in world.disks.values() for label in disk}
+
+
+@pytest.mark.parametrize("seconds", [15, 100])
+def test_a_replacement_that_holds_nothing_waits_for_the_silent_holder(seconds):
+    world = unsaved()
+    world.pods = [0, 1]
+    world.at(2, world.kill, 1, 3)
+    when(
+        world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], seconds)
+    )
+    assert_no_step_again(world)
+
+
+def test_it_goes_back_after_a_bounded_wait_and_says_so(caplog):
+    world = unsaved()
+    world.pods = [0, 1]
+    world.at(2, world.kill, 1, 3)
+    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.run(deadline=LONGEST_WAIT_S + 30)
+    assert world.of(Regrouped)[2].at > LONGEST_WAIT_S and entered(world)[-1] == 0
+    held = world.workers[0].model.applied[1]
+    assert given_up(world) == [GivenUp(held, "silent")]
+    assert f"steps 1 to {held} are given up: no worker that held them came back" in caplog.text
+
+
+def test_a_job_whose_workers_all_died_waits_for_none_and_names_its_steps():
+    world = unsaved()
+    world.at(10, kill_all, world, 3)
+    finish(world)
+    assert world.of(Regrouped)[0].at < 13.5
+    assert [each.cause for each in given_up(world)] == ["gone"]
+
+
+@pytest.mark.parametrize("quorum", [0.25, 0.5, 1])
+@pytest.mark.parametrize("elsewhere", [False, True])
+@pytest.mark.parametrize("asleep_s", [0, 8])
+@pytest.mark.parametrize("back_after", [0.1, 4])
+def test_all_ranks_start_anew_beside_an_old_process_that_lives(
+    quorum, elsewhere, asleep_s, back_after
+):
+    world = unsaved()
+    world.quorum = quorum
+
+    def start_anew():
+        old = world.ranks[2]
+        world.launch += elsewhere
+        for rank in (0, 1, 3):
+            world.kill(rank, back_after)
+        world.restart(old, back_after)
+        pause(world, old, asleep_s)
+
+    world.at(15, start_anew)
+    finish(world)
+    assert (
+        min(entered(world)[1:])
+        >= max(e.stamp.step for e in world.of(RoundApplied) if e.at < 15) - 1
+    )
+
+
+@pytest.mark.parametrize("cut_s", [4, 10, 60])
+def test_a_second_launch_waits_for_a_first_that_only_the_controller_cannot_reach(cut_s):
+    world = unsaved(steps=400)
+    world.at(2, world.network.cut, blocks := lambda *ends: set(ends) == {0, CONTROLLER})
+    world.at(2 + cut_s, world.network.heal, blocks)
+    world.at(4, Faults(world).relaunch)
+    assert_no_step_again(world)
+
+
+def test_a_second_launch_takes_the_steps_of_a_first_that_has_long_waited_for_a_rank():
+    world = unsaved()
+    world.quorum = 1
+    world.at(3, world.kill, 3, 1000)
+    world.at(50, Faults(world).relaunch)
+    assert_no_step_again(world)
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("way_out", ["relaunch", "pre_empt_all"])
+def test_one_bad_batch_on_the_way_out_costs_no_step(monkeypatch, streams, way_out):
+    for step in range(11, 17):
+        world = unsaved(monkeypatch if streams else None, steps=30)
+        world.bad_batches.add((1, step))
+        when(world, lambda world=world: world.front[1] == 13, getattr(Faults(world), way_out))
+        assert_no_step_again(world)
+
+
+def test_a_signal_while_a_second_launch_waits_costs_no_step():
+    world = unsaved()
+    world.long_steps[0, 10] = 30
+    world.at(4, lambda: setattr(world, "first", list(world.ranks.values())))
+    world.at(4.1, Faults(world).relaunch)
+    world.at(6, lambda: [worker.pre_empt() for worker in world.first])
+    assert_no_step_again(world)
+
+
+@pytest.mark.parametrize("quorum", [0.5, 1])
+def test_one_ranks_error_fails_the_job_once_the_others_have_saved(quorum):
+    world = unsaved()
+    world.quorum = quorum
+    world.at(3, lambda: world.ranks[3].model.crash())
+    assert world.run()
+    assert world.of(CheckpointAcknowledged)[-1].step == last_step(world)
+    assert all("rank 3 failed" in str(worker.error) for worker in world.workers[:3])
+    assert "rank 3 failed" in world.cluster.entries[-1].ending.why
+
+
+@pytest.mark.parametrize("trouble", ["the lead fails", "no controller", "the key is refused"])
+def test_a_job_that_fails_and_cannot_save_leaves_its_step_on_disk(monkeypatch, trouble):
+    async def refuse(*_):
+        raise StoreRefused("403 Forbidden")
+
+    world = unsaved()
+    if trouble == "no controller":
+        cut_off(world, CONTROLLER, 2, 1000)
+    elif trouble == "the key is refused":
+        monkeypatch.setattr(Store, "put", refuse)
+    world.at(3, lambda: world.ranks[0 if trouble == "the lead fails" else 3].model.crash())
+    assert world.run(deadline=20)
+    assert last_step(world) in stashed(world)
+
+
+def test_a_job_that_gives_up_on_a_rank_saves_first():
+    world = unsaved()
+    world.quorum = 1
+    world.at(3, world.kill, 3, 1000)
+    assert world.run()
+    assert all("out of reach" in str(worker.error) for worker in world.workers[:3])
+    assert world.of(CheckpointAcknowledged)[-1].step == last_step(world)
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+@pytest.mark.parametrize("quorum", [0.5, 1])
+@pytest.mark.parametrize("mistake", ["unknown pod", "failed load"])
+def test_a_bad_replacement_ends_only_itself(rank, quorum, mistake):
+    world = unsaved()
+    world.quorum, world.restarts_failed = quorum, True
+    world.mistakes[rank, 2] = mistake
+    world.at(3, world.kill, rank, 0.3)
+    assert_no_step_again(world)
+    assert [worker for worker in world.workers if worker.error] == [world.workers[4]]
+    assert not any(entry.ending and entry.ending.why for entry in world.cluster.entries)
+
+
+@pytest.mark.parametrize("when_it_failed", ["in a later generation", "in its own"])
+def test_a_worker_that_slept_while_its_job_failed_ends(when_it_failed):
+    world = unsaved(steps=1000)
+    world.pods = [0, 1]
+    world.at(3, lambda: pause(world, world.ranks[1], 40))
+    if when_it_failed == "in its own":
+        world.at(3, lambda: world.ranks[0].model.crash())
+        world.at(3, world.network.cut, blocks := lambda *ends: set(ends) == {0, 1})
+        world.at(30, lambda: [each.reset() for each in world.network.connections])
+        world.at(31, world.network.heal, blocks)
+    else:
+        world.at(20, lambda: world.ranks[0].model.crash())
+    assert world.run(deadline=60)
+    assert "the job has failed: rank 0 failed" in str(world.ranks[1].error)
+
+
+def test_a_new_rank_0_outlives_a_process_of_a_launch_that_was_replaced():
+    world = unsaved(steps=200)
+    world.pods = [0, 1, 1]
+
+    def relaunch_beside_a_sleeper():
+        pause(world, world.ranks[1], 20)
+        world.kill(0, 1000), world.kill(2, 1000)
+        Faults(world).relaunch()
+
+    def restart_the_first_launchs_rank_0():
+        world.launch, ranks = 0, dict(world.ranks)
+        world.start(0)
+        world.launch, world.ranks = 1, ranks
+
+    world.at(2, relaunch_beside_a_sleeper)
+    world.at(20, restart_the_first_launchs_rank_0)
+    world.run(deadline=35)
+    assert "another lead has begun" in str(world.workers[1].error)
+    assert not world.workers[-1].error
