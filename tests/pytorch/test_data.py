@@ -166,9 +166,10 @@ def test_an_order_that_cannot_be_repeated_is_refused(data):
     batches = Batches(data, 0, 1, None, None)
     batches.seek(0, 0)
     assert batches.more and batches.take()
-    batches.load_state_dict(batches.state_dict())
+    relaunched = Batches(data, 0, 1, None, None)
+    relaunched.load_state_dict(batches.state_dict())
     with pytest.raises(InputError, match="does not repeat the order"):
-        batches.seek(0, 8)
+        relaunched.seek(0, 8)
 
 
 def resumable(folder, resume, loader_workers=0):

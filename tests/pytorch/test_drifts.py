@@ -19,7 +19,7 @@ class Pair:
     def __init__(self, model):
         self.models = model, copy.deepcopy(model)
         self.buffers = [Buffers(each) for each in self.models]
-        first = self.buffers[0].offer_all()
+        first = self.buffers[0].offer_all(())
         for each in self.buffers:
             each.adopt_all(first)
 

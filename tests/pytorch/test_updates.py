@@ -76,6 +76,16 @@ def test_the_mean_is_over_counts_however_they_are_split(batches):
     assert moves(line_updates(batches, {"accumulation": 4})) == [1]
 
 
+@pytest.mark.parametrize(("uncounted", "move"), [(3.0, 5), (math.nan, 2)])
+def test_a_loss_with_no_count_is_dropped_only_if_it_is_padding(uncounted, move):
+    model, job = line_job([(2.0, 1), (uncounted, 0)], accumulation=2)
+    for step in job.steps():
+        for value, count in step:
+            step.backward(value * (model([1]) + 1), count=count)
+        assert step.commit().loss == move
+    assert model.weight.item() == -move
+
+
 def test_the_mean_is_over_counts_on_all_workers(pair):
     ranks = pair.run(line_updates, [[4], [0, 0, 0], [], []], {"accumulation": 2})
     assert [moves(steps) for steps in ranks] == [[1], [1]]
@@ -212,6 +222,17 @@ def train_from_own_seed(kind):
     model, optimizer = build(kind, int(os.environ["RANK"]))
     train(Job(model, optimizer, points(), accumulation=2, epochs=2, max_grad_norm=0.5), model)
     return weights(model)
+
+
+def train_the_head_alone():
+    model = classifier(int(os.environ["RANK"]))
+    train(Job(model, torch.optim.SGD(model[-1].parameters()), points(), max_steps=2), model)
+    return weights(model)
+
+
+def test_parameters_outside_the_optimizer_are_rank_0s(pair):
+    first, second = pair.run(train_the_head_alone)
+    assert (first == second).all()
 
 
 @pytest.mark.parametrize("kind", ["mlp", "tied"])

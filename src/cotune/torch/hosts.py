@@ -29,6 +29,7 @@ class Hosted(Stepper[Any]):
     def __init__(self, *parts: Any, **options: Any) -> None:
         super().__init__(*parts, **options)
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
+        self._learner.batches.inner_parts = []
 
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""

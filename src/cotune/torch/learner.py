@@ -19,7 +19,6 @@ from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
 from cotune.torch.data.places import Places
 from cotune.torch.data.resizing import Resizer
-from cotune.torch.data.sameness import SAY_IF_SHARDED
 from cotune.torch.gauges import Gauges
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
 from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
@@ -33,21 +32,22 @@ from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Blob, Commit, Contribution, Shift
 
 NO_BATCH = "the loader gave no batch"
-OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
 # After these steps, ranks compare the `state` that is too large to differ.
 _STATE_CHECKS = (1, 16)
 
 _log = logging.getLogger(__name__)
 
 
-class Offer(msgspec.Struct):
+class Offer(msgspec.Struct, omit_defaults=True):
     """What one worker gives to all."""
 
     buffers: Offered
     next_opening: States
+    # At the start, a digest of data that the script may have left unsplit.
+    doubted: int | None = None
 
     def pack(self) -> bytes:
-        return msgspec.msgpack.encode(self) if self.buffers or self.next_opening else b""
+        return b"" if self == Offer({}, {}) else msgspec.msgpack.encode(self)
 
     @classmethod
     def unpack(cls, packed: bytes) -> "Offer":
@@ -232,7 +232,7 @@ class Learner(Generic[Batch]):
             names = unsent or self.buffers.too_large()
             if self._large_state and not names:
                 raise refuse_differing_state(self._large_state)
-            raise refuse_differing(names) if names else InputError(OTHER_DATA)
+            raise refuse_differing(names) if names else InputError(self.batches.disagreement)
 
     def skipped_step(self, setting: Setting, non_finite_ranks: tuple[int, ...]) -> StepResult:
         """The result of the step under way, unless an update is made."""
@@ -319,13 +319,19 @@ class Learner(Generic[Batch]):
         self._statistics = Statistics(self.gradients, optimizer, self.rungs)
 
     def offer_start(self) -> bytes | None:
-        return Offer(self.buffers.offer_all(), self.batches.offer()).pack() if self.leads else None
+        if not self.leads:
+            return None
+        frozen, batches = self.gradients.frozen, self.batches
+        return Offer(
+            self.buffers.offer_all(frozen), batches.offer(), batches.offer_doubted()
+        ).pack()
 
     def adopt_start(self, packed: bytes) -> None:
         offer = Offer.unpack(packed)
         self._step_is_open = False
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
+        self.batches.compare_doubted(None if self.leads else offer.doubted)
         self.seek()
 
     def seek(self, shift: Shift | None = None) -> None:

@@ -1,5 +1,6 @@
 """One optimizer step, as the training script sees it."""
 
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -80,7 +81,7 @@ class Step(Generic[Batch]):
             return self.trial.backward(loss, float(count))
         if self._weight != 1:
             loss, count = loss * self._weight, count * self._weight
-        if count == 0:
+        if count == 0 and not 0 < abs(loss.item()) < math.inf:
             return  # All padding. Its loss may well be 0/0.
         self._count += float(count)
         self._loss += loss.item()

@@ -13,8 +13,8 @@ from transformers.trainer_utils import has_length
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
+from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.hosts import Hosted
-from cotune.torch.learner import OTHER_DATA
 from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import unprepare
 from cotune.transformers.passes import Passes

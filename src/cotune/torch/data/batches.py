@@ -4,33 +4,35 @@ import math
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
-from copy import deepcopy
-from itertools import chain, cycle, islice
-from typing import Any, Generic, TypeVar, cast
+from copy import copy, deepcopy
+from itertools import chain, cycle, islice, repeat, starmap
+from typing import Any, Generic, NamedTuple, TypeVar, cast
 
-from torch.utils.data import (
-    BatchSampler,
-    DataLoader,
-    DistributedSampler,
-    IterableDataset,
-    RandomSampler,
-    SequentialSampler,
-)
+from torch.utils.data import BatchSampler, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import contents
-from cotune.torch.data import dealing
+from cotune.torch.data import anatomy, dealing
+from cotune.torch.data.anatomy import OF_SAMPLERS
 from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
-from cotune.torch.data.generators import Generators, States, mix, parts_of
-from cotune.torch.data.loading import Loading, Processes
-from cotune.torch.data.order import SAMPLED_INDICES, Draws, Order
+from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
+from cotune.torch.data.loading import Loading, Processes, counting
+from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded, Order
 from cotune.torch.data.places import Places
-from cotune.torch.data.sameness import digest_dataset
+from cotune.torch.data.refit import Refit
+from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset
+from cotune.torch.data.tape import Tape
 
 Batch = TypeVar("Batch")
 
-OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
+
+class _Opening(NamedTuple):
+    """Of the step under way, once its epoch is open."""
+
+    position: int
+    generators: States
+    processes: Processes
 
 
 class Batches(Generic[Batch]):
@@ -53,29 +55,36 @@ class Batches(Generic[Batch]):
             raise InputError("the loader can be read only once; pass a DataLoader or a list")
         self._loader = cast(Any, loader)
         self._rank, self._workers, self._seed = rank, workers, seed
-        stock = isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
+        stock = anatomy.is_stock(loader)
         self._indexed = stock and not isinstance(self._loader.dataset, IterableDataset)
         copied = self._indexed or (stock and self._loader.persistent_workers)
         self._loading = Loading(self._loader) if copied else None
-        self._layout = Layout(rank, workers, _batch_size(loader))
+        self._layout = Layout(rank, workers, anatomy.batch_size(loader))
 
         parts = parts_of(loader, "loader")
-        for number, other in enumerate(others):
-            parts |= parts_of(other, f"other {number}", depth=1)
         self._generators = Generators(parts)
+        for number, other in enumerate(others):
+            self._generators.add(helpers_of(other, f"other {number}"))
         if seed is not None:
             self._generators.restore(Generators({}).from_seed(seed % 2**32))
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
         dataset = self._loader.dataset if self._indexed else None
-        self._attributes = Attributes([p for p in _epoch_parts(loader) if p is not dataset])
+        self._attributes = Attributes([p for p in anatomy.direct_parts(loader) if p is not dataset])
+        # Those that are also told the epoch. A stock trainer tells none of them.
+        self.inner_parts = anatomy.inner_parts(parts)
         self._at_opening: Changes = {}
 
-        samplers = (part for path, part in parts.items() if path.startswith(OF_SAMPLERS))
-        self._interleaved = any(isinstance(part, DistributedSampler) for part in samplers)
-        self._sharded = self._interleaved or not self._indexed if sharded is None else sharded
+        self._splitter = anatomy.splitter(parts)
+        is_split = self._splitter is not None or not self._indexed
+        self._sharded = is_split if sharded is None else sharded
         self._dealt = not self._sharded and workers > 1
         self._guessed = sharded is None
+        # It is taken to hold this worker's own part, unless it turns out to hold the lead's.
+        self._doubted = (
+            anatomy.whole_loader_within(parts) if self._guessed and workers > 1 else None
+        )
+        self._doubted_digest: int | None = None
         strided = self._indexed and dealing.is_strided(loader, rank, workers)
         # Any worker can load any batch.
         self.elastic = self._dealt or strided or workers == 1
@@ -86,6 +95,7 @@ class Batches(Generic[Batch]):
         # If set, `state_dict` gives the state before the step under way, until `step_done`.
         self.keeps_marks = False
         self._mark: Callable[[], bytes | None] | None = None
+        self._opening: _Opening | None = None
         # Equal on all workers if they hold the same data, which dealing it out assumes.
         self.fingerprint = 0
         # If set, so must the first batches of a dealt stream be, however they were augmented.
@@ -94,9 +104,17 @@ class Batches(Generic[Batch]):
 
         self._epoch: int | None = None
         self._draws: Draws | None = None
+        self._refit: Refit | None = None
         self._next_opening: States = {}
         # What a checkpoint gave. It waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
+        self._loaded_is_own = False
+        # Of the open epoch: its order; the earliest position that it can still give; the offer
+        # that it was opened with; and whether a step has been done in it.
+        self._tape: Tape | None = None
+        self._earliest = 0
+        self._opened_with: States = {}
+        self._has_stepped = self._deal_is_stale = False
         self._mine: Iterator[Any] = iter(())
         # Batches, or their indices: those read but not yet taken, and those not yet being loaded.
         self._ahead: deque[Any] = deque()
@@ -119,10 +137,13 @@ class Batches(Generic[Batch]):
     def take(self) -> tuple[Batch, int]:
         """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
         item = self._ahead.popleft()
-        batch = next(self._batches) if self._indexed else item
-        if self._indexed and self._loader.batch_sampler is not None and isinstance(item, Sized):
-            return batch, len(item)
-        return batch, contents.rows(batch) or 1
+        if self._indexed:
+            is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
+            item = Loaded(len(item) if is_batch else None, next(self._batches))
+        elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
+            self._tape.protect(item)
+        most = self._layout.batch_size or sys.maxsize
+        return item.batch, item.samples or min(contents.rows(item.batch) or 1, most)
 
     @property
     def next_share(self) -> float:
@@ -148,8 +169,7 @@ class Batches(Generic[Batch]):
         """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
         rows = dealing.rows_of(quotas, self._workers, pods)
         deal = dealing.Deal(rows, sizes, pods if sizes else ())
-        if deal != self._dealing and self._epoch is not None:
-            self.rewind()
+        self._deal_is_stale |= deal != self._dealing
         self._dealing = deal
 
     def places(self, position: int, micro_batches: int) -> Places:
@@ -157,11 +177,13 @@ class Batches(Generic[Batch]):
         return Places(self._dealing.rows, position, self._layout.batch_size or 1, micro_batches)
 
     def rewind(self) -> None:
-        """The next `seek` opens the loader again, as it was before the step under way."""
-        self._loaded = self.state_dict()
+        """The next `seek` goes back to before the step under way."""
+        if self._loaded is None:
+            self._loaded, self._loaded_is_own = self.state_dict(), True
 
     def step_done(self) -> None:
-        self._mark = None
+        self._mark = self._opening = None
+        self._earliest, self._has_stepped = self._earliest + 1, True
 
     @property
     def order_drawn(self) -> object:
@@ -170,14 +192,25 @@ class Batches(Generic[Batch]):
 
     def seek(self, epoch: int, position: int) -> int:
         """Call it before each step. Returns the position, which format 1 kept in batches."""
-        if self._loaded is not None:
-            saved = self._loaded["bookmark"]
-            self._mark = (lambda: saved) if self.keeps_marks and saved else None
+        saved = None
+        if self._loaded is not None and self._can_go_on(epoch, position):
+            self._go_on(position)
+        elif self._loaded is not None:
+            packed = self._loaded["bookmark"]
+            self._mark = (lambda: packed) if self.keeps_marks and packed else None
+            saved = Bookmark.unpack(packed) if packed else None
             position = self._take_up(saved, epoch, position)
+        before = None
         if self.keeps_marks and self._mark is None:
-            self._mark = self.bookmark().freeze()
+            self._mark = (before := self.bookmark()).freeze()
         if epoch != self._epoch:
-            self._open(epoch, position)
+            before = self._opening = None
+            self._open(epoch, position, saved)
+        if self._deal_is_stale:
+            before = None
+            self._deal_from(position)
+        if self._opening is None:
+            self._begin_step(position, before)
         return position
 
     def close(self) -> None:
@@ -198,6 +231,21 @@ class Batches(Generic[Batch]):
     def adopt(self, opening: States) -> None:
         self._next_opening = opening
 
+    def offer_doubted(self) -> int | None:
+        if self._doubted is not None and self._doubted_digest is None:
+            self._doubted_digest = digest_dataset(self._doubted, [], self._generators)
+        return self._doubted_digest
+
+    def compare_doubted(self, leads: int | None) -> None:
+        """On any rank but the lead. All then find that their fingerprints differ."""
+        if leads is not None and leads == self.offer_doubted():
+            self.fingerprint = 1
+
+    @property
+    def disagreement(self) -> str:
+        """What it means if the workers' fingerprints differ."""
+        return OTHER_DATA if self._doubted is None else UNSPLIT_DATA
+
     def state_dict(self) -> Mapping[str, Any]:
         if self._loaded is not None:
             return self._loaded
@@ -216,26 +264,61 @@ class Batches(Generic[Batch]):
         )
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
+        self._loaded_is_own &= state == self._loaded
         self._loaded = state or {"bookmark": None}
 
-    def _take_up(self, saved: bytes | None, epoch: int, position: int) -> int:
-        has_run = self._epoch is not None
-        self._loaded = self._epoch = self._data_digest = None
-        if saved is None:
+    def _can_go_on(self, epoch: int, position: int) -> bool:
+        """Whether the open order serves the state that was loaded, with no replay."""
+        assert self._loaded
+        if not self._tape or epoch != self._epoch or position < self._earliest:
+            return False
+        if self._opening and self._opening.position == position and not self._tape.can_undo_step:
+            return False
+        if self._loaded_is_own:
+            return position > 0 or self._next_opening == self._opened_with
+        if not (self._has_stepped and (packed := self._loaded["bookmark"])):
+            return False
+        theirs = Bookmark.unpack(packed).draws
+        return not self._dealt or bool(
+            theirs and self._draws and theirs.opening == self._draws.opening
+        )
+
+    def _go_on(self, position: int) -> None:
+        self._loaded, self._loaded_is_own = None, False
+        self._data_digest, self._deal_is_stale = None, True
+        if self._tape and (opening := self._opening) and opening.position == position:
+            self._tape.undo_step()
+            self._generators.restore(opening.generators)
+            if self._loading and self._indexed:
+                self._loading.restart(opening.processes.copy())
+        else:
+            self._mark = self._opening = None
+
+    def _begin_step(self, position: int, before: Bookmark | None) -> None:
+        """`before` is given if nothing has been drawn since."""
+        assert self._tape
+        self._tape.begin_step(self._done(position) // (self._layout.batch_size or 1))
+        self._earliest = position
+        if self.keeps_marks:
+            generators = before.generators if before else self._generators.capture()
+            processes = self._loading.processes.copy() if self._loading else Processes()
+            self._opening = _Opening(position, generators, processes)
+
+    def _take_up(self, mark: Bookmark | None, epoch: int, position: int) -> int:
+        has_run, self._loaded_is_own = self._epoch is not None, False
+        self._loaded = self._epoch = self._data_digest = self._refit = None
+        if mark is None:
             return self._take_up_format_1(epoch, position)
-        mark = Bookmark.unpack(saved)
         apart = set()
-        attributes = mark.attributes_at_opening if position else mark.attributes
         if mark.layout.rank != self._rank:
             apart = mark.lend(self._generators, self._origins, self._rank)
-        if self._sharded and not mark.layout.same_place(
-            self._layout
-        ):  # Its lists name its own part.
-            attributes = {key: value for key, value in attributes.items() if isinstance(value, int)}
+        if self._sharded and not mark.layout.same_place(self._layout):
+            mark.keep_counts_only()
+        attributes = mark.attributes_at_opening if position else mark.attributes
         self._attributes.restore(attributes, undo_others=has_run)
         if position:
             assert mark.draws
-            self._fit(mark.layout, mark.draws, apart)
+            self._refit = self._fit(mark.layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
         self._generators.restore(mark.generators)
         if self._loading:
@@ -253,35 +336,37 @@ class Batches(Generic[Batch]):
             self._loading.restart(Processes())
         return position * (self._layout.batch_size or 1)
 
-    def _fit(self, then: Layout, draws: Draws, apart: set[str]) -> None:
+    def _fit(self, then: Layout, draws: Draws, apart: set[str], position: int) -> Refit | None:
         """Refuses to go on in mid-epoch unless the samples that are done can be told."""
         now = self._layout
         rebatched = then.batch_size != now.batch_size
         can_rebatch = self._indexed and then.batch_size and now.batch_size and not draws.is_lazy
         if rebatched and not can_rebatch:
             raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
-        if self._sharded and not (self._interleaved and self._indexed):
+        if self._sharded and not (self._splitter is not None and self._indexed):
             if then.workers != now.workers:
                 raise refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
             if apart & draws.drawn_from:
                 raise refuse_mid_epoch(f"lacks rank {now.rank}'s order (export on every rank)")
         elif self._sharded and then.workers != now.workers and not now.batch_size:
             raise refuse_mid_epoch(f"was batched for {then.workers} workers, not {now.workers}")
+        is_resplit = self._sharded and then.workers != now.workers
+        # Another rank's digest says nothing of this one's part, and that rank checks its own.
+        is_known = not self._sharded or then.same_place(now)
+        splitter = self._splitter if is_resplit else None
+        refit = Refit(then, now, copy(draws), position, splitter)
         if rebatched or (self._sharded and then != now):
             draws.reads, draws.digest = 0, None
+        return refit if is_resplit or (rebatched and is_known) else None
 
-    def _open(self, epoch: int, position: int) -> None:
-        self._epoch, self._batches = epoch, iter(())
-        self._ahead.clear()
-        self._unfed.clear()
+    def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
+        self._epoch, self._batches, self._has_stepped = epoch, iter(()), False
         before, self._at_opening = self._generators.capture(), self._attributes.changes()
-        for part in _epoch_parts(self._loader):
-            if hasattr(part, "set_epoch"):
-                part.set_epoch(epoch)
+        self._tell_epoch(epoch)
         if position:
-            self._generators.restore(before)
+            self._generators.restore((saved.generators if saved else {}) | before)
         else:
-            opening = self._generators.capture()
+            opening, self._opened_with = self._generators.capture(), self._next_opening
             if self._dealt:  # What set_epoch has seeded stays so.
                 unseeded = {name for name in before if opening[name] == before[name]}
                 # No rank offers any if an epoch is cut short, or its last step has no batch.
@@ -290,12 +375,35 @@ class Batches(Generic[Batch]):
                 opening |= {name: state for name, state in shared.items() if name in unseeded}
             self._draws = Draws(opening, sampled=SAMPLED_INDICES)
         assert self._draws
+        refit, self._refit = self._refit, None
         if self._dealt:
-            self._draws.private = set(before)
-        order = self._order(self._draws, epoch, resumed=position > 0)
-        done = -((self._rank - position) // self._workers) if self._sharded else position
-        self._mine = self._skip(order, done)
-        order.replaying = False
+            self._draws.private = set(self._generators.capture())
+        order = self._order(self._draws, epoch, position > 0, refit)
+        self._tape = Tape(order, self._generators)
+        self._deal_from(position)
+        if position and saved:
+            self._tape.read_to(self._draws.reads - 1)
+            self._attributes.restore(saved.set_by_script(self._attributes.changes()))
+
+    def _tell_epoch(self, epoch: int) -> None:
+        parts = *anatomy.direct_parts(self._loader), *self.inner_parts
+        told = [part for part in parts if hasattr(part, "set_epoch")]
+        for part in told:
+            part.set_epoch(epoch)
+        if any(not type(part).__module__.startswith("torch.") for part in told):
+            self._generators.add(parts_of(self._loader, "loader"))  # It may have made new ones.
+
+    def _done(self, position: int) -> int:
+        """Of the order that this worker reads."""
+        return -((self._rank - position) // self._workers) if self._sharded else position
+
+    def _deal_from(self, position: int) -> None:
+        if self._loading and self._indexed and self._deal_is_stale:
+            self._loading.restart(self._loading.processes)
+        self._batches, self._deal_is_stale = iter(()), False
+        self._ahead.clear()
+        self._unfed.clear()
+        self._mine = self._skip(self._done(position))
         if self._dealt:
             self._mine = self._deal(self._mine)
         elif self._dealing != self._even or self._is_out_of_step(position):
@@ -308,26 +416,29 @@ class Batches(Generic[Batch]):
         else:
             self._read()
 
-    def _order(self, draws: Draws, epoch: int, resumed: bool) -> Order:
+    def _order(self, draws: Draws, epoch: int, resumed: bool, refit: Refit | None) -> Order:
         """Draws from the generators just as `iter(loader)` does."""
         loader, loading = self._loader, self._loading
 
         def start() -> Iterator[Any]:
             if loading is None:
-                return iter(cast(Iterable[Any], loader))
+                is_stock = anatomy.is_stock(loader)
+                return starmap(Loaded, counting(loader) if is_stock else zip(repeat(None), loader))
             sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
             indices: Iterator[Any] = iter(sampler)
             seeding = loading.draw_seed() if loading.draws_seed(epoch) else None
             if not resumed:
                 loading.begin_epoch(seeding)
             if not self._indexed:
-                return loading.stream()
+                return starmap(Loaded, loading.stream())
+            if refit:
+                return refit.batches(sampler, self._generators)
             return iter(sampler) if seeding and loader.num_workers else indices
 
         before = loading.seeder.get_state() if loading else None
         # Hashing all of a stream would cost too much, and another order shows at once.
         checked = math.inf if self._indexed else 0 if isinstance(loader, Sequence) else 1
-        stock = self._indexed and _has_stock_samplers(loader)
+        stock = self._indexed and anatomy.has_stock_samplers(loader)
         order = Order(
             self._generators, draws, start, checked=checked, replaying=resumed, stock=stock
         )
@@ -337,11 +448,13 @@ class Batches(Generic[Batch]):
                 loading.begin_epoch(loading.draw_seed())
         return order
 
-    def _skip(self, order: Order, done: int) -> Iterator[Any]:
-        size = self._layout.batch_size or 1
-        order.skip(done // size)
+    def _skip(self, done: int) -> Iterator[Any]:
+        size, order = self._layout.batch_size or 1, self._tape
+        assert order
+        order.wind(done // size)
         if not done % size:
             return order
+        order.read_to(done // size + 1)
         rest = chain(next(order, [])[done % size :], chain.from_iterable(order))
         return iter(BatchSampler(rest, size, self._loader.batch_sampler.drop_last))
 
@@ -356,7 +469,7 @@ class Batches(Generic[Batch]):
             own = [origin for name, origin in self._origins.items() if name.startswith(OF_SAMPLERS)]
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
         elif self.compares_streams:
-            self.fingerprint = mix(contents.digest(first))
+            self.fingerprint = mix(contents.digest([each.batch for each in first]))
         rows = chain([(row, first)], hands)
         return chain.from_iterable(deal.take(self._rank, *each) for each in rows)
 
@@ -376,24 +489,3 @@ class Batches(Generic[Batch]):
     def _feed(self) -> Iterator[Any]:
         while self._unfed or self._read():
             yield self._unfed.popleft()
-
-
-def _batch_size(loader: object) -> int | None:
-    batch_sampler = getattr(loader, "batch_sampler", None)
-    if batch_sampler is not None:
-        return batch_sampler.batch_size if type(batch_sampler) is BatchSampler else None
-    size = getattr(loader, "batch_size", None)
-    return size if isinstance(size, int) else None
-
-
-def _has_stock_samplers(loader: Any) -> bool:
-    batching = loader.batch_sampler
-    sampler = batching.sampler if type(batching) is BatchSampler else None
-    return type(sampler) in (SequentialSampler, RandomSampler, DistributedSampler)
-
-
-def _epoch_parts(loader: object) -> list[Any]:
-    batch_sampler = getattr(loader, "batch_sampler", None)
-    samplers = getattr(loader, "sampler", None), getattr(batch_sampler, "sampler", None)
-    parts = loader, getattr(loader, "dataset", None), batch_sampler, *samplers
-    return list({id(part): part for part in parts}.values())

@@ -45,13 +45,28 @@ class Bookmark(msgspec.Struct):
     def unpack(cls, packed: bytes) -> "Bookmark":
         return msgspec.msgpack.decode(zlib.decompress(packed), type=cls)
 
+    def keep_counts_only(self) -> None:
+        """For a rank in another place, as the lists name this one's own part."""
+        for changes in self.attributes, self.attributes_at_opening:
+            for key in [key for key, value in changes.items() if not isinstance(value, int)]:
+                del changes[key]
+
+    def set_by_script(self, replayed: Changes) -> Changes:
+        """What had changed since the epoch began, and a replay has not moved."""
+        at_opening = self.attributes_at_opening
+        changed = self.attributes.items()
+        return {key: value for key, value in changed if replayed.get(key) == at_opening.get(key)}
+
     def lend(self, generators: Generators, origins: dict[str, int], rank: int) -> set[str]:
         """Adapts it to a rank that saved none; returns the generators that it cannot give back.
 
         Those that the script seeded alike on both ranks stay alike, and the others stay apart.
         """
         apart = {name for name in self.generators if origins.get(name) != self.origins.get(name)}
-        self.generators |= generators.branches({n: self.generators[n] for n in apart}, rank)
+        # Those that `set_epoch` made, it will make again for this rank.
+        self.generators = {name: it for name, it in self.generators.items() if name in origins}
+        own = {name: self.generators[name] for name in apart & origins.keys()}
+        self.generators |= generators.branches(own, rank)
         self.origins = origins
         if apart & {"torch", "loader.generator"}:
             self.processes = Processes()

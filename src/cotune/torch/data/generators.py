@@ -10,6 +10,9 @@ import msgspec
 import numpy as np
 import torch
 import xxhash
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.utils.data import DataLoader
 
 # By generator: a global one's name, or the path of attributes that leads to it.
 States: TypeAlias = dict[str, bytes]
@@ -20,6 +23,10 @@ Generator: TypeAlias = torch.Generator | random.Random | np.random.RandomState |
 DEEPEST = 8
 # Longer collections are data.
 LONGEST = 64
+# Enough for a list of helpers in a module.
+DEEPEST_HELPER = 3
+# These are searched in their own right, or hold no generator.
+_NO_HELPERS = nn.Module, Tensor, Optimizer, DataLoader
 
 
 class Generators:
@@ -31,6 +38,10 @@ class Generators:
             "numpy": np.random,
             "torch": torch.default_generator,
         }
+        self.add(parts)
+
+    def add(self, parts: Mapping[str, object]) -> None:
+        """One that is found where another was takes its place."""
         for path, part in parts.items():
             has_state = isinstance(part, Generator) and not isinstance(part, random.SystemRandom)
             if has_state and part is not torch.default_generator:
@@ -70,14 +81,21 @@ class Generators:
         return {name: self.from_seed(mix(states[name], label))[name] for name in known}
 
 
-def parts_of(root: object, name: str, depth: int = DEEPEST) -> dict[str, object]:
+def parts_of(
+    root: object, name: str, depth: int = DEEPEST, without: tuple[type, ...] = ()
+) -> dict[str, object]:
     """`root` and the objects that it holds, each under the shortest path to it."""
     found: dict[int, tuple[str, object]] = {}
     level = [(name, root)]
     for _ in range(depth + 1):
         fresh = [entry for entry in level if found.setdefault(id(entry[1]), entry) is entry]
-        level = [(f"{path}.{key}", item) for path, part in fresh for key, item in _held(part)]
+        held = ((f"{path}.{key}", item) for path, part in fresh for key, item in _held(part))
+        level = [entry for entry in held if not isinstance(entry[1], without)]
     return dict(found.values())
+
+
+def helpers_of(holder: object, name: str) -> dict[str, object]:
+    return parts_of(holder, name, DEEPEST_HELPER, _NO_HELPERS)
 
 
 def mix(*parts: object) -> int:

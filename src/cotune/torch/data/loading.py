@@ -1,7 +1,9 @@
 """Runs a copy of the script's DataLoader, whose processes draw on after a restart as they would."""
 
 from collections.abc import Callable, Iterable, Iterator
+from copy import copy
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, islice
 from typing import Any
 
@@ -22,6 +24,20 @@ class Processes(msgspec.Struct):
     at_opening: dict[int, States] = msgspec.field(default_factory=dict)
     # The process that loads the next batch.
     turn: int = 0
+
+    def copy(self) -> "Processes":
+        return Processes(self.seeding, dict(self.states), dict(self.at_opening), self.turn)
+
+
+def counting(loader: DataLoader[Any]) -> DataLoader[Any]:
+    """A stream's loader that gives each batch after the number of its samples, or None."""
+    counted = copy(loader)
+    counted.collate_fn = partial(_count, loader.collate_fn, loader.batch_size is not None)
+    return counted
+
+
+def _count(collate: Callable[[Any], Any], is_batched: bool, samples: Any) -> tuple[int | None, Any]:
+    return len(samples) if is_batched else None, collate(samples)
 
 
 class Loading:
@@ -55,7 +71,7 @@ class Loading:
             self.restart(Processes(seeding))
 
     def stream(self) -> Iterator[Any]:
-        """An IterableDataset's batches, from the start of the epoch."""
+        """An IterableDataset's batches, from the start of the epoch, as `counting` gives them."""
         return self._batches({"batch_size": self._user_loader.batch_size}, 0)
 
     def indexed(self, indices: Iterator[Any]) -> Iterator[Any]:
@@ -82,7 +98,8 @@ class Loading:
         loader, processes = self._user_loader, self.processes
         streams = "batch_sampler" not in order and "sampler" not in order
         states = processes.at_opening if streams else processes.states
-        hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, dict(states), decoys)
+        collate = (counting(loader) if streams else loader).collate_fn
+        hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         seeding = processes.seeding or raw(self.seeder.get_state())
         generator = torch.Generator()
         generator.set_state(torch.frombuffer(bytearray(seeding), dtype=torch.uint8))
@@ -92,7 +109,7 @@ class Loading:
             drop_last=streams and loader.drop_last,
             generator=generator,
             num_workers=loader.num_workers,
-            collate_fn=hooks.collate if loader.num_workers else loader.collate_fn,
+            collate_fn=hooks.collate if loader.num_workers else collate,
             worker_init_fn=hooks.start,
             pin_memory=loader.pin_memory,
             timeout=loader.timeout,
@@ -115,6 +132,7 @@ class _InProcess:
 
     user_start: Callable[[int], None] | None
     user_collate: Callable[[Any], Any]
+    make_batch: Callable[[Any], Any]
     states: dict[int, States]
     decoys: int
 
@@ -129,7 +147,7 @@ class _InProcess:
         self._generators.restore(self._after_decoy)
 
     def collate(self, samples: Any) -> tuple[int, States, Any]:
-        batch = self.user_collate(samples)
+        batch = self.make_batch(samples)
         if self._process < self.decoys:
             self._generators.restore(self._after_decoy)
             self.decoys = 0

@@ -1,7 +1,8 @@
 """An epoch's order: drawn from the script's own generators, in a way that can be replayed."""
 
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial, reduce
 from typing import Any, TypeVar
 
 import msgspec
@@ -16,6 +17,15 @@ T = TypeVar("T")
 MOST_JUMPS = 128
 SAMPLED_INDICES = 64
 _END = object()
+
+
+@dataclass
+class Loaded:
+    """An item of an order that gives batches, not indices."""
+
+    # None if the loader does not tell.
+    samples: int | None
+    batch: Any
 
 
 class Draws(msgspec.Struct):
@@ -38,11 +48,20 @@ class Draws(msgspec.Struct):
         """Whether it drew between the script's own draws, so that other batches would differ."""
         return max(self.jumps, default=0) > 1
 
+    def fold(self, items: Iterable[object], so_far: int = 0) -> int:
+        """The digest after these items."""
+        return reduce(lambda known, item: mix(known, digest(self._shown(item))), items, so_far)
+
+    def _shown(self, item: object) -> object:
+        if type(item) is list and self.sampled:
+            return [len(item), *item[:: 1 + len(item) // self.sampled]]
+        return item.batch if isinstance(item, Loaded) else item
+
 
 class Order(Iterator[Any]):
     """Replays the reads in `draws` without moving the script's generators, and then adds to them.
 
-    `replaying` extends the replay while it is set. The first `checked` items must come as they did.
+    If `replaying`, so does its opening. The first `checked` items must come as they did.
     Once it is open, a `stock` sampler draws from PyTorch's generators alone.
     """
 
@@ -56,28 +75,35 @@ class Order(Iterator[Any]):
         replaying: bool,
         stock: bool,
     ) -> None:
-        self.replaying = replaying
+        # The script's generators that the last read drew from, as it left them.
+        self.moved: States = {}
         self._generators, self._draws, self._checked = generators, draws, checked
         self._left = dict(draws.opening)
         self._reads = self._digest = 0
         self._ended = False
-        self._source = self._read(opener)
+        self._source = self._read(opener, replaying)
         self._note(None)
         if stock:
             self._generators = generators.of_torch()
 
     def __next__(self) -> Any:
-        item = _END if self._ended else self._read(lambda: self._advance(1))
-        if item is _END:
+        if (item := self._next(replaying=False)) is _END:
             raise StopIteration
         return item
 
+    def replay(self) -> Iterator[Any]:
+        while (item := self._next(replaying=True)) is not _END:
+            yield item
+
     def skip(self, items: int) -> None:
-        """While replaying. It swaps the generators only where they jumped."""
+        """As in a replay. It swaps the generators only where they jumped."""
         end = self._reads + items
         while self._reads < end and not self._ended:
             stop = min([end, *(read for read in self._draws.jumps if read > self._reads)])
-            self._read(partial(self._advance, stop - self._reads))
+            self._read(partial(self._advance, stop - self._reads), True)
+
+    def _next(self, replaying: bool) -> Any:
+        return _END if self._ended else self._read(partial(self._advance, 1), replaying)
 
     def _advance(self, items: int) -> Any:
         for _ in range(items):
@@ -88,9 +114,9 @@ class Order(Iterator[Any]):
                 break
         return item
 
-    def _read(self, read: Callable[[], T]) -> T:
+    def _read(self, read: Callable[[], T], replaying: bool) -> T:
         draws, number, own = self._draws, self._reads, self._generators.capture()
-        live = not self.replaying and number >= draws.reads
+        live = not replaying and number >= draws.reads
         if live and sum(map(len, draws.jumps.values())) >= MOST_JUMPS:
             self._stop_sharing(own)
         left = self._left = own | self._left | draws.jumps.get(number, {})
@@ -100,12 +126,15 @@ class Order(Iterator[Any]):
         result = read()
         before, after = own | lent, self._generators.capture()
         self._generators.restore({name: own[name] for name in (lent if live else own)})
+        self.moved = {}
         for name in own:
             if after[name] != before[name]:
                 if before[name] != left[name]:
                     draws.jumps.setdefault(number, {})[name] = before[name]
                 left[name] = after[name]
                 draws.drawn_from.add(name)
+                if live and name not in lent:
+                    self.moved[name] = after[name]
         return result
 
     def _stop_sharing(self, own: States) -> None:
@@ -118,10 +147,8 @@ class Order(Iterator[Any]):
     def _note(self, item: object) -> None:
         draws = self._draws
         self._reads += 1
-        if type(item) is list and draws.sampled and self._checked > 1:
-            item = [len(item), *item[:: 1 + len(item) // draws.sampled]]
         if item is not None:
-            self._digest = mix(self._digest, digest(item))
+            self._digest = draws.fold([item], self._digest)
         if self._reads > draws.reads:
             draws.reads, draws.digest = self._reads, self._digest
         elif draws.digest not in (None, self._digest) and (

@@ -1,19 +1,27 @@
 """Tells whether workers hold the same dataset, so that data already split is never split again."""
 
-from collections.abc import Sized
+from collections.abc import Callable, Sized
+from functools import partial
 from itertools import chain, islice
 from typing import Any
 
-from torch.utils.data import DataLoader
+import torch
+from torch.utils.data import DataLoader, get_worker_info
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import digest
-from cotune.torch.data.generators import Generators, mix
+from cotune.torch.data.generators import Generators, mix, parts_of
 
 SAMPLES_COMPARED = 16
 SAY_IF_SHARDED = (
     "pass sharded=True if each holds its own part, or sharded=False if they hold the same samples "
     "in the same order and only augment them apart"
+)
+OTHER_DATA = f"the workers' loaders hold different data: {SAY_IF_SHARDED}"
+UNSPLIT_DATA = (
+    "all workers' loaders hold the same data, and the job cannot see into one with a loop of its "
+    "own to split it: give it a DistributedSampler, or pass sharded=False if it gives all workers "
+    "the same batches, or sharded=True if it splits them itself"
 )
 
 
@@ -27,8 +35,29 @@ def digest_dataset(loader: DataLoader[Any], batches: list[Any], generators: Gene
     stock_sampler = type(loader.sampler).__module__.startswith("torch.") and loader.batch_size
     if stock_sampler and getattr(loader.sampler, "data_source", None) is dataset:
         keys += range(size - 1, -1, -(size // SAMPLES_COMPARED + 1))
+    # A plain loop would read none in this process, if the loader has its own.
+    reader = DataLoader(
+        dataset,
+        batch_size=None,
+        sampler=keys,
+        collate_fn=digest,
+        num_workers=min(loader.num_workers, 1),
+        worker_init_fn=partial(_start, loader.worker_init_fn),
+        multiprocessing_context=loader.multiprocessing_context,
+        generator=torch.Generator().manual_seed(0),
+    )
     with generators.seeded(0):
-        found = digest([dataset[key] for key in keys])
-    if found is None:
+        found = list(reader)
+    if None in found:
         raise InputError(f"the workers' samples cannot be compared: {SAY_IF_SHARDED}")
     return mix(size, found)
+
+
+def _start(user_start: Callable[[int], None] | None, process: int) -> None:
+    """The script's function may seed the process by its rank."""
+    if user_start:
+        user_start(process)
+    info = get_worker_info()
+    assert info is not None
+    generators = Generators(parts_of(info.dataset, "dataset"))
+    generators.restore(generators.from_seed(0))

@@ -78,9 +78,8 @@ class OnDDP(Alone):
         # Wrapping gives every worker rank 0's weights.
         parameters = _Parameters(learner.gradients.parameters)
         self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)
-        for frozen in model.parameters():
-            if not frozen.requires_grad:
-                dist.broadcast(frozen.detach(), 0)
+        for frozen in learner.gradients.frozen:
+            dist.broadcast(frozen.detach(), 0)
         self._group = dist.group.WORLD
         if self._owns_group:
             # On a cluster the script has no group unless it made one, so it has none here.

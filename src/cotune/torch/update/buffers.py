@@ -94,9 +94,9 @@ class Buffers:
         self._views: dict[str, tuple[Tensor, object, _View]] = {}
         self._children: list[nn.Module | None] | None = None
 
-    def offer_all(self) -> Offered:
-        parameters = self._model.named_parameters()
-        frozen = {name: Value.of(p, ROOM_BYTES) for name, p in parameters if not p.requires_grad}
+    def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
+        parameters, still = self._model.named_parameters(), set(untrained)
+        frozen = {name: Value.of(p, ROOM_BYTES) for name, p in parameters if p in still}
         return dict(self._fit(self._read() | frozen).items())
 
     def adopt_all(self, offered: Offered) -> None:

@@ -1,0 +1,71 @@
+"""What a script's loader is made of."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    Dataset,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+)
+
+OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
+
+
+def is_stock(loader: object) -> bool:
+    return isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
+
+
+def batch_size(loader: object) -> int | None:
+    batch_sampler = getattr(loader, "batch_sampler", None)
+    if batch_sampler is not None:
+        return batch_sampler.batch_size if type(batch_sampler) is BatchSampler else None
+    size = getattr(loader, "batch_size", None)
+    return size if isinstance(size, int) else None
+
+
+def has_stock_samplers(loader: Any) -> bool:
+    batching = loader.batch_sampler
+    sampler = batching.sampler if type(batching) is BatchSampler else None
+    return type(sampler) in (SequentialSampler, RandomSampler, DistributedSampler)
+
+
+def splitter(parts: Mapping[str, object]) -> DistributedSampler[Any] | None:
+    samplers = (part for path, part in parts.items() if path.startswith(OF_SAMPLERS))
+    return next((part for part in samplers if isinstance(part, DistributedSampler)), None)
+
+
+def direct_parts(loader: object) -> list[Any]:
+    batch_sampler = getattr(loader, "batch_sampler", None)
+    samplers = getattr(loader, "sampler", None), getattr(batch_sampler, "sampler", None)
+    parts = loader, getattr(loader, "dataset", None), batch_sampler, *samplers
+    return list({id(part): part for part in parts}.values())
+
+
+def inner_parts(parts: Mapping[str, object]) -> list[Any]:
+    """Those further in that have a `set_epoch`, unless what holds them has one to pass it on."""
+    direct = set(map(id, direct_parts(parts["loader"])))
+    found: list[Any] = []
+    holders: list[str] = []
+    for path, part in parts.items():
+        is_data = isinstance(part, Iterable | Dataset) or hasattr(type(part), "__getitem__")
+        if is_data and hasattr(type(part), "set_epoch"):
+            if id(part) not in direct and not path.startswith(tuple(holders)):
+                found.append(part)
+            holders.append(f"{path}.")
+    return found
+
+
+def whole_loader_within(parts: Mapping[str, object]) -> DataLoader[Any] | None:
+    """A loader that reads all of its dataset, where the script wraps it or overrides its loop."""
+    loader = parts["loader"]
+    if is_stock(loader) or isinstance(loader, IterableDataset):
+        return None
+    loaders = [part for part in parts.values() if isinstance(part, DataLoader)]
+    if len(loaders) != 1 or not has_stock_samplers(inner := loaders[0]):
+        return None
+    return None if isinstance(inner.sampler, DistributedSampler) else inner

@@ -1,0 +1,79 @@
+"""Checks, on a resume at another size, that the samples which are done still open the order."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import chain, cycle, islice
+from typing import Any
+
+from torch.utils.data import BatchSampler, DistributedSampler
+
+from cotune.core.errors import InputError
+from cotune.torch.data.bookmark import Layout, refuse_mid_epoch
+from cotune.torch.data.generators import Generators
+from cotune.torch.data.order import Draws
+
+
+@dataclass(frozen=True)
+class Refit:
+    """`draws` is what the loader gave under `then`, before its digest was dropped."""
+
+    then: Layout
+    now: Layout
+    draws: Draws
+    position: int
+    # Splits the order, if it is now to split it between another number of workers.
+    splitter: DistributedSampler[Any] | None
+
+    def batches(self, batching: BatchSampler, generators: Generators) -> Iterator[list[Any]]:
+        """Those of `batching`. It reads the sampler once, unless that is split anew."""
+        size, reads = self.then.batch_size or 1, max(self.draws.reads - 1, 0)
+        if self.splitter is None:
+            head = earlier = list(islice(samples := iter(batching.sampler), reads * size))
+        else:
+            most = max(reads * size * self.then.workers, self.position) + self.now.workers
+            before = generators.capture()
+            with _unsplit(self.splitter):
+                whole = list(islice(batching.sampler, most))
+            generators.restore(before)
+            ends = self.splitter.drop_last if len(whole) < most else None
+            earlier = whole if self.was_dealt else _part(whole, self.then, ends)
+            expected = _part(whole, self.now, ends)
+            head = list(islice(samples := iter(batching.sampler), len(expected)))
+            if head != expected:
+                raise self._refusal("its sampler does not split one order by turns")
+        # The loader may have dropped a short batch at the end.
+        cuts = (islice(BatchSampler(earlier, size, drops), reads) for drops in (False, True))
+        if self.draws.digest is not None and self.draws.digest not in map(self.draws.fold, cuts):
+            raise self._refusal("the order is another at this size")
+        yield from BatchSampler(chain(head, samples), batching.batch_size, batching.drop_last)
+
+    @property
+    def was_dealt(self) -> bool:
+        """Only then does an order have all generators to itself."""
+        return self.draws.private >= {"python", "numpy", "torch"}
+
+    def _refusal(self, why: str) -> InputError:
+        then = self.then
+        return refuse_mid_epoch(f"{why} (workers: {then.workers}, batch size: {then.batch_size})")
+
+
+def _part(whole: list[Any], layout: Layout, drops: bool | None) -> list[Any]:
+    """A rank's samples. `drops` is None if the order goes on."""
+    length = len(whole)
+    if drops is not None:
+        length += -(length % layout.workers) if drops else -length % layout.workers
+    padded: Iterable[Any] = cycle(whole)
+    return list(islice(padded, layout.rank, length, layout.workers))
+
+
+@contextmanager
+def _unsplit(sampler: Any) -> Iterator[None]:
+    size = len(sampler.dataset)
+    alone = {"num_replicas": 1, "rank": 0, "num_samples": size, "total_size": size}
+    before = {name: getattr(sampler, name) for name in alone}
+    vars(sampler).update(alone)
+    try:
+        yield
+    finally:
+        vars(sampler).update(before)

@@ -1,0 +1,121 @@
+"""A loader that is open is never replayed, whatever becomes of a step."""
+
+import os
+import random
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+
+from cotune.torch.data.batches import Batches
+from tests.pytorch.test_generators import LOADERS, noise, seed_all
+
+SAMPLES = 48
+
+
+class Fresh(IterableDataset):
+    def __init__(self):
+        self.given = []
+
+    def __iter__(self):
+        for _ in range(SAMPLES):
+            self.given.append(float(os.urandom(1)[0]))
+            yield {"value": torch.tensor(self.given[-1])}
+
+
+class InPlace:
+    def __init__(self):
+        self.order, self.hardest = np.arange(SAMPLES), 1
+
+    def __iter__(self):
+        np.random.shuffle(self.order)
+        return iter(self.order.tolist())
+
+
+def marked(loader, rank=0, workers=1):
+    batches = Batches(loader, rank, workers, None, None)
+    batches.keeps_marks = True
+    return batches
+
+
+def from_a_peer(batches):
+    state = batches.bookmark()
+    state.origins = {}
+    batches.load_state_dict({"bookmark": state.freeze()()})
+
+
+@pytest.mark.parametrize("regroup", [Batches.rewind, from_a_peer])
+@pytest.mark.parametrize("aborts", [False, True])
+def test_a_stream_that_never_repeats_goes_on_through_a_new_generation(aborts, regroup):
+    batches, seen = marked(DataLoader(stream := Fresh(), 4)), []
+
+    def step(position):
+        batches.seek(0, position)
+        # As scripts do, it takes its batches apart and changes them in place.
+        return [batches.take()[0].pop("value").add_(1) for _ in range(2) if batches.more]
+
+    for position in range(0, SAMPLES, 8):
+        if position:
+            if aborts:
+                step(position)
+            regroup(batches)
+        seen += torch.cat(step(position)).sub(1).tolist()
+        batches.step_done()
+    assert seen == stream.given
+
+
+def test_other_quotas_leave_the_sampler_as_the_script_has_set_it():
+    samplers = InPlace(), InPlace()
+    loaders = (DataLoader(range(SAMPLES), 2, sampler=it, collate_fn=list) for it in samplers)
+    ranks, seen = [marked(loader, rank, 2) for rank, loader in enumerate(loaders)], []
+    offer = ranks[0].offer()
+    for number, quotas in enumerate([(2, 2), (3, 1), (4, 0), (2, 2), (1, 3), (2, 2)]):
+        for batches, sampler, quota in zip(ranks, samplers, quotas, strict=True):
+            batches.adopt(offer)
+            batches.assign(quotas)
+            batches.seek(0, 8 * number)
+            seen += [each for _ in range(quota) if batches.more for each in batches.take()[0]]
+            batches.step_done()
+            sampler.hardest += 1
+    assert sorted(seen) == list(range(SAMPLES))
+    assert [sampler.hardest for sampler in samplers] == [7, 7]
+
+
+@pytest.mark.parametrize("kind", LOADERS)
+def test_steps_that_are_done_again_draw_as_an_unbroken_run(kind):
+    def run(share_aborted):
+        seed_all(3)
+        batches, seen, chance = marked(LOADERS[kind]()), [], random.Random(0)
+        epoch = position = 0
+        while epoch < 2:
+            batches.seek(epoch, position)
+            taken = [(batches.take()[0].tolist(), noise()) for _ in range(2) if batches.more]
+            if chance.random() < share_aborted:
+                batches.rewind()
+                continue
+            seen += taken
+            epoch, position = (
+                (epoch, position + batches.span(2)) if batches.more else (epoch + 1, 0)
+            )
+            batches.step_done()
+        batches.close()
+        return seen
+
+    assert run(0.5) == run(0)
+
+
+def test_a_resume_keeps_what_the_script_set_on_its_sampler_in_this_epoch():
+    def launch():
+        seed_all(0)
+        return marked(DataLoader(range(SAMPLES), 4, sampler=(sampler := InPlace()))), sampler
+
+    first, sampler = launch()
+    first.seek(0, 0)
+    assert first.more and first.take()
+    first.step_done()
+    sampler.hardest = 9
+    second, sampler = launch()
+    second.load_state_dict(first.state_dict())
+    second.seek(0, 4)
+    assert sampler.hardest == 9

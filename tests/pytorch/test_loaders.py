@@ -1,0 +1,235 @@
+"""The job reads the samples that a plain loop would, from loaders of every build."""
+
+import os
+import random
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from torch.nn.utils.rnn import pad_sequence
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    Subset,
+)
+
+from cotune.core.errors import InputError
+from cotune.torch import Job
+from cotune.torch.data.batches import Batches
+from tests.pytorch.launching import Launcher, agreed_port
+from tests.pytorch.toys import Line, line_updates
+
+SAMPLES = 96
+
+
+def rest(batches, epoch=0, position=0):
+    batches.seek(epoch, position)
+    taken = []
+    while batches.more:
+        taken.append(batches.take())
+    return taken
+
+
+class OpensLazily:
+    opened_in = None
+
+    def __len__(self):
+        return SAMPLES
+
+    def __getitem__(self, index):
+        self.opened_in = self.opened_in or os.getpid()
+        return self.opened_in == os.getpid()
+
+
+def test_a_loader_with_processes_has_no_sample_read_outside_them():
+    loader = DataLoader(data := OpensLazily(), 8, num_workers=1, multiprocessing_context="fork")
+    assert all(batch.all() for batch, _ in rest(Batches(loader, 0, 2, None, None)))
+    assert data.opened_in is None
+
+
+class Blocks(DistributedSampler):
+    def __iter__(self):
+        return iter(range(SAMPLES)[self.rank * self.num_samples :][: self.num_samples])
+
+
+class Reversed(DistributedSampler):
+    def __iter__(self):
+        return (SAMPLES - 1 - index for index in super().__iter__())
+
+
+class Grouped:
+    def __init__(self, size):
+        self.size = size
+
+    def __iter__(self):
+        groups = torch.randperm(SAMPLES).split(4 * self.size)
+        return iter(torch.cat([group.sort().values for group in groups]).tolist())
+
+
+SAMPLERS = {
+    "blocks": lambda rank, workers, size: Blocks(range(SAMPLES), workers, rank),
+    "reversed": lambda rank, workers, size: Reversed(range(SAMPLES), workers, rank),
+    "grouped": lambda rank, workers, size: Grouped(size),
+    "if distributed": lambda rank, workers, size: (
+        DistributedSampler(range(SAMPLES), workers, rank) if workers > 1 else None
+    ),
+}
+
+
+def resumed_samples(kind, first, then):
+    def launch(rank, workers, size):
+        torch.manual_seed(5)
+        sampler = SAMPLERS[kind](rank, workers, size)
+        loader = DataLoader(range(SAMPLES), size, not sampler, sampler, collate_fn=list)
+        return Batches(loader, rank, workers, None, None)
+
+    seen, saved = [], []
+    for rank in range(first[0]):
+        (batches := launch(rank, *first)).seek(0, 0)
+        seen += [each for _ in range(3) if batches.more for each in batches.take()[0]]
+        saved.append(batches.state_dict())
+    for rank in range(then[0]):
+        (batches := launch(rank, *then)).load_state_dict(saved[rank if rank < first[0] else 0])
+        seen += [each for batch, _ in rest(batches, 0, 3 * first[0] * first[1]) for each in batch]
+    return sorted(seen)
+
+
+@pytest.mark.parametrize(
+    ("kind", "first", "then"),
+    [("if distributed", (1, 4), (2, 4)), ("grouped", (2, 4), (2, 5)), ("blocks", (2, 4), (3, 4))],
+)
+def test_a_resume_at_a_size_that_has_another_order_is_refused(kind, first, then):
+    with pytest.raises(InputError, match="middle of an epoch"):
+        resumed_samples(kind, first, then)
+
+
+@pytest.mark.parametrize(
+    ("kind", "first", "then"),
+    [("reversed", (2, 4), (3, 5)), ("blocks", (2, 4), (2, 5)), ("grouped", (2, 4), (3, 4))],
+)
+def test_a_resume_at_a_size_that_keeps_the_order_has_each_sample_once(kind, first, then):
+    assert resumed_samples(kind, first, then) == list(range(SAMPLES))
+
+
+class Wrapped:
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __iter__(self):
+        return iter(self.loader)
+
+
+class Prefetching(DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda it: DataLoader(range(SAMPLES), None, sampler=BatchSampler(it, 8, False)),
+        lambda it: Wrapped(DataLoader(range(SAMPLES), 8, sampler=it)),
+    ],
+)
+def test_a_sampler_further_in_is_told_the_epoch(build):
+    sampler = DistributedSampler(range(SAMPLES), 2, 0)
+    Batches(build(sampler), 0, 2, None, True).seek(3, 0)
+    assert sampler.epoch == 3
+
+
+class Noisy:
+    def __init__(self):
+        self.generator, self.told = None, []
+
+    def set_epoch(self, epoch):
+        self.generator = np.random.default_rng(epoch)
+        self.told.append(epoch)
+
+    def __len__(self):
+        return SAMPLES
+
+    def __getitem__(self, index):
+        return self.generator.random()
+
+
+class PassesOn(Subset):
+    def set_epoch(self, epoch):
+        self.dataset.set_epoch(epoch + 10)
+
+
+@pytest.mark.parametrize(("holder", "told"), [(Subset, [3]), (PassesOn, [13])])
+def test_a_dataset_further_in_is_told_the_epoch_once(holder, told):
+    Batches(DataLoader(holder(data := Noisy(), range(8))), 0, 1, None, None).seek(3, 0)
+    assert data.told == told
+
+
+class Helper:
+    def __init__(self):
+        self.generator = random.Random(1)
+
+
+def test_generators_made_in_set_epoch_or_held_by_a_helper_are_resumed(tmp_path):
+    def draws(resume):
+        model = Line()
+        model.helpers = [Helper()]
+        optimizer = torch.optim.SGD(model.parameters())
+        job = Job(model, optimizer, DataLoader(Noisy(), 24), epochs=1, resume=resume)
+        for step in job.steps():
+            yield [(batch.tolist(), model.helpers[0].generator.random()) for batch in step]
+            if step.commit().step == 1:
+                job.export(tmp_path)
+
+    assert list(draws(None))[1:] == list(draws(tmp_path))
+
+
+def with_loops_of_their_own():
+    dist.init_process_group("gloo")
+    outcomes = []
+    for data in range(8), range(dist.get_rank(), 16, 2):
+        for loader in Prefetching(data, 4, shuffle=True), Wrapped(DataLoader(data, 4)):
+            os.environ["COTUNE_PORT"] = agreed_port()
+            try:
+                outcomes.append(line_updates(loader, {"sharded": None})[-1][0].samples_seen)
+            except InputError as error:
+                outcomes.append("hold the same data" in str(error) and "refused")
+    return outcomes
+
+
+@pytest.mark.parametrize("engine", ["cotune", "ddp"])
+def test_a_loader_with_its_own_loop_is_refused_if_nothing_splits_it(tmp_path, engine):
+    outcomes = Launcher(tmp_path, engine).run(with_loops_of_their_own)
+    assert outcomes == [["refused", "refused", 16, 16]] * 2
+
+
+class Sequences(IterableDataset):
+    def __iter__(self):
+        return iter(torch.ones(20, 40, 4))
+
+
+@pytest.mark.parametrize("collate", [pad_sequence, list, lambda rows: torch.cat(rows)[None]])
+def test_a_streams_samples_are_counted_before_they_are_collated(collate):
+    batches = Batches(DataLoader(Sequences(), 8, collate_fn=collate), 0, 1, None, None)
+    assert [samples for _, samples in rest(batches)] == [8, 8, 4]
+
+
+class Shards(IterableDataset):
+    def __init__(self):
+        self.names = [random.Random(number).randbytes(54).hex() for number in range(10_000)]
+
+    def __iter__(self):
+        random.shuffle(self.names)
+        return iter(self.names[:8])
+
+
+def test_a_long_list_that_is_shuffled_in_place_is_saved_in_brief():
+    first, second = (Batches(DataLoader(Shards(), 4), 0, 1, None, None) for _ in range(2))
+    rest(first)
+    first.seek(1, 0)
+    assert first.more and first.take()
+    saved = first.state_dict()
+    assert len(saved["bookmark"]) < 100_000
+    second.load_state_dict(saved)
+    assert rest(second, 1, 4) == rest(first, 1, 4)
