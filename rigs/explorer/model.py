@@ -117,7 +117,7 @@ class StreamingModel(Model):
         self.twice: list[int] = []
         # Those that were redone with another batch than its pod had updated with.
         self.rebatched: list[int] = []
-        self._updated_for, self._may_land = 0, False
+        self._updated_for, self._may_land, self.needs_one_model = 0, False, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
 
@@ -168,6 +168,7 @@ class StreamingModel(Model):
         self._flying = self._name if late else ""
         self.applied, state.updated = (self.configuration.generation, self._step), 0
         applied, is_calm = self.advance(arrivals.non_finite_ranks), self._step > 8
+        applied = replace(applied, needs_one_model=self.needs_one_model)
         return replace(applied, pod_digest=await self.pod_digest(), rate_share=0.5**is_calm)
 
     async def send_rest(self, sending: Sending) -> list[Piece]:

@@ -1,12 +1,16 @@
 """Whatever ends a launch, it saves first; and a job goes back only by a decision that it names."""
 
+from itertools import pairwise
+
 import pytest
+from msgspec.structs import replace
 
 from cotune.controller.core.holders import LONGEST_WAIT_S
+from cotune.core.configuration import Setting
 from cotune.core.entries import GivenUp
-from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied
+from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
 from cotune.storage.checkpoints import StoreRefused
-from rigs.explorer.cluster import Store
+from rigs.explorer.cluster import Restless, Store
 from rigs.explorer.network import CONTROLLER
 from rigs.explorer.schedule import Faults
 from tests.lab.explorer.test_losses import assert_no_step_again, streaming
@@ -216,3 +220,39 @@ def test_a_new_rank_0_outlives_a_process_of_a_launch_that_was_replaced():
     world.run(deadline=35)
     assert "another lead has begun" in str(world.workers[1].error)
     assert not world.workers[-1].error
+
+
+@pytest.mark.parametrize("cause", ["a summed version", "the script", "a joiner"])
+def test_a_generation_that_is_due_to_end_trains_on_while_no_controller_could_begin_the_next(
+    monkeypatch, cause
+):
+    world = unsaved(monkeypatch, steps=200)
+    summed = replace(Restless._choose(), setting=Setting(32, 1))
+
+    def is_due():
+        if cause == "a joiner":
+            return len(world.workers) == 5 and world.loop.time() > world.workers[4].born_at + 0.03
+        entries = world.cluster.entries
+        return entries and not entries[-1].configuration.setting.streams
+
+    def fail_over():
+        world.at(0.01, world.cluster.fail_over, 20)
+        world.at(0, setattr, world, "began", world.loop.time())
+
+    if cause == "the script":
+        world.at(3, fail_over)
+        world.at(5, lambda: [setattr(it.model, "needs_one_model", True) for it in world.workers])
+        world.at(23, monkeypatch.setattr, Restless, "_choose", lambda *_, **__: summed)
+    elif cause == "a joiner":
+        world.long_steps[0, 18] = 2
+        world.at(1, world.kill, 3, 100)
+        when(world, lambda: world.front[1] == 17, lambda: world.start(3))
+        when(world, is_due, fail_over)
+    else:
+        world.at(3, monkeypatch.setattr, Restless, "_choose", lambda *_, **__: summed)
+        when(world, is_due, fail_over)
+    assert_no_step_again(world)
+    ends = [e.at for e in world.of(StepMeasured) if e.at > world.began - 1]
+    assert max(later - earlier for earlier, later in pairwise(ends)) < 5
+    assert world.of(Regrouped)[-1].at > world.began + 20
+    assert world.of(RoundApplied)[-1].setting.streams == (cause == "a joiner")

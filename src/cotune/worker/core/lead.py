@@ -242,6 +242,12 @@ class Lead:
         copy = self._copies.due(now, step, before, following, is_healthy)
         return Sequel(following, snapshot, Orders(copy))
 
+    def stream_on(self, step: int) -> None:
+        """A version that would end streaming at `step` is reported as missed, and so deferred."""
+        taken = self._taken
+        if taken and taken.effective_step == step > self._announced and not taken.setting.streams:
+            self._taken, self._missed = self._in_force, True
+
     def doubt(self) -> None:
         """The generation has begun from a step without a finite loss."""
         self._snapshots.in_doubt = True

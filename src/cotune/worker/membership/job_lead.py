@@ -271,11 +271,15 @@ class JobLead:
             return Sequel(self._lead.announce(step), snapshot=False)
         else:
             self._vote, self._roster.committed = vote, (self._generation, step)
+            # No other generation could begin, so this one goes on.
+            stays = self._liaison.lacks_leader and not opening
+            if stays and self._steering.streams:
+                self._lead.stream_on(step + 1)
             saves = self._placement.keeps_checkpoints and not (opening or self._regroup)
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
-            sequel = self._order(now, sequel, opening)
+            sequel = self._order(now, sequel, opening, stays)
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
@@ -283,10 +287,10 @@ class JobLead:
     def _can_settle(self, grant: Grant) -> bool:
         return self._steering.settles_for_signal(grant, self._placement.grace)
 
-    def _order(self, now: float, sequel: Sequel, opening: bool) -> Sequel:
+    def _order(self, now: float, sequel: Sequel, opening: bool, stays: bool) -> Sequel:
         if unites := self._steering.unites(sequel.configuration.setting):
             self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
-        self._stopping = unites or (bool(self._regroup) and not opening)
+        self._stopping = (unites or (bool(self._regroup) and not opening)) and not stays
         resizable = self._resizes.resizable if self._resizes else 0
         return self._steering.order(now, sequel, opening, self._stopping, resizable)
 
