@@ -1,9 +1,11 @@
 import logging
+from contextlib import nullcontext
 
 import pytest
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
+from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
@@ -69,3 +71,88 @@ def test_a_replacement_with_anothers_part_goes_on_though_its_schedule_names_its_
 
 def test_a_schedule_that_logs_resumes_at_another_level():
     assert not recipe(0, level=logging.DEBUG).admit(recipe(0).state_dict(), other_batch=False)
+
+
+def admit(first, second):
+    def build(data=range(8), lr=None, share=None):
+        optimizer = torch.optim.SGD(classifier().parameters())
+        schedule = Schedule(optimizer, lr, share and LambdaLR(optimizer, share), "none", 8, True)
+        return Recipe(schedule, DataLoader(data), 0, 1, None)
+
+    saved = build(**first).state_dict()
+    return build(**second()).admit(saved, other_batch=False)
+
+
+class Holds:
+    """No dataset of PyTorch's."""
+
+    def __init__(self, held):
+        self.held = held
+
+    def __len__(self):
+        return 8
+
+    def __getitem__(self, index):
+        raise AssertionError("a recipe reads no sample")
+
+
+class Arrow:
+    """As much of a table of Arrow's as a recipe uses."""
+
+    def __init__(self, labels):
+        self._labels = labels
+
+    def __len__(self):
+        return len(self._labels)
+
+    def slice(self, start, length):
+        return Arrow(self._labels[start : start + length])
+
+    def to_pylist(self):
+        return [{"label": label} for label in self._labels]
+
+
+@pytest.mark.parametrize("kind", [list, torch.tensor, Arrow])
+def test_other_rows_in_any_kind_of_dataset_are_refused(kind):
+    first = {"data": Holds(kind(range(8)))}
+    assert not admit(first, lambda: {"data": Holds(kind(range(8)))})
+    with pytest.raises(InputError, match="holds other rows"):
+        admit(first, lambda: {"data": Holds(kind(range(1, 9)))})
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "same"),
+    [
+        ("moved", "one", True),
+        ("data", "one and a log", True),
+        ("other", "two", False),
+        ("data", "two", False),
+    ],
+)
+def test_a_dataset_that_names_a_file_is_known_by_its_bytes(tmp_path, name, text, same):
+    def written(name, text):
+        (tmp_path / name).write_text(text)
+        return {"data": Holds(str(tmp_path / name))}
+
+    with nullcontext() if same else pytest.raises(InputError, match="reads other bytes"):
+        assert not admit(written("data", "one"), lambda: written(name, text))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ({"lr": lambda seen: 0.1}, {"lr": lambda seen: 0.01}),
+        ({"share": lambda step: 1 - step / 9}, {"share": lambda step: 1 / (step + 9)}),
+    ],
+    ids=["rate", "same numbers"],
+)
+def test_another_function_for_the_rate_is_refused(first, second):
+    assert not admit(first, lambda: first)
+    with pytest.raises(InputError, match="another recipe"):
+        admit(first, lambda: second)
+
+
+@pytest.mark.xfail(strict=True, reason="a string that names no file may as well be a run's name")
+def test_a_dataset_that_differs_only_in_a_name_is_refused():
+    with pytest.raises(InputError):
+        admit({"data": Holds("english")}, lambda: {"data": Holds("german")})

@@ -289,6 +289,25 @@ def test_a_schedule_keeps_its_course_at_another_size(tmp_path, workers, batch):
         assert [resumed[name][at] for at in both] == pytest.approx([whole[name][at] for at in both])
 
 
+@pytest.mark.parametrize("batch", [2, 8])
+@pytest.mark.parametrize(
+    "budget",
+    [
+        lambda batch: {"max_steps": 96 // batch},
+        lambda batch: {"max_steps": 24},
+        lambda batch: {"epochs": 1, "extra_training": 0.25},
+    ],
+    ids=["worked out", "fixed", "from epochs"],
+)
+def test_a_budget_in_steps_keeps_its_samples_at_another_size(tmp_path, budget, batch):
+    for size, stop_at, resume in (4, 4, None), (batch, 6, tmp_path), (batch, None, tmp_path):
+        model, loader = classifier(), DataLoader(points(96).dataset, size)
+        job = Job(model, optim.SGD(model.parameters()), loader, resume=resume, **budget(size))
+        results = train(job, model, stop_after(job, stop_at))
+        job.export(tmp_path)
+    assert results[-1].samples_seen == 96
+
+
 @pytest.mark.parametrize("accumulation", [1, 4])
 def test_max_samples_counts_samples_and_no_step_overshoots_it(accumulation):
     model = Line()

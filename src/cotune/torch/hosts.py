@@ -43,6 +43,11 @@ class Hosted(Stepper[Any]):
             super().start_at(steps, epoch, batches_done)
         self.progress.finished = self._learner.goal.met(self.progress)
 
+    @property
+    def max_steps(self) -> int | None:
+        """In the batches that `progress.own_steps` counts, which a checkpoint may have chosen."""
+        return self._learner.goal.max_steps
+
     def stop_in_step(self) -> None:
         """Ends the job, and drops what the step under way has done so far."""
         assert self._step

@@ -15,6 +15,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
+from cotune.torch.budget import StepBudget
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
 from cotune.torch.data.places import Places
@@ -89,6 +90,7 @@ class Learner(Generic[Batch]):
     # Something was not finite in the step before.
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
+    _budget: StepBudget = field(init=False)
     meter: SlowdownMeter = field(init=False)
     gauges: Gauges = field(default_factory=Gauges)
 
@@ -96,6 +98,12 @@ class Learner(Generic[Batch]):
         self.state.own["data"] = self.batches
         self.shift = Shift(tuple(range(self.workers)))
         self._forget_statistics()
+        self.aim_for(self.goal)
+
+    def aim_for(self, goal: Goal) -> None:
+        """Before any restore, which puts `max_steps` into the batches that the job counts in."""
+        self.goal, self._budget = goal, StepBudget(goal.max_steps, self.updater.schedule.own_batch)
+        self.state.own["budget"] = self._budget
 
     @property
     def reached_target(self) -> bool:
@@ -114,6 +122,8 @@ class Learner(Generic[Batch]):
         """Returns what the shards hold for a streaming pod, if anything."""
         left_at, stream = self.state.progress.step, self.state.load(shards)
         progress = self.state.progress
+        max_steps = self._budget.in_batches_of(progress.schedule_batch)
+        self.goal = replace(self.goal, max_steps=max_steps)
         progress.finished = self.goal.met(progress)
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"

@@ -211,7 +211,7 @@ class Stepper(Generic[Batch]):
                 goal = replace(goal, epochs=None)
             if global_micro_batch:
                 goal = replace(goal, max_samples=None)
-            self._learner.goal = replace(goal, max_steps=spec.length)
+            self._learner.aim_for(replace(goal, max_steps=spec.length))
             self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()

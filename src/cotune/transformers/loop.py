@@ -77,6 +77,7 @@ class Loop:
         held.enter_context(self.job.running())
         self._held = held
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
+        self._trainer.state.max_steps = self.job.max_steps
 
     def run(self, ignore_keys: list[str] | None, start_time: float) -> None:
         trainer, job, books = self._trainer, self.job, self._books

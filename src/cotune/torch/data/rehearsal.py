@@ -6,6 +6,7 @@ never reaches the job.
 
 import ctypes
 import fcntl
+import mmap
 import os
 import resource
 import signal
@@ -19,6 +20,9 @@ import torch
 
 FAILED = 1
 _OMP_PAUSE_SOFT = 1
+# Python's audit events for what reaches beyond the process.
+_OUTWARD = "os.", "shutil.", "subprocess.", "socket.connect", "socket.send"
+_ONLY_LOOKS = {"os.listdir", "os.scandir", "os.walk", "os.fwalk", "os.getxattr", "os.putenv"}
 
 
 def fork(patience_s: float) -> int | None:
@@ -39,6 +43,9 @@ def fork(patience_s: float) -> int | None:
     with suppress(OSError):  # If memory runs out, the copy is the one to go.
         Path("/proc/self/oom_score_adj").write_text("1000")
     _detach_files()
+    _protect_shared_memory()
+    sys.dont_write_bytecode = True
+    sys.addaudithook(_leave_before_any_change)
     if not has_paused:
         torch.set_num_threads(1)
     return None
@@ -65,6 +72,24 @@ def _leave_at_any_error() -> None:
     frame: FrameType | None = sys._getframe(2)
     while frame:
         frame.f_trace, frame.f_trace_lines, frame = watch, False, frame.f_back
+
+
+def _leave_before_any_change(event: str, arguments: tuple[Any, ...]) -> None:
+    """Renaming or deleting a file needs no descriptor."""
+    writes = event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT)
+    if writes or (event.startswith(_OUTWARD) and event not in _ONLY_LOOKS):
+        leave(FAILED)
+
+
+def _protect_shared_memory() -> None:
+    """A write to a mapped file, or to what other processes see, then ends the copy."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    for line in Path("/proc/self/maps").read_text(errors="replace").splitlines():
+        span, rights, *_ = line.split()
+        if rights == "rw-s":
+            start, stop = (int(each, 16) for each in span.split("-"))
+            place, length = ctypes.c_void_p(start), ctypes.c_size_t(stop - start)
+            ctypes.CDLL(None).mprotect(place, length, mmap.PROT_READ)
 
 
 def _detach_files() -> None:

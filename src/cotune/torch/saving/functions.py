@@ -20,11 +20,37 @@ from torch.utils.data import DataLoader
 _DEPTH, _ITEMS = 8, 256
 # Their own numbers change with their version, or with the clock.
 _LIBRARIES = {"numpy", "torch", "transformers", "lightning", *sys.stdlib_module_names}
+_SIGNS = {"+", "-", "*", "/", "//", "**"}
+_MATHS = {"cos", "sin", "tanh", "exp", "sqrt", "pow", "floor", "ceil", "min", "max", "abs"}
 
 
 def numbers_in(function: object) -> list[float]:
     """Those that it spells out or refers to. Edits that leave these alone go unseen."""
     return sorted(filterfalse(math.isnan, map(float, _numbers(function, frozenset(), {}, _DEPTH))))
+
+
+def as_text(value: object) -> str:
+    match value:
+        case Tensor() | np.ndarray() | np.generic():
+            return as_text(value.tolist())
+        case float() | int() if not isinstance(value, bool):
+            return f"{value:.12g}"  # Machines may differ in the last digits.
+        case list() | tuple():
+            return f"[{', '.join(map(as_text, value))}]"
+        case set() | frozenset():
+            return as_text(sorted(map(as_text, value)))
+        case Mapping():
+            return as_text(list(value.items()))
+    return str(value)
+
+
+def operations_in(function: object) -> list[str]:
+    """The arithmetic that its own code spells out, in a form that all versions of Python share."""
+    plain = function.func if isinstance(function, partial) else function
+    if (code := getattr(plain, "__code__", None)) is None:
+        return []
+    signs = {each.argrepr for each in dis.get_instructions(code) if each.opname == "BINARY_OP"}
+    return sorted({sign.rstrip("=") for sign in signs} & _SIGNS | _names(code) & _MATHS)
 
 
 def ignores_argument(function: Callable[[int], float]) -> bool:

@@ -2,24 +2,21 @@
 
 from collections.abc import Iterator, Mapping
 from functools import partial
-from itertools import islice
 from types import FunctionType
 from typing import Any
 
-import numpy as np
-import torch
 import xxhash
-from torch import Tensor, nn
-from torch.utils.data import DataLoader, Dataset, IterableDataset
+from torch import nn
+from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
-from cotune.torch.saving.functions import numbers_in
+from cotune.torch.saving import datasets
+from cotune.torch.saving.functions import as_text, numbers_in, operations_in
 from cotune.torch.update.schedule import Schedule
 
 # These say which parameters, and by what code; not what becomes of them.
 _NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
-# Data is known by this many values from each of its arrays, and items of each of its lists.
-_VALUES, _ITEMS, _DEPTH = 256, 8, 4
+_RATE = "lr's numbers"
 
 Facts = dict[str, str]
 
@@ -31,21 +28,29 @@ class Recipe:
         self.schedule = schedule
         self._place = rank, workers
         data = loader.dataset if isinstance(loader, DataLoader) else loader
-        self._size = _size(data)
-        self._data = f"{self._size} with hash {_hash(data)}"
+        self._size = datasets.size(data)
+        self._data = f"{self._size} with hash {datasets.digest(data)}"
+        self._tables, self._files = datasets.others(data), datasets.files(data)
         self._data_is_whole = data is not loader and not (
             sharded or isinstance(data, IterableDataset)
         )
         self._functions = dict(_functions("the scheduler", schedule.scheduler))
         # No state dict holds a function.
         self._numbers = {
-            f"{name}'s numbers": _text(numbers_in(each)) for name, each in self._functions.items()
+            f"{name}'s numbers": as_text(numbers_in(each)) for name, each in self._functions.items()
         }
         self._opening = self._facts()
+        # Kept apart from those, by which the tuner has always known a recipe.
+        functions = self._functions | {"lr": schedule.lr}
+        self._forms = {_RATE: as_text(numbers_in(schedule.lr))} | {
+            f"{name}'s arithmetic": as_text(operations_in(each)) for name, each in functions.items()
+        }
 
     def state_dict(self) -> dict[str, Any]:
         facts = {"opening": self._opening, "latest": self._facts()}
-        return {"place": self._place, "data": self._data, **facts}
+        files = {where: list(file) for where, file in self._files.items()}
+        held = {"forms": self._forms, "tables": self._tables, "files": files}
+        return {"place": self._place, "data": self._data, **facts, **held}
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
         """Equal for jobs that differ only in their seed, which may also draw or split the data."""
@@ -53,7 +58,7 @@ class Recipe:
         rates = numbers_in(self.schedule.lr)
         size = self._size if self._data_is_whole else ""  # A part's size differs by rank.
         facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
-        return xxhash.xxh3_64_hexdigest(_text((*facts, max_grad_norm)).encode())
+        return xxhash.xxh3_64_hexdigest(as_text((*facts, max_grad_norm)).encode())
 
     def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
@@ -70,8 +75,9 @@ class Recipe:
             changes |= self._changed_values(opening, latest)
         refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
         refused = [change for name, change in changes.items() if name not in refitted]
-        if saved["data"] != self._data and (self._data_is_whole or saved["place"] == self._place):
-            refused.append(f"the dataset was {saved['data']}, and is now {self._data}")
+        refused += self._changed_forms(saved, other_batch)
+        if self._data_is_whole or saved["place"] == self._place:
+            refused += self._changed_data(saved)
         if refused:
             raise InputError(
                 f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
@@ -81,13 +87,31 @@ class Recipe:
             self._opening |= {name: opening[name] for name in self._opening.keys() & opening}
         return bool(refitted)
 
+    def _changed_forms(self, saved: Mapping[str, Any], other_batch: bool) -> Iterator[str]:
+        # The numbers of `lr` may hold the batch, or the rank.
+        excused = _RATE if other_batch or saved["place"] != self._place else None
+        for name, was in saved.get("forms", {}).items():
+            if name != excused and (now := self._forms.get(name, was)) != was:
+                yield f"{name} was {was}, and is now {now}"
+
+    def _changed_data(self, saved: Mapping[str, Any]) -> Iterator[str]:
+        if saved["data"] != self._data:
+            yield f"the dataset was {saved['data']}, and is now {self._data}"
+        for where, was in saved.get("tables", {}).items():
+            if self._tables.get(where, was) != was:
+                yield f"the dataset{where} holds other rows"
+        for where, values in saved.get("files", {}).items():
+            file = datasets.File(*values)
+            if (now := self._files.get(where, file)).differs(file):
+                yield f"the dataset read {file.path}, and now reads other bytes, in {now.path}"
+
     def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
         """0.2.0 knew a function by its values. Only steps that are past may be asked for again."""
         reached, changes = float(latest.get("the scheduler's last_epoch", 0)), {}
         for name, was in opening.items():
             function, is_value, step = name.partition(" at step ")
             is_past = is_value and function in self._functions and int(step) <= reached
-            if is_past and (value := _text(self._functions[function](int(step)))) != was:
+            if is_past and (value := as_text(self._functions[function](int(step)))) != was:
                 changes[name] = f"{name} was {was}, and is now {value}"
         return changes
 
@@ -115,22 +139,7 @@ def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:
         for number, item in enumerate(value):
             yield from _leaves(f"{name} {number}", item)
     else:
-        yield name, _text(value)
-
-
-def _text(value: object) -> str:
-    match value:
-        case Tensor() | np.ndarray() | np.generic():
-            return _text(value.tolist())
-        case float() | int() if not isinstance(value, bool):
-            return f"{value:.12g}"  # Machines may differ in the last digits.
-        case list() | tuple():
-            return f"[{', '.join(map(_text, value))}]"
-        case set() | frozenset():
-            return _text(sorted(map(_text, value)))
-        case Mapping():
-            return _text(list(value.items()))
-    return str(value)
+        yield name, as_text(value)
 
 
 def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
@@ -139,35 +148,3 @@ def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
     for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
         if isinstance(function, FunctionType | partial):
             yield f"{name}'s function {number}", function
-
-
-def _size(data: Any) -> str:
-    try:
-        return f"{len(data):,} items"
-    except (TypeError, NotImplementedError):
-        return "a stream"
-
-
-def _hash(data: object) -> str:
-    """Reads no sample, as that may be slow, random, or move the dataset's own generator."""
-    return xxhash.xxh32_hexdigest(b"".join(_contents(data, _DEPTH)))
-
-
-def _contents(value: object, depth: int) -> Iterator[bytes]:
-    match value:
-        case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
-            rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
-            yield _text(rows[:: 1 + len(rows) // _VALUES]).encode()
-        case np.ndarray() if value.dtype.kind in "biuf":
-            yield value.flat[:: 1 + value.size // _VALUES].tobytes()
-        case range():
-            yield repr(value).encode()
-        case Dataset() | Mapping() if depth:
-            for item in islice((value if isinstance(value, Mapping) else vars(value)).values(), 64):
-                yield from _contents(item, depth - 1)
-        case list() | tuple() if depth:
-            for item in value[:: 1 + len(value) // _ITEMS]:
-                if isinstance(item, str | int | float):
-                    # Of a path, only the name: its folder may differ between machines.
-                    yield _text(item).rpartition("/")[2].encode(errors="replace")
-                yield from _contents(item, depth - 1)

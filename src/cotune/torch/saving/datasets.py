@@ -1,0 +1,139 @@
+"""Tells datasets apart. It reads no sample, as that may be slow, or change the dataset."""
+
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor
+from torch.utils.data import Dataset
+
+from cotune.torch.saving.functions import as_text
+
+# Data is known by this many values from each of its arrays, items of each of its lists or tables,
+# attributes of each object, and bytes from each of `_ITEMS` places in a file.
+_VALUES, _ITEMS, _ATTRIBUTES, _BYTES = 256, 8, 64, 4096
+_DEPTH = 4
+
+
+class File(NamedTuple):
+    path: str
+    size: int
+    digest: str
+
+    def differs(self, other: "File") -> bool:
+        """One that has grown in place may be a log or a cache."""
+        has_grown = self.path == other.path and self.size != other.size
+        return self.digest != other.digest and not has_grown
+
+
+def size(data: Any) -> str:
+    try:
+        return f"{len(data):,} items"
+    except (TypeError, NotImplementedError):
+        return "a stream"
+
+
+def digest(data: object) -> str:
+    """Of the arrays and lists that PyTorch's datasets hold."""
+    return xxhash.xxh32_hexdigest(b"".join(_contents(data, _DEPTH)))
+
+
+def others(data: object) -> dict[str, str]:
+    """By where they are held: digests of tables, and of what any other kind of dataset holds."""
+    held = list(_held("", None, data, _DEPTH))
+    # What lies beside a table describes it, and a mapping is more often a cache or options.
+    have_tables = {id(holder) for _, holder, value in held if _is_table(value)}
+    found = {}
+    for path, holder, value in held:
+        is_known = holder is None or isinstance(holder, Dataset) or id(holder) in have_tables
+        if _is_table(value):
+            value = _rows(value)
+        elif is_known or isinstance(value, Mapping):
+            continue
+        if parts := b"".join(_contents(value, 2 * _DEPTH, in_rows=True)):
+            found[path] = xxhash.xxh32_hexdigest(parts)
+    return found
+
+
+def files(data: object) -> dict[str, File]:
+    """Those that it names, by where it does."""
+    found = {}
+    for path, _, value in _held("", None, data, _DEPTH):
+        if isinstance(value, str | os.PathLike):
+            with suppress(OSError, ValueError):  # Most strings name no file.
+                if (file := Path(value)).is_file() and (length := file.stat().st_size):
+                    found[path] = File(str(file.absolute()), length, _sampled(file, length))
+    return found
+
+
+def _sampled(path: Path, length: int) -> str:
+    hasher = xxhash.xxh32(str(length).encode())
+    with path.open("rb") as file:
+        for place in range(0, length, max(length // _ITEMS, _BYTES)):
+            file.seek(place)
+            hasher.update(file.read(_BYTES))
+    return hasher.hexdigest()
+
+
+def _held(path: str, holder: object, value: Any, depth: int) -> Iterator[tuple[str, object, Any]]:
+    """It goes only into datasets: of PyTorch's kind, or of any that has a length and items."""
+    yield path, holder, value
+    if not depth or isinstance(value, Tensor) or _is_table(value):
+        return
+    if isinstance(value, list | tuple):
+        items = enumerate(value if len(value) <= _ITEMS else ())
+        held = [(str(n), it) for n, it in items if _is_dataset(it) or isinstance(it, str | Path)]
+    else:
+        held = list(islice(vars(value).items(), _ATTRIBUTES)) if _is_dataset(value) else []
+    for name, item in held:
+        owner = holder if isinstance(value, list | tuple) else value
+        yield from _held(f"{path}.{name}", owner, item, depth - 1)
+
+
+def _is_dataset(value: object) -> bool:
+    has_items = hasattr(type(value), "__len__") and hasattr(type(value), "__getitem__")
+    # A tokenizer has a length and items too, but it is called.
+    is_data = isinstance(value, Dataset) or (has_items and not callable(value))
+    return is_data and hasattr(value, "__dict__")
+
+
+def _is_table(value: object) -> bool:
+    return hasattr(type(value), "iloc") or hasattr(type(value), "to_pylist")
+
+
+def _rows(table: Any) -> list[Any]:
+    """Some of a table of pandas, or of Arrow, such as Hugging Face's datasets hold."""
+    places = range(0, len(table), 1 + len(table) // (_ITEMS - 1))
+    if hasattr(table, "iloc"):
+        return [table.iloc[at : at + 1].to_numpy().tolist() for at in places]
+    return [table.slice(at, 1).to_pylist() for at in places]
+
+
+def _contents(value: object, depth: int, in_rows: bool = False) -> Iterator[bytes]:
+    match value:
+        case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
+            rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
+            yield as_text(rows[:: 1 + len(rows) // _VALUES]).encode()
+        case np.ndarray() if value.dtype.kind in "biuf":
+            yield value.flat[:: 1 + value.size // _VALUES].tobytes()
+        case range():
+            yield repr(value).encode()
+        case Mapping() if in_rows and depth:
+            for item in value.values():
+                yield from _contents([item], depth - 1, in_rows)
+        case Dataset() | Mapping() if depth:
+            held = value if isinstance(value, Mapping) else vars(value)
+            for item in islice(held.values(), _ATTRIBUTES):
+                yield from _contents(item, depth - 1)
+        case list() | tuple() if depth:
+            for item in value[:: 1 + len(value) // _ITEMS]:
+                if isinstance(item, str | int | float):
+                    # Of a path, only the name: its folder may differ between machines.
+                    yield as_text(item).rpartition("/")[2].encode(errors="replace")
+                yield from _contents(item, depth - 1, in_rows)
