@@ -1,5 +1,6 @@
 """A ledger that is restored from a backup catches up with the store, and costs no checkpoint."""
 
+import asyncio
 import json
 import shutil
 import subprocess
@@ -7,11 +8,28 @@ import subprocess
 import pytest
 import torch
 
+from cotune.cluster import create_cluster, find_cluster
+from cotune.cluster.backup import restore
+from cotune.controller.core.records import ERA
+from cotune.core.errors import InputError
+from cotune.storage.ledger.members import Members
+from cotune.storage.ledger.seat import DATA_PREFIX
 from tests.released.commands import Commands, launched
 from tests.released.train import STEPS_AN_EPOCH, train
 
 EXACT = {"pin": (32, 1)}
 LAST = 4 * STEPS_AN_EPOCH
+
+
+def era_of(cluster):
+    async def read():
+        members = Members(find_cluster(cluster.folder).ledger)
+        try:
+            return (await members.range(key=DATA_PREFIX + ERA.encode())).kvs[0].value
+        finally:
+            await members.close()
+
+    return asyncio.run(read())
 
 
 @pytest.fixture(scope="module")
@@ -34,9 +52,20 @@ def restored(tmp_path_factory):
             launch(job, 4)
         cluster("fork", "known", "--name", "unlaunched", "--out", folder / "fork")
         ends["unlaunched"] = ends["known"]
+        (folder / "era").write_bytes(era_of(cluster))
         cluster.restore(folder / "backup")
         yield cluster, ends
     shutil.rmtree(folder)
+
+
+def test_a_restored_ledger_is_in_a_new_era(restored):
+    assert era_of(restored[0]) != (restored[0].folder.parent / "era").read_bytes()
+
+
+def test_a_backup_is_refused_by_another_cluster(restored, tmp_path):
+    other, backup = create_cluster(tmp_path), restored[0].folder.parent / "backup"
+    with pytest.raises(InputError, match="of another cluster"):
+        asyncio.run(restore(other, other.nodes, backup, discard=True))
 
 
 @pytest.mark.parametrize("job", ["known", "exported"])

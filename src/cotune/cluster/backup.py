@@ -1,4 +1,7 @@
-"""The ledger as one file: an etcd snapshot, which ends with its own SHA-256."""
+"""The ledger as one file: an etcd snapshot, a page that says whose it is, and their SHA-256.
+
+etcd reads no page past those of its database. Releases up to 0.3.0 added none.
+"""
 
 import asyncio
 import hashlib
@@ -25,6 +28,7 @@ _QUORUM_TIMEOUT_S = 10.0
 _SNAPSHOT_TIMEOUT_S = 600.0
 _DIGEST_BYTES = 32
 _BLOCK_BYTES = 1 << 20
+_LABEL, _LABEL_BYTES = b"a backup of the cotune cluster ", 4096
 
 
 async def back_up(cluster: Cluster, path: Path) -> int:
@@ -38,7 +42,10 @@ async def back_up(cluster: Cluster, path: Path) -> int:
             async for part in snapshot(rpc.SnapshotRequest(), timeout=_SNAPSHOT_TIMEOUT_S):
                 file.write(part.blob)
             file.flush()
-            _verify(draft)
+            digest = _verify(draft)
+            digest.update(label := _label(cluster))
+            file.seek(-_DIGEST_BYTES, os.SEEK_END)
+            file.write(label + digest.digest())
     except TimeoutError:
         raise CotuneError("no majority of the ledger's replicas answers") from None
     except grpc.RpcError as error:
@@ -54,6 +61,7 @@ async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: 
     """Put a backup on a stopped replica's disk, as a copy that outranks every other."""
     node = first_controller(local)
     _verify(path)
+    _require_own(cluster, path)
     await ensure_programs(cluster.file.etcd, garage=False)
     await revision_of(path, cluster.file.etcd)
     make_folder(cluster.home(node))
@@ -87,7 +95,23 @@ async def _require_no_ledger(
             )
 
 
-def _verify(path: Path) -> None:
+def _label(cluster: Cluster) -> bytes:
+    return (_LABEL + cluster.lasting_key("backup-label").hex().encode()).ljust(_LABEL_BYTES)
+
+
+def _require_own(cluster: Cluster, path: Path) -> None:
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - _LABEL_BYTES - _DIGEST_BYTES))
+        label = file.read(_LABEL_BYTES)
+    if label.startswith(_LABEL) and label != _label(cluster):
+        raise InputError(
+            f"{path} is a backup of another cluster than the one in {cluster.folder}, or that"
+            " folder's `secret` is not the one that was kept with it"
+        )
+
+
+def _verify(path: Path) -> "hashlib._Hash":
+    """Returns the hash of all but its last bytes, which repeat that."""
     digest = hashlib.sha256()
     try:
         with path.open("rb") as file:
@@ -100,3 +124,4 @@ def _verify(path: Path) -> None:
         raise InputError(f"cannot read {path}: {error.strerror}") from None
     if not whole:
         raise InputError(f"{path} is damaged, or is not a backup from `cotune backup`")
+    return digest

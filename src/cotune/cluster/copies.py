@@ -28,6 +28,8 @@ class Seal(Struct, frozen=True):
     epoch: int
     # The ledger of a new cluster, which has no database yet.
     blank: bool = False
+    # It is from a backup, and no member has run on it yet.
+    restored: bool = False
 
 
 class Copies:
@@ -48,6 +50,12 @@ class Copies:
     @property
     def empty(self) -> bool:
         return self._current() is None
+
+    @property
+    def may_be_behind(self) -> bool:
+        """Whether a ledger that starts from it may lack writes that were once saved."""
+        current = self._current()
+        return current is not None and (current[1].blank or current[1].restored)
 
     @property
     def database(self) -> Path | None:
@@ -76,10 +84,12 @@ class Copies:
                 shutil.rmtree(folder)
         return self._disk / str(int(folders[-1].name) + 1 if folders else 0)
 
-    def seal(self, folder: Path, epoch: int, blank: bool = False) -> None:
+    def seal(self, folder: Path, epoch: int, blank: bool = False, restored: bool = False) -> None:
         """Make `folder` the copy. It must hold every saved write that the last one did."""
         make_folder(folder)
-        write_private(folder / "seal", msgspec.json.encode(Seal(DISK_FORMAT, epoch, blank)))
+        write_private(
+            folder / "seal", msgspec.json.encode(Seal(DISK_FORMAT, epoch, blank, restored))
+        )
         for older in self._folders():
             if older != folder:
                 (older / "seal").unlink(missing_ok=True)
@@ -96,7 +106,7 @@ class Copies:
         make_folder(database.parent)
         with drafting(database) as draft:
             shutil.copyfile(backup, draft)
-        self.seal(folder, epoch)
+        self.seal(folder, epoch, restored=True)
 
     def _folders(self) -> list[Path]:
         folders = (path for path in self._disk.iterdir() if path.name.isdigit())

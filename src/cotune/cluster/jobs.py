@@ -13,14 +13,14 @@ import msgspec
 from msgspec import Struct
 
 from cotune.cluster.admin import check_job_name, issue_ticket
-from cotune.cluster.files import write_private
+from cotune.cluster.files import drafting
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
 from cotune.controller.client import NoLeader, Operator, StoreAway
 from cotune.controller.core.findings import Located
 from cotune.controller.core.status import Explanation, FleetStatus
-from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
+from cotune.controller.core.work import Adopt, Cancel, Pin, Reserve, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Landing, Setting
 from cotune.core.errors import InputError
@@ -118,19 +118,26 @@ async def fork(
     ticket_path: Path | None,
     s3_key: S3Key | None,
 ) -> Fork:
-    """The new job gets its own copy, so it depends neither on the source's key nor on its life."""
+    """The new job gets its own copy, so it depends neither on the source's key nor on its life.
+
+    Its name is reserved before it has a ticket, so a fork that is cut short cannot be launched.
+    """
     asker = operator(cluster)
     manifest = await _find(cluster, source, step)
     name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
-    if name in fleet.archived or any(job.name == name for job in fleet.jobs):
+    if name in {*fleet.archived, *(job.name for job in fleet.jobs if job.state != "forking")}:
         raise InputError(f"there is already a job named {name!r}; choose another with --name")
     ticket_path = ticket_path or Path(f"{quote(name, safe='')}.ticket.json")
     ticket = await issue_ticket(cluster, name, s3_key)
     if ticket_path.exists() and read_ticket(ticket_path).job != name:
         raise InputError(f"{ticket_path} is the ticket of another job")
     try:
-        write_private(ticket_path, msgspec.json.encode(ticket) + b"\n")
+        with drafting(ticket_path) as draft:
+            draft.write_bytes(msgspec.json.encode(ticket) + b"\n")
+            await _patiently(lambda: asker.command(Reserve(name)))
+    except ConnectionError:
+        raise
     except OSError as error:
         raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
     origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import time
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any
@@ -17,10 +18,12 @@ from cotune.cluster.etcd import Etcd, await_snapshot
 from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
+from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage import rejoin
 from cotune.storage.ledger.members import Members
+from cotune.storage.ledger.seat import DATA_PREFIX
 from cotune.storage.rejoin import Phase
 
 _CHECK_S = 0.5
@@ -122,8 +125,15 @@ class LedgerSupervisor:
             await self._etcd.restore(database, folder, self._epoch)
         async with self._etcd.seed(folder, self._epoch) as etcd:
             await _while_alive(etcd, self._await_quorum())
+            if self._copies.may_be_behind:
+                await _while_alive(etcd, self._begin_era())
             self._copies.seal(folder, self._epoch)
             yield etcd
+
+    async def _begin_era(self) -> None:
+        """No leader is elected before this, as the other members have yet to join."""
+        put = rpc.PutRequest(key=DATA_PREFIX + ERA.encode(), value=secrets.token_hex(4).encode())
+        await self._members.ask(lambda _: self._own.kv.Put(put, timeout=_STRANDED_AFTER_S))
 
     @contextlib.asynccontextmanager
     async def _join(self, through: int) -> AsyncIterator[Child]:

@@ -6,8 +6,10 @@ It looks before it writes or deletes, since a restored ledger may be the one tha
 import asyncio
 import contextlib
 import hmac
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import structlog
 from msgspec.structs import replace
@@ -16,10 +18,10 @@ from cotune.controller.core import records
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.errors import CotuneError
+from cotune.core.entries import Manifest
 from cotune.core.tickets import StoreAccess, derive_key
-from cotune.storage.checkpoints import StoreError
-from cotune.storage.checkpoints.contents import Contents
+from cotune.storage.checkpoints import StoreError, StoreRefused
+from cotune.storage.checkpoints.contents import SYNCED, Contents, Edition, hashed
 from cotune.storage.checkpoints.store import Store
 
 _RETRY_S = 30.0
@@ -27,6 +29,10 @@ _JOBS_AT_ONCE = 8
 _SEAL_BYTES = 32
 # A new leader looks at one job at a time, with this pause; or the longer while the store is away.
 _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
+# A job can put what it likes in its bucket, and must hold up no other's review.
+_REVIEW_TURN_S = 30.0
+_MAX_RECORDS_READ = 16
+_HEADERS_S = 5.0
 
 _log = structlog.get_logger()
 
@@ -58,15 +64,28 @@ class Listeners(NamedTuple):
     surveyed: Callable[[str, Findings], None]
     # The store has its newest record, or has failed to take it.
     filed: Callable[[str], None]
+    # Whether what is found under its forgotten name must stay after all.
+    spares: Callable[[str, Findings], bool]
     emptied: Callable[[str], None]
     failed: Callable[[str], None]
+
+
+class _Look(NamedTuple):
+    contents: Contents
+    # The cluster's own records among them, by key.
+    filed: dict[str, JobRecord]
+    findings: Findings
+
+    def has(self, record: JobRecord) -> bool:
+        return _rank(record) in map(_rank, self.filed.values())
 
 
 class Collector:
     """The controller asks again to empty a job, but may never to trim one."""
 
-    def __init__(self, stores: Stores, listeners: Listeners) -> None:
-        self._stores, self._tell = stores, listeners
+    def __init__(self, stores: Stores, listeners: Listeners, era: str = "") -> None:
+        self._stores, self._tell, self._era = stores, listeners, era
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
         self._busy: set[str] = set()
@@ -87,23 +106,44 @@ class Collector:
 
     async def review(self, jobs: Iterable[tuple[str, JobRecord]]) -> None:
         """Find what the ledger has lost, and file what an earlier leader or release did not."""
-        for job, record in jobs:
-            while True:
-                await asyncio.sleep(_REVIEW_PAUSE_S)
-                with contextlib.suppress(CotuneError):
-                    contents, findings = await self._survey(job, record)
-                    break
+        fresh, failed = iter(jobs), deque[tuple[str, JobRecord]]()
+        while turn := next(fresh, None) or (failed and failed.popleft()):
+            job, record = turn
+            await asyncio.sleep(_REVIEW_PAUSE_S)
+            try:
+                async with self._turn(job, _REVIEW_TURN_S):
+                    look = await self._look(job, record)
+                    self._tell.surveyed(job, await self._survey(job, record, look))
+            except StoreError:
+                failed.append(turn)
                 await asyncio.sleep(_REVIEW_RETRY_S)
-            self._tell.surveyed(job, findings)
-            is_filed = findings.record or record.edition in contents.records
-            if record.checkpoints and not is_filed and job not in self._due | self._failed:
+                continue
+            is_filed = look.findings.record or look.has(record)
+            is_worth = record.checkpoints or record.cancelled or record.life
+            if is_worth and not is_filed and job not in self._due | self._failed:
                 self.add(Collect(job, record))
 
     async def survey(self, job: str, record: JobRecord) -> Findings:
         """With every whole snapshot, for an operator to choose from."""
-        with contextlib.suppress(StoreError):  # A later record may replace the one being read.
-            return (await self._survey(job, record, thorough=True))[1]
-        return (await self._survey(job, record, thorough=True))[1]
+        async with self._turn(job):
+            return await self._survey(job, record, await self._look(job, record), thorough=True)
+
+    async def file(self, job: str, record: JobRecord) -> None:
+        """Return once the store has this record, or a later one."""
+        async with self._turn(job):
+            await self._trim(job, record)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, job: str, patience: float | None = None) -> AsyncIterator[None]:
+        """What is seen of a job stays true through a turn. Any error in it is that job's alone."""
+        try:
+            async with asyncio.timeout(patience), self._turns.setdefault(job, asyncio.Lock()):
+                yield
+        except StoreError:
+            raise
+        except Exception as error:
+            _log.exception("survey_failed", job=job)
+            raise StoreError(f"cannot make out the objects of job {job!r}: {error!r}") from None
 
     def _store(self, job: str) -> Store:
         return Store(self._stores.access(job), patience=0)
@@ -122,24 +162,30 @@ class Collector:
     async def _collect(self, collect: Collect) -> None:
         job, record = collect.job, collect.record
         try:
-            if record is not None:
-                return await self._trim(job, record)
-            await self._store(job).empty()
-            # A retry that was queued meanwhile must not outlive the hold on the name.
-            self._due.pop(job, None)
-            self._tell.emptied(job)
-        except CotuneError as error:
-            if record is not None and any(record.edition):
+            async with self._turn(job):
+                await (self._empty(job) if record is None else self._trim(job, record))
+        except StoreError as error:
+            if record is not None and not record.is_blank:
                 self._failed[job] = collect
             self._filed(job)
             self._tell.failed(job)
             _log.warning("collection_failed", job=job, why=str(error))
 
+    async def _empty(self, job: str) -> None:
+        look = await self._look(job, blank := JobRecord())
+        if self._tell.spares(job, look.findings):
+            return self._tell.surveyed(job, await self._survey(job, blank, look))
+        await self._store(job).empty(look.contents)
+        # Nothing that was queued meanwhile may outlive the job.
+        self._due.pop(job, None)
+        self._tell.emptied(job)
+
     async def _trim(self, job: str, record: JobRecord) -> None:
-        store = self._store(job)
-        contents, findings = await self._survey(job, record)
+        store, look = self._store(job), await self._look(job, record)
+        contents, findings = look.contents, await self._survey(job, record, look)
         self._tell.surveyed(job, findings)
-        if findings.record or not any(record.edition):
+        # A record whose checkpoint is not there, as another cluster's, supersedes nothing that is.
+        if findings.record or record.is_blank or not findings.holds(record):
             return self._filed(job)
         kept = {each.position for each in record.checkpoints}
         doomed = [key for position, key in contents.spared.items() if position in kept]
@@ -147,11 +193,14 @@ class Collector:
             if record.has_left(position) and position not in contents.spared:
                 doomed += keys
         try:
-            if record.edition not in contents.records:
+            if not look.has(record):
                 await store.put_record(record.edition, self._stores.sealed(job, record))
             self._filed(job)
             for edition, keys in contents.records.items():
                 doomed += keys if edition < record.edition else ()
+            for key, other in look.filed.items():
+                if other.edition >= record.edition and _rank(other) < _rank(record):
+                    doomed += key, key + SYNCED
         finally:  # A full store needs this most.
             await store.delete(doomed)
 
@@ -159,15 +208,43 @@ class Collector:
         if job not in self._due:
             self._tell.filed(job)
 
+    async def _look(self, job: str, ours: JobRecord) -> _Look:
+        """It writes nothing, so a full store can be emptied."""
+        contents = await self._store(job).contents()
+        keys = frozenset(key for each in contents.snapshots.values() for key in hashed(each))
+        findings = Findings(positions=frozenset(contents.snapshots), keys=keys, era=self._era)
+        filed = await self._read_records(job, contents, ours)
+        if theirs := max(filed.values(), key=_rank, default=None):
+            # Archiving keeps only the last, and files no new edition.
+            kept = theirs.checkpoints
+            gone = sum(each.position not in contents.snapshots for each in kept[:-1])
+            news = replace(findings, record=replace(theirs, checkpoints=kept[gone:]))
+            findings = findings if news.current(ours) is ours else news
+        return _Look(contents, filed, findings)
+
+    async def _read_records(
+        self, job: str, contents: Contents, ours: JobRecord
+    ) -> dict[str, JobRecord]:
+        named = [(its, key) for its, keys in contents.records.items() for key in hashed(keys)]
+        filed = {}
+        for edition, key in sorted(named, reverse=True)[:_MAX_RECORDS_READ]:
+            try:
+                record = self._stores.opened(job, await self._store(job).get_record([key]))
+            except StoreRefused:
+                if edition > ours.edition:
+                    raise
+                continue  # The ledger's takes the place of a damaged one.
+            if record and record.edition == edition:
+                filed[key] = record
+        return filed
+
     async def _survey(
-        self, job: str, ours: JobRecord, thorough: bool = False
-    ) -> tuple[Contents, Findings]:
-        store = self._store(job)
-        contents = await store.contents()
-        theirs = await self._later_record(job, contents, ours)
-        record, spared = theirs or ours, set(contents.spared)
+        self, job: str, ours: JobRecord, look: _Look, thorough: bool = False
+    ) -> Findings:
+        store, (contents, _, findings) = self._store(job), look
+        record, spared = findings.current(ours), set(contents.spared)
         kept = {each.position for each in record.checkpoints}
-        if theirs or not contents.records:
+        if findings.record or not contents.records or (record.is_live and record.era != self._era):
             # No record is sure to be the last one, so any later snapshot may be a checkpoint.
             for position in contents.snapshots.keys() - spared:
                 if position > max(kept, default=(0, 0)):
@@ -177,18 +254,28 @@ class Collector:
             contents.snapshots.keys() - kept if thorough else filter(record.may_acknowledge, spared)
         )
         strays = [await store.describe(each, contents.snapshots[each]) for each in sorted(wanted)]
-        return contents, Findings(
-            theirs, tuple(filter(None, strays)), frozenset(contents.snapshots)
-        )
+        own_steps = await self._own_steps(store, record, findings.keys)
+        return replace(findings, strays=tuple(filter(None, strays)), own_steps=own_steps)
 
-    async def _later_record(
-        self, job: str, contents: Contents, ours: JobRecord
-    ) -> JobRecord | None:
-        for edition in sorted(filter(ours.edition.__lt__, contents.records), reverse=True):
-            data = await self._store(job).get_record(contents.records[edition])
-            if (theirs := self._stores.opened(job, data)) and theirs.edition == edition:
-                # Archiving keeps only the last, and files no new edition.
-                kept = theirs.checkpoints
-                gone = sum(each.position not in contents.snapshots for each in kept[:-1])
-                return replace(theirs, checkpoints=kept[gone:])
-        return None
+    async def _own_steps(
+        self, store: Store, record: JobRecord, keys: frozenset[str]
+    ) -> dict[int, int]:
+        """A checkpoint that cannot be read must not keep an operator from the others."""
+        found: dict[int, int] = {}
+
+        async def read(checkpoint: Manifest) -> None:
+            if checkpoint.own_step is not None or checkpoint.step in record.own_steps:
+                return
+            with contextlib.suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(_HEADERS_S):
+                    present = [shard for shard in checkpoint.shards if shard.key in keys]
+                    if present and (step := await store.own_step(present[0])) is not None:
+                        found[checkpoint.step] = step
+
+        await asyncio.gather(*map(read, record.checkpoints))
+        return found
+
+
+def _rank(record: JobRecord) -> tuple[int, Edition, bool]:
+    """Orders all the records that a name has had."""
+    return record.life, record.edition, record.cancelled

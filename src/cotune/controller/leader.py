@@ -1,6 +1,7 @@
 """One term of a replica as leader: feeds the pure controller, and does what it asks."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections.abc import Awaitable, Callable
@@ -13,7 +14,7 @@ from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.findings import Findings
-from cotune.controller.core.work import Collect, Done, Send, StepDown, Work
+from cotune.controller.core.work import Cancel, Collect, Done, Reserve, Seed, Send, StepDown, Work
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
@@ -26,6 +27,7 @@ from cotune.core.messages import Report
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import Event, JobAccounted
 from cotune.history.report.content import Content
+from cotune.storage.checkpoints import StoreError
 from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
 
@@ -62,11 +64,11 @@ class Leader:
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
         self.controller = Controller(fleet, policy, term.values, now(), bool(stores))
-        errors = metrics.errors.labels("collection")
+        errors, emptied = metrics.errors.labels("collection"), self.controller.emptied
         listeners = Listeners(
-            self._surveyed, self._release, self.controller.emptied, lambda _: errors.inc()
+            self._surveyed, self._release, self._spares, emptied, lambda _: errors.inc()
         )
-        self._collector = Collector(stores, listeners) if stores else None
+        self._collector = Collector(stores, listeners, self.controller.era) if stores else None
         # By job: what waits for its record to be filed, and the timer that ends the wait.
         self._held: dict[str, tuple[list[Send], asyncio.TimerHandle]] = {}
         self._recent = Recent(now())
@@ -114,6 +116,10 @@ class Leader:
     async def answer(self, request: Request) -> object:
         """Raises `InputError` for a wrong request, `StoreError` and `TermOver`."""
         findings = None
+        if isinstance(request, Reserve) and self.controller.is_emptying(request.job):
+            await self._survey(request.job)  # It takes its turn after a deletion that is under way.
+            if self.controller.is_emptying(request.job):
+                raise StoreError(f"an old job named {request.job!r} is still being deleted")
         if isinstance(request, NeedsStore):
             findings = await self._survey(request.job)
         await self.confirm()
@@ -131,6 +137,8 @@ class Leader:
         saved = self._commands[command_id] = asyncio.get_running_loop().create_future()
         if not await asyncio.shield(saved):
             raise TermOver
+        if isinstance(request, Reserve | Seed | Cancel):
+            await self._file(request)
         _log.info(
             "command_saved", command=type(request).__name__, job=getattr(request, "job", None)
         )
@@ -154,9 +162,21 @@ class Leader:
         if self._collector is None:
             return None
         findings = await self._collector.survey(job, self.controller.record(now(), job))
-        if findings.record:
+        if findings.record or findings.own_steps:
             self._surveyed(job, findings)
         return findings
+
+    async def _file(self, command: Reserve | Seed | Cancel) -> None:
+        """So that no restore undoes it. A job must be stoppable while the store is away, though."""
+        if self._collector:
+            filing = self._collector.file(command.job, self.controller.record(now(), command.job))
+            if not isinstance(command, Cancel):
+                return await filing
+            with contextlib.suppress(StoreError, TimeoutError):
+                await asyncio.wait_for(filing, _FILING_S)
+
+    def _spares(self, job: str, findings: Findings) -> bool:
+        return self._over or self.controller.spares(job, findings)
 
     def _surveyed(self, job: str, findings: Findings) -> None:
         self._step(partial(self.controller.surveyed, now(), job, findings))

@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Raw, Struct
 
-from cotune.controller.core.work import Adopt, Command, Seed
+from cotune.controller.core.work import Adopt, Command, Reserve, Seed
 
 LAST_STEP = 2**62
 
@@ -31,7 +31,7 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
 # A command is answered with None, once it is saved.
 Request: TypeAlias = Status | Explain | FindCheckpoint | Command
 # For these the leader first looks in the store, which may take a while.
-NeedsStore: TypeAlias = FindCheckpoint | Adopt | Seed
+NeedsStore: TypeAlias = FindCheckpoint | Adopt | Reserve | Seed
 
 
 class Answer(Struct, frozen=True, tag=True):

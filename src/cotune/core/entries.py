@@ -23,6 +23,8 @@ class Manifest(Struct, frozen=True):
     shards: tuple[Shard, ...]
     # If its generation only saved it: the one that took that step, and may have taken the next.
     since: int = 0
+    # Its step as the script counts. None from releases up to 0.3.0.
+    own_step: int | None = None
 
     @property
     def position(self) -> Position:
@@ -90,3 +92,5 @@ class Entry(Struct, frozen=True):
     # A state in the workers' memory, or on their disks. It is never behind `checkpoint`.
     carried: Position | None = None
     given_up: GivenUp | None = None
+    # Tells a fork from the earlier jobs of its name. 0 for any other job.
+    life: int = 0

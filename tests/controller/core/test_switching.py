@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.controller.core.work import Adopt, Cancel, StepDown
+from cotune.controller.core.work import Adopt, Pin, StepDown
 from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.core.messages import Update
@@ -271,7 +271,7 @@ def test_a_lead_refuses_a_controller_that_has_lost_entries(world):
     assert job.heard_of(Alarm)
     world.change(job, FASTER)
     with pytest.raises(InputError, match="lost entries"):
-        world.command(Cancel("job"))
+        world.command(Pin("job", SAFE))
     job.request("lost-worker")
     world.settle()
     assert job.configuration is None

@@ -28,7 +28,7 @@ class Batch:
         for key, value in shelf.record_parts(job):
             self._put(key, value)
         if job.archived:
-            self.delete.append(records.archive_key(job.name))
+            self._remove(job.name)
         if job.latest.entry is not job.saved.entry and job.number > KEPT_ENTRIES:
             self.delete.append(records.entry_key(job.name, job.number - KEPT_ENTRIES))
         self.jobs[job] = job.saved_trace.position
@@ -59,9 +59,13 @@ class Batch:
 
     def forget(self, job: str) -> None:
         self.put.pop(records.archive_key(job), None)
+        self._remove(job)
+        self.collections[job] = Collect(job, None)
+
+    def _remove(self, job: str) -> None:
+        """All that the ledger held of the job. What this batch puts stays."""
         keys = records.archive_key(job), records.job_prefix(job), records.entry_prefix(job)
         self.delete += (key for key in keys if key not in self.delete)
-        self.collections[job] = Collect(job, None)
 
     def _put(self, key: str, value: object) -> None:
         encoded = self.put[key] = records.encode(value)

@@ -3,21 +3,32 @@
 from collections.abc import Iterable
 from difflib import get_close_matches
 
+from msgspec.structs import replace
+
 from cotune.controller.core.job import Job
-from cotune.controller.core.work import Adopt, Cancel, Pin, Seed
+from cotune.controller.core.records import JobRecord
+from cotune.controller.core.work import Adopt, Cancel, Pin, Reserve, Seed
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 
 
-def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
+def apply_command(now: float, job: Job, command: Pin | Cancel | Reserve | Seed | Adopt) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
-        case Seed(checkpoint=checkpoint):
+        case Reserve():
+            _require_unused(job)
+            if not job.latest.life:
+                job.adopt(JobRecord(life=max(1, int(now * 1e6)), era=job.findings.era))
+        case Seed(checkpoint=checkpoint, own_step=own_step):
+            checkpoint = replace(checkpoint, own_step=own_step)
             # A repeat is harmless, and follows a failover that hid the first one's success.
             if job.latest.checkpoints == (checkpoint,):
                 return
             _require_unused(job)
-            job.seeded(checkpoint, command.own_step)
+            is_whole = job.findings.holds(JobRecord(checkpoints=(checkpoint,)))
+            if job.surveyed and not (job.latest.is_forking and is_whole):
+                raise InputError(f"the copy for job {job.name!r} was deleted; repeat the fork")
+            job.seeded(checkpoint, own_step)
         case Adopt(step=step):
             record = job.findings.merged(job.with_account(job.latest))
             if job.testimony.number <= record.number:
@@ -29,10 +40,12 @@ def apply_command(job: Job, command: Pin | Cancel | Seed | Adopt) -> None:
                 raise InputError(f"no lead of job {job.name!r} has sent entry {number} yet")
             job.testimony.accept()
         case Cancel():
-            about_to_start = job.request or (job.latest.checkpoints and not job.latest.entry)
-            if not (about_to_start or job.cancelled):
+            about_to_start = job.request or (job.latest.has_begun and not job.latest.entry)
+            if not (about_to_start or job.cancelled or job.behind):
                 _require_live(job)
             job.cancel()
+            if job.behind and job.testimony.evidence:  # Its end must follow its lead's entry.
+                job.testimony.accept()
         case Pin(setting=setting):
             _require_live(job)
             if setting:
@@ -58,10 +71,11 @@ def unknown_job(name: str, known: Iterable[str]) -> InputError:
 
 def _require_unused(job: Job) -> None:
     # The seed itself is in the store by now, in generation 0.
-    is_stored = job.findings.record or any(each.generation for each in job.findings.strays)
-    if any(job.latest.edition) or job.seed or job.request or job.behind or is_stored:
+    is_stored = any(each.generation for each in job.findings.strays)
+    record = job.findings.merged(job.latest)
+    if any(record.edition) or job.seed or job.request or job.behind or is_stored:
         raise InputError(f"there is already a job named {job.name!r}")
-    if job.cancelled:
+    if job.cancelled or record.cancelled:
         raise InputError(f"the name {job.name!r} belongs to a cancelled job")
 
 

@@ -21,6 +21,7 @@ from cotune.controller.core.origins import awaited_by
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.controller.core.shelf import load_jobs
+from cotune.controller.core.stamps import Stamps
 from cotune.controller.core.tuner import Tuner
 from cotune.controller.core.work import (
     Collect,
@@ -28,6 +29,7 @@ from cotune.controller.core.work import (
     Delete,
     Done,
     Freeze,
+    Reserve,
     Seed,
     Send,
     StepDown,
@@ -70,7 +72,9 @@ class Controller:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
         self._author = Author(self.links, self.tuner.open_generation, has_store)
-        self._retention = Retention(stored, shared, fleet.ended_jobs_kept)
+        self._retention = Retention(stored, shared, fleet.ended_jobs_kept, has_store)
+        self.era = stored.get(records.ERA, b"").decode()
+        self._stamps = Stamps(self.era, self.jobs.values())
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
@@ -101,8 +105,8 @@ class Controller:
         """A report from a lead that has proved to be of job `name`."""
         job = self.find(now, name) or self._add(now, name)
         work = self._hear(now, job, report)
-        is_in_doubt = self._has_store and not job.surveyed and (report.request or job.behind)
-        if is_in_doubt and not self._is_forgotten(job):
+        is_waiting = report.request or job.behind or report.witnessed > job.number
+        if is_waiting and self._is_unsurveyed(job) and not self.is_emptying(name):
             work.append(Collect(name, job.with_account(job.saved)))
         return work
 
@@ -165,7 +169,7 @@ class Controller:
         self.links.recount(self.jobs.values())
         self.tuner.plan(now)
         for job in self.jobs.values():
-            if job.decision or job.must_save or job.request or job.finishing:
+            if job.decision or job.must_save or job.request or _is_ending(job):
                 self._owing[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
         return [*retries, *self._write(now)]
@@ -181,17 +185,30 @@ class Controller:
 
     def surveyed(self, now: float, name: str, findings: Findings) -> list[Work]:
         """What the store holds of a job, which the ledger may never have heard of."""
-        job = self.find(now, name) if findings.record else self.jobs.get(name)
-        if job is None and findings.record is None:
-            return []
-        job = job or self._blank(now, name)
-        if self._is_forgotten(job):
-            return []
-        self.jobs[name] = job
-        job.survey(findings)
-        if job.request or job.is_catching_up:
-            self._owing[job] = None
+        if self._is_forgotten(self.jobs.get(name) or self._blank(now, name)):
+            if self._retention.spares(name, findings):
+                self._retention.release(name)
+            elif self.is_emptying(name):
+                return []
+            else:
+                findings = Findings()
+        is_news = findings.record or findings.own_steps
+        job = self.find(now, name) if is_news else self.jobs.get(name)
+        if findings.record and (job is None or findings.replaces(job.with_account(job.latest))):
+            job = self._succeed(now, name)
+        self._retention.surveyed(name, findings, job.with_account(job.latest) if job else None)
+        if job:
+            job.survey(findings)
+            if job.request or job.is_catching_up or findings.own_steps:
+                self._owing[job] = None
         return self._write(now)
+
+    def spares(self, name: str, findings: Findings) -> bool:
+        """Whether a `Collect` with no record must delete nothing after all."""
+        return not self.is_emptying(name) or self._retention.spares(name, findings)
+
+    def is_emptying(self, name: str) -> bool:
+        return name in self._retention.uncollected
 
     def checkpoint(self, now: float, name: str, step: int | None, findings: Findings) -> Located:
         job = self._named(now, name, findings)
@@ -199,17 +216,14 @@ class Controller:
 
     def emptied(self, name: str) -> None:
         """A `Collect` with no record has been done."""
-        if name in self._retention.uncollected:
-            self._retention.uncollected.remove(name)
-            # Saved no later than the first entry of any new job of this name.
-            self._fleet_due_at = -inf
+        self._retention.release(name)
 
     def command(
         self, now: float, command_id: int, command: Command, findings: Findings | None = None
     ) -> list[Work]:
         """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed.
 
-        `Seed` and `Adopt` go by `findings`, if there is a store.
+        `Reserve`, `Seed` and `Adopt` go by `findings`, if there is a store.
         """
         if isinstance(command, Freeze):
             self.tuner.frozen = command.frozen
@@ -219,15 +233,15 @@ class Controller:
             self._delete(now, command.job)
             self._fleet_commands.append(command_id)
             return self._write(now)
-        if isinstance(command, Seed):
+        if isinstance(command, Reserve | Seed):
             job = self.find(now, command.job) or self._blank(now, command.job)
         else:
             job = self._named(now, command.job, findings or Findings())
-        if command.job in self._retention.uncollected:
+        if self.is_emptying(command.job):
             raise InputError(f"an old job named {command.job!r} is still being deleted")
         if findings:
             job.survey(findings)
-        apply_command(job, command)
+        apply_command(now, job, command)
         self.jobs[job.name] = job
         job.commanded(command_id)
         job.propose(self.tuner.correction(now, job))
@@ -255,7 +269,7 @@ class Controller:
             raise unknown_job(name, self.jobs)
         require_at_rest(job, job in self._owing)
         del self.jobs[name]
-        self._retention.forget(name)
+        self._retention.forget(name, job.latest)
 
     def _named(self, now: float, name: str, findings: Findings) -> Job:
         """Blank if only the store knows it."""
@@ -267,7 +281,33 @@ class Controller:
         return job
 
     def _is_forgotten(self, job: Job) -> bool:
-        return job.name in self._retention.uncollected or bool(self._retention.refusal(job))
+        is_absent = job.name not in self.archived
+        return self.is_emptying(job.name) or (is_absent and bool(self._retention.refusal(job)))
+
+    def _is_unsurveyed(self, job: Job) -> bool:
+        return self._has_store and not job.surveyed
+
+    def _absence(self, job: Job) -> str | None:
+        """Why the name has no job to launch. After a restore, only the store can tell."""
+        if job.latest.is_forking and not (job.is_catching_up or job.seed):
+            return "its fork is under way, or was cut short; repeat `cotune fork` if need be"
+        return self._retention.refusal(job)
+
+    def _succeed(self, now: float, name: str) -> Job:
+        """A job that only the store knows, in place of any earlier one of its name."""
+        old = self.jobs.get(name)
+        if old and old.latest.is_blank:
+            return old
+        if old:
+            self._owing.pop(old, None)
+            self._batch.jobs.pop(old, None)
+            self._fleet_commands += old.batched()
+            self.tuner.release(now, old)
+        interval = self.fleet.control_interval
+        job = self.jobs[name] = Job(name, JobRecord(), now, interval, archived=bool(old))
+        if old:
+            self.links.recount(self.jobs.values())
+        return job
 
     def _blank(self, now: float, name: str) -> Job:
         return Job(name, JobRecord(), now, self.fleet.control_interval)
@@ -279,11 +319,15 @@ class Controller:
     def _hear_witness(self, job: Job, report: Report) -> list[Work]:
         """The ledger lacks entries that a lead has seen: hold the job, and have the lead say so."""
         job.lost_touch()
-        if why := self._retention.refusal(job):  # Its entry would name a deleted checkpoint.
-            return [self._send(job, refusal=Reason("refused", why))]
+        if why := self._absence(job):  # Its entry would name a deleted checkpoint.
+            is_sure = not self._is_unsurveyed(job)
+            return [self._send(job, refusal=Reason("refused", why))] * is_sure
         spec = report.spec
         usable = spec and not spec_fault(job.name, spec, self.links.specs)
         job.testimony.hear(report, spec if usable else None)
+        if job.cancelled and job.testimony.evidence:  # Its end must follow its lead's entry.
+            job.testimony.accept()
+            self._owing[job] = None
         return [] if job.testimony.evidence else [self._send(job)]
 
     def _hear_request(self, job: Job, request: GenerationRequest) -> Reason | None:
@@ -297,9 +341,10 @@ class Controller:
         if is_fresh and (why := job.findings.refusal(job.latest)):
             return Reason("refused", why)
         repeated = job.request and job.request.token == request.token
-        if repeated or job.name in self._retention.uncollected:
+        absence = self._absence(job)
+        if repeated or self.is_emptying(job.name) or (absence and self._is_unsurveyed(job)):
             return None
-        fault = spec_fault(job.name, request.spec, self.links.specs) or self._retention.refusal(job)
+        fault = spec_fault(job.name, request.spec, self.links.specs) or absence
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
@@ -315,11 +360,12 @@ class Controller:
             job = next(iter(self._owing))
             del self._owing[job]
             self._stage(now, job, batch)
-        if any(not job.live for job in batch.jobs):
+        if self._retention.is_due or any(not job.live for job in batch.jobs):
             self._retention.expire(self.jobs, self._owing, batch)
         self._retention.stage_forgotten(batch)
         periodic = now >= self._fleet_due_at and bool(batch.put or self.tuner.has_jobs)
-        if periodic or self.tuner.has_lesson or self._fleet_commands or batch.collections:
+        has_news = self.tuner.has_lesson or self._retention.has_news
+        if periodic or has_news or self._fleet_commands or batch.collections:
             batch.put_fleet(self._retention.noted_in(self.tuner.fleet_record()))
             batch.commands += self._fleet_commands
             self._fleet_commands, self._fleet_due_at = [], now + SAVE_EVERY_S
@@ -329,11 +375,13 @@ class Controller:
 
     def _stage(self, now: float, job: Job, batch: Batch) -> None:
         """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
+        is_found = job.is_catching_up
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
-        if record is None and not job.must_save:
+        if record is None and not job.must_save and job.findings.labelled(job.latest) is job.latest:
             return
         before = job.newest
-        job.staged(record or job.latest, self._writer.next_serial)
+        record = self._stamps.stamped(now, job, record or job.latest, is_found)
+        job.staged(record, self._writer.next_serial)
         self.links.count(job)
         if not job.live and not job.request:
             self.tuner.release(now, job)
@@ -350,11 +398,16 @@ class Controller:
         batch = self._batch
         work: list[Work] = []
         for job, position in batch.jobs.items():
-            if job.written(position):
+            before = job.saved
+            is_news = job.written(position) or job.saved.life != before.life
+            if is_news or job.saved.cancelled != before.cancelled:
                 work.append(Collect(job.name, job.with_account(job.saved)))
             work.append(self._send(job))
-            is_ending = job.finishing or (job.cancelled and job.live)
-            if job.request or job.decision or is_ending or job.is_catching_up:
+            if job.request or job.decision or _is_ending(job) or job.is_catching_up:
                 self._owing[job] = None
         work += batch.collections.values()
         return work + [Done(command_id) for command_id in batch.commands]
+
+
+def _is_ending(job: Job) -> bool:
+    return bool(job.finishing or (job.cancelled and job.live))

@@ -1,7 +1,7 @@
 """What the store knows of a job and the ledger does not, as after a restore from a backup.
 
-The store has a copy of each job's record, which is true, and so is taken up unasked. Releases up to
-0.2.0 left none. Their snapshots may or may not have been acknowledged, so an operator decides.
+The store has a copy of each job's record, which is true, and so is taken up unasked. A snapshot
+beyond that copy may or may not have been acknowledged, so an operator decides.
 """
 
 from collections.abc import Iterable
@@ -19,60 +19,107 @@ _END_LOST = Ending("failed", "how it ended was lost with the ledger; it can be l
 
 
 class Located(Manifest, frozen=True):
-    # Its step as the script counts.
     own_step: int = 0
     # Otherwise it is whole, but no record says that healthy steps followed it.
     acknowledged: bool = True
 
 
 class Findings(Struct, frozen=True):
-    # The store's copy, if that is later than the ledger's.
+    # The store's copy, if it tells the ledger anything.
     record: JobRecord | None = None
     # Whole snapshots that no record names, oldest first.
     strays: tuple[Manifest, ...] = ()
     # Of all snapshots, whole or not.
     positions: frozenset[Position] = frozenset()
+    keys: frozenset[str] = frozenset()
+    # By round, from the headers of checkpoints whose record does not say.
+    own_steps: dict[int, int] = {}
+    # The ledger's.
+    era: str = ""
+
+    def holds(self, record: JobRecord) -> bool:
+        """Whether every shard of its newest checkpoint, if it has any, is in the store."""
+        return all(s.key in self.keys for each in record.checkpoints[-1:] for s in each.shards)
+
+    def replaces(self, ours: JobRecord) -> bool:
+        """Whether `ours` is of a job that has been deleted, and the store's of its successor."""
+        theirs = self.record
+        if theirs is None or not ours.has_begun:
+            return False
+        if theirs.life or ours.life:
+            return theirs.life > ours.life
+        # Releases up to 0.3.0 gave a fork no life, so it shows only as a past that does not fit.
+        at = theirs.active_at
+        if not (
+            self.holds(theirs) and (at > ours.active_at if at else theirs.serial > ours.serial)
+        ):
+            return False
+        if theirs.edition <= ours.edition:
+            return not self.holds(ours)
+        goes_on = theirs.number > ours.number and theirs.generation >= ours.generation
+        return ours.has_ended and (ours.cancelled or not goes_on)
+
+    def current(self, ours: JobRecord) -> JobRecord:
+        """The record of whichever job has the name now."""
+        return self.record if self.record and self.replaces(ours) else self.merged(ours)
 
     def merged(self, ours: JobRecord) -> JobRecord:
         theirs = self.record
-        if theirs is None or theirs.edition <= ours.edition:
+        if theirs is None or (theirs.life != ours.life and ours.has_begun):
+            return ours
+        if theirs.cancelled and not ours.cancelled:
+            ours = replace(ours, cancelled=True, cancelled_at=theirs.cancelled_at)
+        if (theirs.life, theirs.edition) <= (ours.life, ours.edition):
             return ours
         is_later = theirs.number > ours.number and theirs.generation >= ours.generation
         if is_later or ours.entry is None:
-            return replace(theirs, cancelled=ours.cancelled or theirs.cancelled)
+            return replace(theirs, cancelled=ours.cancelled)
         # The ledger has gone on meanwhile, and lacks only the checkpoints.
         number, newest = max(ours.number, theirs.number) + 1, theirs.checkpoints[-1]
         entry = replace(ours.entry, number=number, checkpoint=newest)
         return replace(ours, entry=entry, checkpoints=theirs.checkpoints, account=theirs.account)
+
+    def labelled(self, record: JobRecord) -> JobRecord:
+        """With what the headers of its checkpoints say of their steps."""
+        known = record.own_steps | self.own_steps
+        kept = {each.step: known[each.step] for each in record.checkpoints if each.step in known}
+        return record if kept == record.own_steps else replace(record, own_steps=kept)
 
     def later(self, record: JobRecord) -> list[Manifest]:
         """The strays that may have been acknowledged since."""
         return [each for each in self.strays if record.may_acknowledge(each.position)]
 
     def lost(self, record: JobRecord) -> list[Manifest]:
-        """The same, if they show that the record is out of date. Any crash may leave one stray."""
+        """The same, unless they are surely what a crash has left.
+
+        A crash leaves one. So does a checkpoint that the ledger saved, could not file, and lost.
+        """
         later, kept = self.later(record), record.checkpoints
         is_outrun = any(each.generation > record.generation for each in later) or len(later) > 1
         is_there = kept[-1].position in self.positions if kept else record.entry
-        return later if is_outrun or not is_there else []
+        is_restored = record.is_live and record.era != self.era
+        return later if is_outrun or is_restored or not is_there else []
 
     def refusal(self, record: JobRecord) -> str | None:
         if not (lost := self.lost(record)):
             return None
         return (
-            f"the store holds its step {_own(record, lost[-1])}, of which the ledger has lost the"
-            " record; run `cotune adopt` to go on from there"
+            f"the store holds its step {record.own_step(lost[-1])}, of which the ledger may have"
+            " lost the record; run `cotune adopt` to go on from there"
         )
 
     def locate(self, job: str, record: JobRecord, step: int | None) -> Located:
         """The checkpoint of a step, or the newest."""
+        record = self.labelled(record)
         kept, lost = record.checkpoints, self.lost(record)
         if lost:
             kept = tuple(each for each in kept if each.position in self.positions)
         offered = (*kept, *lost) if step is None else (*self.strays, *kept)
         for each in reversed(offered):
-            if step in (None, own_step := _own(record, each)):
-                return Located(**asdict(each), own_step=own_step, acknowledged=each in kept)
+            if step in (None, own_step := record.own_step(each)):
+                return Located(
+                    **asdict(replace(each, own_step=own_step)), acknowledged=each in kept
+                )
         if step is None or not offered:
             raise InputError(f"job {job!r} has no acknowledged checkpoint")
         steps = _steps(record, offered)
@@ -80,10 +127,12 @@ class Findings(Struct, frozen=True):
 
     def adopting(self, job: str, record: JobRecord, step: int | None) -> JobRecord | None:
         """The record of a job that ended at a stray, past every generation that the store has."""
-        later = self.later(record)
-        if not (matches := [each for each in later if step in (None, _own(record, each))]):
-            if step is None or step in (_own(record, each) for each in record.checkpoints[-1:]):
+        later, record = self.later(record), self.labelled(record)
+        if not (matches := [each for each in later if step in (None, record.own_step(each))]):
+            if step is None:
                 return None
+            if step in map(record.own_step, record.checkpoints[-1:]):
+                return replace(record, era=self.era)  # A lone stray is now taken for a leftover.
             others = (
                 f"it can adopt steps {_steps(record, later)}"
                 if later
@@ -103,12 +152,10 @@ class Findings(Struct, frozen=True):
             confirmed=last,
             token=None,
             concluded=None,
+            era=self.era,
+            ended_at=0.0,
         )
 
 
-def _own(record: JobRecord, checkpoint: Manifest) -> int:
-    return record.account.odometer.after(checkpoint.step) if record.account else checkpoint.step
-
-
 def _steps(record: JobRecord, checkpoints: Iterable[Manifest]) -> str:
-    return ", ".join(map(str, sorted({_own(record, each) for each in checkpoints})))
+    return ", ".join(map(str, sorted(set(map(record.own_step, checkpoints)))))

@@ -1,6 +1,7 @@
 """What the controller keeps in the ledger, and under which keys.
 
     state/serial                   counts the writes, each of which compares it
+    state/era                      new whenever the ledger is founded or restored
     state/fleet                    FleetRecord
     state/job/NAME/record          JobRecord, but for its parts that seldom change:
     state/job/NAME/spec
@@ -12,8 +13,8 @@
     state/archive/NAME/            in place of all those, the JobRecord of a job that ended long ago
     entry/NAME/NUMBER              Entry; a job's last KEPT_ENTRIES are kept
 
-A new leader loads `state/` only. Each value but the serial is a format byte and then MessagePack,
-or the byte "z" and all that, deflated.
+A new leader loads `state/` only. Each value but the first two is a format byte and then
+MessagePack, or the byte "z" and all that, deflated.
 """
 
 import zlib
@@ -39,6 +40,7 @@ KEPT_CHECKPOINTS = 3
 STATE = "state/"
 ENTRIES = "entry/"
 SERIAL = STATE + "serial"
+ERA = STATE + "era"
 FLEET = STATE + "fleet"
 _JOBS = STATE + "job/"
 _ARCHIVE = STATE + "archive/"
@@ -50,6 +52,14 @@ _encoder = msgspec.msgpack.Encoder()
 Value = TypeVar("Value")
 
 
+class Doom(Struct, frozen=True, array_like=True):
+    """Which job of its name was forgotten, and how far it had come."""
+
+    name: str
+    life: int
+    edition: tuple[int, int]
+
+
 class FleetRecord(Struct, frozen=True):
     frozen: bool = False
     # No other policy is given the memory.
@@ -59,6 +69,8 @@ class FleetRecord(Struct, frozen=True):
     uncollected: tuple[str, ...] = ()
     # Hashes of the names that were forgotten last.
     forgotten: tuple[int, ...] = ()
+    # Of the uncollected. Releases up to 0.3.0 noted only their names.
+    dooms: tuple[Doom, ...] = ()
 
 
 class Memory(Struct, frozen=True):
@@ -97,6 +109,47 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     silent_launch: SilentLaunch | None = None
     # Of the last few generations, the state that each took over from the workers.
     carried: tuple[tuple[int, Position], ...] = ()
+    # Tells a fork from the earlier jobs of its name, whose lives are lower. 0 for any other job.
+    life: int = 0
+    # The ledger's, when it last gave the job a generation or a checkpoint.
+    era: str = ""
+    # When it ended, unless it has begun again; and when it was cancelled. Nothing renews them.
+    ended_at: float = 0.0
+    cancelled_at: float = 0.0
+    # By round, the script's steps in those checkpoints whose manifests do not say.
+    own_steps: dict[int, int] = {}
+
+    @property
+    def is_live(self) -> bool:
+        return self.entry is not None and self.entry.kind != "finish"
+
+    @property
+    def has_ended(self) -> bool:
+        return not self.is_live and bool(self.entry or self.cancelled)
+
+    @property
+    def is_forking(self) -> bool:
+        """Its name is taken for a fork, whose checkpoint has yet to be copied."""
+        return bool(self.life) and not any(self.edition)
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(any(self.edition) or self.life)
+
+    @property
+    def is_blank(self) -> bool:
+        return not (self.has_begun or self.cancelled)
+
+    @property
+    def active_at(self) -> float:
+        """When it is last known to have trained, begun or ended. 0 if it never did."""
+        account = self.account or Account()
+        return max(self.ended_at, self.cancelled_at, account.ended_at, account.opened_at)
+
+    @property
+    def age(self) -> float:
+        """Orders the jobs that have ended. Before `ended_at` was kept, the last write did."""
+        return self.ended_at or self.serial
 
     @property
     def number(self) -> int:
@@ -114,12 +167,20 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def may_acknowledge(self, snapshot: Position) -> bool:
         """Whether this record or a later one might yet add it to the checkpoints."""
         newest = self.checkpoints[-1].position if self.checkpoints else (0, 0)
-        return snapshot > newest and snapshot[0] >= self.generation
+        # Generation 0 is for a fork's one seed.
+        return snapshot > newest and snapshot[0] >= max(self.generation, bool(self.checkpoints))
 
     def has_left(self, snapshot: Position) -> bool:
         """Whether it is known to be of no more use."""
         is_kept = any(each.position == snapshot for each in self.checkpoints)
         return not (is_kept or self.may_acknowledge(snapshot))
+
+    def own_step(self, checkpoint: Manifest) -> int:
+        """Its step as the script counts. The odometer is a stopgap, until its header is read."""
+        if checkpoint.own_step is not None:
+            return checkpoint.own_step
+        estimate = (self.account or Account()).odometer.after(checkpoint.step)
+        return self.own_steps.get(checkpoint.step, estimate)
 
 
 def encode(value: object) -> bytes:

@@ -1,21 +1,23 @@
 """What is kept of jobs that have ended.
 
 The latest stay whole. An older one is archived: one record, with its last checkpoint. Only at the
-operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted.
+operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job
+is neither, nor does it count among those kept, until this leader has compared it with the store.
 """
 
 from collections import deque
 from collections.abc import Container, Iterable, Mapping
-from itertools import islice
 from math import inf
+from typing import Literal
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from cotune.controller.core import records
 from cotune.controller.core.batch import Batch
+from cotune.controller.core.findings import Findings
 from cotune.controller.core.job import Job
-from cotune.controller.core.records import FleetRecord, JobRecord
+from cotune.controller.core.records import Doom, FleetRecord, JobRecord
 from cotune.controller.core.work import Collect
 from cotune.core.accounts import Totals
 
@@ -25,53 +27,97 @@ _MAX_UNCOLLECTED = 200
 _RETRY_S = 30.0
 _FORGOTTEN_NAMES = 4096
 
+# What the store holds of a job: its newest checkpoint; no snapshot, as after a deletion that a
+# restore has undone; or only others, which are left to an operator.
+Holding = Literal["newest", "none", "others"]
+
 
 class Retention:
     def __init__(
-        self, stored: Mapping[str, bytes], fleet: FleetRecord, most_kept: int | None
+        self,
+        stored: Mapping[str, bytes],
+        fleet: FleetRecord,
+        most_kept: int | None,
+        has_store: bool,
     ) -> None:
         self._most_kept = most_kept
         names = filter(None, map(records.job_of_archive, stored))
-        # Encoded records. Where any are to be forgotten, the oldest is first.
+        # Encoded records; and their ages, where any are to be forgotten.
         self.archive = {name: stored[records.archive_key(name)] for name in names}
-        if most_kept is not None:
-            by_age = sorted(self.archive, key=lambda name: self._record(name).serial)
-            self.archive = {name: self.archive[name] for name in by_age}
+        self._ages = {name: self._record(name).age for name in self.archive if most_kept}
+        self._holdings: dict[str, Holding] = {}
+        self._unsurveyed: Holding | None = None if has_store else "newest"
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
         # its checkpoints would be deleted with the old ones.
-        self.uncollected = list(fleet.uncollected)
+        dooms = {doom.name: doom for doom in fleet.dooms}
+        self.uncollected = {name: dooms.get(name) for name in fleet.uncollected}
         self.forgotten = deque(fleet.forgotten, _FORGOTTEN_NAMES)
+        # `expire` may find more to do; the fleet's record lacks a change to `uncollected`.
+        self.is_due = self.has_news = False
         self._unwritten: list[str] = []
         self._retry_at = -inf
         self._accounts: dict[bytes, tuple[Totals, int]] = {}
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
-        if job.latest == JobRecord() and self.has_forgotten(job.name):
+        if job.latest.is_blank and not job.is_catching_up and self.has_forgotten(job.name):
             return "its checkpoints were deleted, by command or ended_jobs_kept; take a new name"
         return None
 
     def has_forgotten(self, name: str) -> bool:
         return xxh3_64_intdigest(name.encode()) in self.forgotten
 
-    def forget(self, name: str) -> None:
+    def spares(self, name: str, findings: Findings) -> bool:
+        """Whether what the store has under a forgotten name is not the job that was forgotten."""
+        theirs, doom = findings.record, self.uncollected.get(name)
+        if theirs is None or not findings.holds(theirs) or name in self._unwritten:
+            return False
+        return doom is None or theirs.life != doom.life or theirs.edition > doom.edition
+
+    def surveyed(self, name: str, findings: Findings, ours: JobRecord | None) -> None:
+        """`ours` is None for a job that may be in the archive."""
+        if ours is None and name not in self.archive:
+            return
+        record = findings.current(ours or self._record(name))
+        lacking: Holding = "others" if findings.positions else "none"
+        holding = "newest" if findings.holds(record) else lacking
+        self.is_due |= record.has_ended
+        self._holdings[name] = holding
+
+    def forget(self, name: str, record: JobRecord) -> None:
         """The next write takes it from the ledger. Only then are its objects deleted."""
-        self.uncollected.append(name)
+        self.uncollected[name] = Doom(name, record.life, record.edition)
         self.forgotten.append(xxh3_64_intdigest(name.encode()))
+        self._holdings.pop(name, None)
         self._unwritten.append(name)
+
+    def release(self, name: str) -> None:
+        """Nothing more is to be deleted under this name."""
+        if name in self.uncollected:
+            del self.uncollected[name]
+            self.is_due = self.has_news = True
 
     def stage_forgotten(self, batch: Batch) -> None:
         while self._unwritten:
             batch.forget(self._unwritten.pop(0))
 
     def noted_in(self, fleet: FleetRecord) -> FleetRecord:
-        return replace(fleet, uncollected=tuple(self.uncollected), forgotten=tuple(self.forgotten))
+        self.has_news = False
+        return replace(
+            fleet,
+            uncollected=tuple(self.uncollected),
+            forgotten=tuple(self.forgotten),
+            dooms=tuple(filter(None, self.uncollected.values())),
+        )
 
     def revive(self, name: str, now: float, control_interval: float) -> Job | None:
         if name not in self.archive:
             return None
         job = Job(name, self._record(name), now, control_interval, archived=True)
         del self.archive[name]
+        self._ages.pop(name, None)
+        if self._most_kept is None:  # No review comes to it, and it has no more to lose.
+            self._holdings[name] = "newest"
         return job
 
     def at_risk(self) -> Iterable[tuple[str, JobRecord]]:
@@ -90,21 +136,37 @@ class Retention:
 
     def expire(self, jobs: dict[str, Job], busy: Container[Job], batch: Batch) -> None:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
-        ended = [job for job in jobs.values() if (job.number or job.cancelled) and not job.live]
-        ended.sort(key=lambda job: job.latest.serial, reverse=True)
+        self.is_due = False
+        ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
+        ages = {job.name: job.latest.age for job in ended}
         whole = min(WHOLE_ENDED_JOBS, self._most_kept or WHOLE_ENDED_JOBS)
-        for job in reversed(ended[whole:]):
+        for job in (jobs[name] for name in self._beyond(whole, ages)):
             if job.saved is job.latest and not (job.request or job.behind or job in busy):
                 last = job.saved.checkpoints[-1:]
                 record = replace(job.saved, checkpoints=last, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)
+                if self._most_kept:
+                    self._ages[job.name] = record.age
                 del jobs[job.name]
-        if self._most_kept is not None:
-            surplus = len(self.archive) + min(len(ended), whole) - self._most_kept
-            room = _MAX_UNCOLLECTED - len(self.uncollected)
-            for name in list(islice(self.archive, max(0, min(surplus, room)))):
-                del self.archive[name]
-                self.forget(name)
+        for name in self._holdings.keys() - jobs.keys() - self._ages.keys():
+            del self._holdings[name]
+        if self._most_kept is None:
+            return
+        for name in self._beyond(self._most_kept, ages | self._ages):
+            if name in self.archive and len(self.uncollected) < _MAX_UNCOLLECTED:
+                self.forget(name, self._record(name))
+                del self.archive[name], self._ages[name]
+
+    def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:
+        """The surveyed jobs that `count` with a checkpoint to show have outlasted, oldest first."""
+        older = []
+        for name in sorted(ages, key=ages.__getitem__, reverse=True):
+            holding = self._holdings.get(name, self._unsurveyed)
+            if count:
+                count -= holding == "newest"
+            elif holding in ("newest", "none"):
+                older.append(name)
+        return older[::-1]
 
     def retries(self, now: float) -> list[Collect]:
         """Call only while all that has been expired is saved."""

@@ -12,6 +12,7 @@ from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import is_on
+from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Advice, Totals
 from cotune.core.configuration import Configuration, Setting
@@ -28,6 +29,7 @@ JobState = Literal[
     "restarting",
     "out-of-reach",
     "ledger-behind",
+    "forking",
     "forked",
     JobOutcome,
 ]
@@ -147,6 +149,8 @@ def job_status(job: Job, now: float) -> JobStatus:
     spec = job.saved.spec or (job.request.spec if job.request else None)
     recent, odometer = job.trace.last_steps(_LOSS_STEPS), job.books.account.odometer
     losses = [span.loss for span in recent if span.loss is not None and isfinite(span.loss)]
+    record = _labelled(job)
+    kept = {each.step: record.own_step(each) for each in record.checkpoints}
     return JobStatus(
         name=job.name,
         state=_state(job, now),
@@ -155,7 +159,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
         generation=job.generation,
-        step=odometer.after(job.step),
+        step=kept.get(job.step, max([odometer.after(job.step), *kept.values()])),
         rounds=job.step,
         step_s=recent[-1].seconds if recent else None,
         loss=sum(losses) / len(losses) if losses else None,
@@ -164,7 +168,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         current=job.confirmed and in_own_steps(job.confirmed, odometer),
         pending=in_own_steps(job.pending, odometer) if job.pending and job.live else None,
         pinned=job.pinned,
-        checkpoints=tuple(odometer.after(manifest.step) for manifest in job.saved.checkpoints),
+        checkpoints=tuple(kept.values()),
         silent_s=now - job.progress.heard_at,
         own=spec.default if spec else None,
         advised=job.books.account.advised,
@@ -177,13 +181,13 @@ def explain(
 ) -> Explanation:
     """`log` is the job's kept entries, in order."""
     job = find_job(controller, now, name)
-    odometer = job.books.account.odometer
+    odometer, record = job.books.account.odometer, _labelled(job)
     entries = [
         Choice(
             entry.number,
             entry.kind,
             in_own_steps(entry.configuration, odometer),
-            odometer.after(entry.checkpoint.step) if entry.checkpoint else None,
+            record.own_step(entry.checkpoint) if entry.checkpoint else None,
             _given_up(entry, odometer),
         )
         for entry in log
@@ -232,11 +236,17 @@ def find_job(controller: Controller, now: float, name: str) -> Job:
     raise unknown_job(name, controller.jobs)
 
 
+def _labelled(job: Job) -> JobRecord:
+    return job.findings.labelled(job.with_account(job.saved))
+
+
 def _state(job: Job, now: float) -> JobState:
-    if job.behind:
-        return "ledger-behind"
     if job.cancelled:
         return "cancelled"
+    if job.behind:
+        return "ledger-behind"
+    if job.latest.is_forking:
+        return "forking"
     if job.request and job.evicting:
         return "waiting-for-copy"
     if job.request:

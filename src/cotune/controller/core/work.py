@@ -32,6 +32,12 @@ class Freeze(Struct, frozen=True, tag=True):
     frozen: bool
 
 
+class Reserve(Struct, frozen=True, tag=True):
+    """Begin the life of a fork. Until its `Seed`, nothing launches it or collects its shards."""
+
+    job: str
+
+
 class Seed(Struct, frozen=True, tag=True):
     """Make a new job begin from a checkpoint that has been copied for it."""
 
@@ -48,7 +54,7 @@ class Adopt(Struct, frozen=True, tag=True):
     step: int | None = None
 
 
-Command: TypeAlias = Pin | Cancel | Delete | Freeze | Seed | Adopt
+Command: TypeAlias = Pin | Cancel | Delete | Freeze | Reserve | Seed | Adopt
 
 
 class Send(Struct, frozen=True):
@@ -69,7 +75,7 @@ class Send(Struct, frozen=True):
 class Collect(Struct, frozen=True):
     """Call `surveyed`. Unless the store knows more, file `record` and delete what it has left.
 
-    With no record, delete all, and then call `emptied`.
+    With no record, delete all unless the controller `spares` it, and then call `emptied`.
     """
 
     job: str

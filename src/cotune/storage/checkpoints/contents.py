@@ -15,7 +15,8 @@ RECORDS = "records"
 SPARED = "spared"
 SYNCED = ".synced"
 
-_NAME = re.compile(rf"{FOLDER}/({RECORDS}/)?(\d+)/(\d+)/([^/]+)$")
+# A job can write any name in its bucket, and the ledger holds no number of any length.
+_NAME = re.compile(rf"{FOLDER}/({RECORDS}/)?(\d{{1,15}})/(\d{{1,15}})/([^/]+)$")
 
 # The step of a record's newest checkpoint, and the number of its entry. Neither ever falls.
 Edition = tuple[int, int]

@@ -38,7 +38,7 @@ from cotune.storage.checkpoints.failures import (
     Unknown,
     WrongClock,
 )
-from cotune.storage.checkpoints.wholeness import whole_shards
+from cotune.storage.checkpoints.wholeness import own_step_in, whole_shards
 from cotune.storage.checkpoints.witnesses import Witnesses, block_names
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
@@ -164,26 +164,29 @@ class Store:
 
     async def describe(self, position: Position, keys: Iterable[str]) -> Manifest | None:
         """The manifest of a snapshot that no record names. None unless it is whole."""
-
-        async def read(key: str, start: int, stop: int) -> bytes:
-            return await self._anywhere(f"read {key}", lambda b: b.read(key, start, stop))
-
         for _ in range(_READS_OF_A_STRAY):
             try:
-                shards = await whole_shards(hashed(keys), read)
+                if not (shards := await whole_shards(hashed(keys), self._read)):
+                    return None
+                return Manifest(*position, shards, own_step=await self.own_step(shards[0]))
             except StoreError:
                 # It has been collected meanwhile, or was cut short; or else this raises too.
                 await self.contents()
-            else:
-                return Manifest(*position, shards) if shards else None
         return None
+
+    async def own_step(self, first: Shard) -> int | None:
+        """A checkpoint's step as the script counts, if its first shard says."""
+        return await own_step_in(first.key, self._read)
+
+    async def _read(self, key: str, start: int, stop: int) -> bytes:
+        return await self._anywhere(f"read {key}", lambda bucket: bucket.read(key, start, stop))
 
     async def delete(self, keys: Iterable[str], patient: bool = True) -> None:
         if old := tuple(keys):
             await self._anywhere("delete old checkpoints", lambda b: b.delete(old), patient)
 
-    async def empty(self) -> None:
-        await self.delete((await self.contents()).keys)
+    async def empty(self, seen: Contents | None = None) -> None:
+        await self.delete((seen or await self.contents()).keys)
 
     async def discard(self, failed: Position) -> None:
         """Try once to delete an upload that failed. Collection is the backstop."""

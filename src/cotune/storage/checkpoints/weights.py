@@ -11,6 +11,8 @@ MODEL_FILE = "model.safetensors"
 MODEL_PREFIX = "parts.model."
 HEADER = "header"
 OWN = "own/"
+# In a shard's metadata. Shards fit together only if it is the same in all that have it.
+LAYOUT = "layout"
 
 
 def model_file(shards: Iterable[bytes]) -> bytes | None:

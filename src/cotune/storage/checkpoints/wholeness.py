@@ -1,53 +1,114 @@
-"""Whether a snapshot is whole, from its shards alone. `cotune.torch` lays them out."""
+"""What a snapshot's shards say of themselves, in their headers. `cotune.torch` lays them out.
+
+A job can write anything in its bucket, so each read is bounded, and only what is needed is built.
+"""
 
 import asyncio
-import json
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import Meta, Raw, Struct
 
 from cotune.core.entries import Shard
-from cotune.storage.checkpoints.weights import HEADER, OWN
+from cotune.storage.checkpoints.weights import HEADER, LAYOUT, OWN
 
 # Bytes `start` to `stop` of an object.
 Reader = Callable[[str, int, int], Awaitable[bytes]]
 
 _LENGTH_BYTES = 8
-# As in safetensors.
+# Enough for 100,000 tensors in a shard.
+_MAX_LAYOUT_BYTES = 16_000_000
 _MAX_HEADER_BYTES = 100_000_000
+_MAX_SHARDS = 1024
 # An operator's command waits for these reads.
 _SHARDS_AT_ONCE = 16
+_MALFORMED = (ValueError, KeyError, RecursionError, msgspec.DecodeError)
+
+_Offset = Annotated[int, Meta(ge=0, lt=2**53)]
+
+
+class _Tensor(Struct):
+    data_offsets: tuple[_Offset, _Offset]
+
+
+class _Mapping(Struct):
+    items: Annotated[list[tuple[str, Raw]], Meta(max_length=1024)] = msgspec.field(name="dict")
+
+
+class _Header(Struct):
+    format: int
+    shards: int
+    state: _Mapping
+
+
+class _Layout(NamedTuple):
+    # Where in the shard each tensor lies.
+    spans: dict[str, tuple[int, int]]
+    size: int
+    # The same in all shards that fit together, if they say.
+    fit: str | None
 
 
 async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard, ...] | None:
-    """None if some are missing, or they are not from `cotune.torch`. Reads only their headers."""
+    """None if some shards are missing or do not fit, or they are not from `cotune.torch`."""
 
-    async def read_json(key: str, start: int, stop: int) -> dict[str, Any]:
-        if not 0 < stop - start <= _MAX_HEADER_BYTES:
-            raise ValueError
-        return dict(json.loads(await read(key, start, stop)))
-
-    async def read_layout(key: str) -> tuple[int, dict[str, Any]]:
+    async def read_layout(key: str) -> _Layout:
         async with turn:
-            start = _LENGTH_BYTES + int.from_bytes(await read(key, 0, _LENGTH_BYTES), "little")
-            return start, await read_json(key, _LENGTH_BYTES, start)
+            return await _layout(key, read)
 
-    turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
-    shared, own, headers = list[Shard](), list[Shard](), []
-    try:
-        layouts = await asyncio.gather(*map(read_layout, digests))
-        for (key, digest), (start, layout) in zip(digests.items(), layouts, strict=True):
-            layout.pop("__metadata__", None)
-            spans = {name: its["data_offsets"] for name, its in layout.items()}
-            shard = Shard(key, start + max((end for _, end in spans.values()), default=0), digest)
-            if HEADER in spans:
-                headers.append(await read_json(key, *(start + at for at in spans[HEADER])))
-                shared.insert(0, shard)
-            else:
-                is_own = spans and all(name.startswith(OWN) for name in spans)
-                (own if is_own else shared).append(shard)
-        [header] = headers
-        # In format 1 no rank had a part of its own.
-        is_whole = (len(shared), len(own)) == (header["shards"], int(header["format"] != 1))
-    except (ValueError, KeyError, TypeError, RecursionError):
+    if len(digests) > _MAX_SHARDS:
         return None
-    return (*shared, *own) if is_whole else None
+    turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
+    first, shared, own = list[Shard](), list[Shard](), list[Shard]()
+    try:
+        layouts = dict(zip(digests, await asyncio.gather(*map(read_layout, digests)), strict=True))
+        for key, (spans, size, _) in layouts.items():
+            is_own = spans and all(name.startswith(OWN) for name in spans)
+            kind = first if HEADER in spans else own if is_own else shared
+            kind.append(Shard(key, size, digests[key]))
+        [headed] = first
+        header = await _header(headed.key, layouts[headed.key], read)
+    except _MALFORMED:
+        return None
+    # In format 1 no rank had a part of its own.
+    is_whole = (1 + len(shared), len(own)) == (header.shards, int(header.format != 1))
+    fits = {layout.fit for layout in layouts.values()} - {None}
+    return (headed, *shared, *own) if is_whole and len(fits) < 2 else None
+
+
+async def own_step_in(key: str, read: Reader) -> int | None:
+    """The steps that the script had taken, if this is a first shard from `cotune.torch`."""
+    try:
+        header = await _header(key, await _layout(key, read), read)
+        progress = msgspec.json.decode(dict(header.state.items)["progress"], type=_Mapping)
+        steps = msgspec.json.decode(dict(progress.items)["batches_seen"], type=float)
+    except _MALFORMED:
+        return None
+    return int(round(steps, 4)) if 0 <= steps < 2**53 else None
+
+
+async def _layout(key: str, read: Reader) -> _Layout:
+    start = _LENGTH_BYTES + int.from_bytes(await read(key, 0, _LENGTH_BYTES), "little")
+    text = await _read_at_most(_MAX_LAYOUT_BYTES, key, (_LENGTH_BYTES, start), read)
+    named = msgspec.json.decode(text, type=dict[str, Raw])
+    notes: Any = msgspec.json.decode(named.pop("__metadata__", b"{}"), type=dict[str, str] | None)
+    spans = {}
+    for name, described in named.items():
+        begin, end = msgspec.json.decode(described, type=_Tensor).data_offsets
+        spans[name] = start + begin, start + end
+    size = max((end for _, end in spans.values()), default=start)
+    return _Layout(spans, size, (notes or {}).get(LAYOUT))
+
+
+async def _header(key: str, layout: _Layout, read: Reader) -> _Header:
+    text = await _read_at_most(_MAX_HEADER_BYTES, key, layout.spans[HEADER], read)
+    # Python writes these where a state is not finite, but they are not JSON.
+    text = text.replace(b"NaN", b"0").replace(b"Infinity", b"0")
+    return msgspec.json.decode(text, type=_Header)
+
+
+async def _read_at_most(most: int, key: str, span: tuple[int, int], read: Reader) -> bytes:
+    if not 0 < span[1] - span[0] <= most:
+        raise ValueError
+    return await read(key, *span)

@@ -1,0 +1,37 @@
+"""What a job's record notes as it is saved: its life and era, and when the job ended."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from cotune.controller.core.job import Job
+from cotune.controller.core.records import JobRecord
+
+_LEAST_GAP_S = 1e-3
+
+
+class Stamps:
+    def __init__(self, era: str, jobs: Iterable[Job]) -> None:
+        self.era = era
+        # The last leader's clock may have been ahead of this one's.
+        self._last_end = max((job.latest.age for job in jobs if job.latest.has_ended), default=0.0)
+
+    def stamped(self, now: float, job: Job, record: JobRecord, is_found: bool) -> JobRecord:
+        """`record` is to follow the job's latest. If it `is_found`, another ledger wrote it."""
+        before, entry = job.latest, record.entry
+        if entry and entry is not before.entry:
+            is_proof = entry.kind in ("generation", "checkpoint") and not is_found
+            era = self.era if is_proof else record.era
+            record = replace(record, entry=replace(entry, life=record.life), era=era)
+        if job.cancelled and not record.cancelled:
+            record = replace(record, cancelled=True, cancelled_at=now)
+        theirs = job.findings.record
+        had_ended = before.has_ended and entry is before.entry
+        if not record.has_ended:
+            ended_at = 0.0
+        elif record.ended_at or had_ended or (entry and theirs and entry is theirs.entry):
+            ended_at = record.age
+        else:
+            ended_at = max(now, self._last_end + _LEAST_GAP_S)
+        self._last_end = max(self._last_end, ended_at)
+        return replace(job.findings.labelled(record), ended_at=ended_at)

@@ -1,0 +1,302 @@
+"""Nothing is deleted, hidden or undone because a name was used twice or a ledger went back."""
+
+import asyncio
+import contextlib
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from cotune.controller import collector
+from cotune.controller.core import commands, records, retention
+from cotune.controller.core.records import FleetRecord, JobRecord
+from cotune.controller.core.status import explain
+from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
+from cotune.core.errors import InputError
+from cotune.storage.checkpoints import Store
+from tests.controller.core.world import FAST
+from tests.controller.stored_world import with_store
+
+
+@pytest.fixture(autouse=True)
+def no_pauses(monkeypatch):
+    monkeypatch.setattr(collector, "_REVIEW_PAUSE_S", 0)
+    monkeypatch.setattr(collector, "_REVIEW_RETRY_S", 0)
+
+
+@contextlib.contextmanager
+def forks_without_lives(is_so):
+    """As releases up to 0.3.0 made them."""
+    with pytest.MonkeyPatch.context() as patch:
+        if is_so:
+            patch.setattr(
+                commands, "JobRecord", lambda life=0, **fields: JobRecord(**fields, life=0)
+            )
+            patch.setattr(JobRecord, "is_forking", True)
+        yield
+
+
+def without_dooms(ledger):
+    fleet = records.decode(records.FLEET, ledger[records.FLEET], FleetRecord)
+    return ledger | {records.FLEET: records.encode(replace(fleet, dooms=()))}
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("steps", [20, 95, 200])
+@pytest.mark.parametrize("when", ["running", "cancelled", "deleting", "deleted"])
+@with_store
+async def test_a_restore_keeps_the_later_job_of_a_name(make, when, steps, is_old):
+    world, backups = make(), {}
+    await world.checkpoint(first := await world.launch("run"), 100)
+    backups["running"] = dict(world.ledger)
+    await world.order(Cancel("run"))
+    world.kill(first)
+    backups["cancelled"] = dict(world.ledger)
+    world.command(Delete("run"))
+    world.settle()
+    backups["deleting"] = without_dooms(world.ledger) if is_old else dict(world.ledger)
+    await world.rest()
+    backups["deleted"] = dict(world.ledger)
+    assert not world.objects
+    with forks_without_lives(is_old):
+        await world.fork("run")
+    last = await world.train("run", steps)
+
+    await world.restore(backups[when])
+    assert await world.resumes_from("run") == last
+    await world.fail_over()
+    assert world.status("run").checkpoints == (5, last.step)
+
+
+@with_store
+async def test_a_job_that_trains_under_a_deleted_name_outlives_a_restore(make):
+    world = make()
+    await world.train("run")
+    await world.delete("run")
+    backup = dict(world.ledger)
+    await world.fork("run")
+    await world.checkpoint(job := await world.launch("run"), 10)
+    await world.restore(backup)
+    assert not job.stopped and world.status("run").state == "running"
+
+
+@with_store
+async def test_a_deletion_that_a_failover_cut_short_is_finished(make):
+    world = make()
+    await world.train("run")
+    world.command(Delete("run"))
+    world.settle()
+    await world.fail_over()
+    assert not world.objects and not world.names
+    assert await world.resumes_from("run") == "refused"
+
+
+@with_store
+async def test_a_failover_leaves_the_copy_of_a_fork_into_a_deleted_name(make):
+    world = make()
+    await world.fork("try")
+    await world.delete("try")
+    await world.order(Reserve("try"), surveys=True)
+    copy = await world.upload("try", 0, 5)
+    await world.fail_over()
+    await world.order(Seed("try", copy), surveys=True)
+    assert await world.resumes_from("try") == copy
+
+
+@with_store
+async def test_a_fork_is_not_confirmed_without_every_shard(make):
+    world = make()
+    await world.order(Reserve("fork"), surveys=True)
+    copy = await world.upload("fork", 0, 5)
+    del world.objects[copy.shards[1].key]
+    with pytest.raises(InputError, match="repeat the fork"):
+        await world.order(Seed("fork", copy), surveys=True)
+
+
+@with_store
+async def test_a_fork_that_was_cut_short_is_not_launched_and_can_be_repeated(make):
+    world = make()
+    await world.order(Reserve("fork"), surveys=True)
+    left = await world.upload("fork", 0, 9)
+    await world.fail_over()
+    assert world.status("fork").state == "forking"
+    assert await world.resumes_from("fork") == "refused"
+    await world.fork("fork", 5)
+    assert (await world.resumes_from("fork")).step == 5
+    assert not world.holds(left)
+
+
+@pytest.mark.parametrize("kept", [None, 1])
+@with_store
+async def test_the_ledger_of_another_cluster_deletes_nothing(make, kept):
+    other = make()
+    other.now = 1e6
+    await other.train("run", 100)
+    await other.train("later")
+    other.objects.clear()
+    world = make(kept)
+    last = await world.train("run", 50)
+    backup = dict(world.ledger)
+    await world.restore(other.ledger)
+    world.now = 2e6
+    await world.train("one more")
+    world.fleet = replace(world.fleet, ended_jobs_kept=None)
+    await world.restore(backup)
+    assert await world.resumes_from("run") == last
+
+
+@with_store
+async def test_after_a_restore_no_job_is_forgotten_by_its_age_in_the_backup(make):
+    world = make(kept=2)
+    for name in ("main", "other"):
+        await world.train(name)
+    fresh = await world.launch("fresh")
+    backup, main = dict(world.ledger), await world.launch("main")
+    last = await world.checkpoint(main, 10)
+    for job in (fresh, main):
+        job.step()
+        await world.end(job)
+    await world.restore(backup)
+    assert world.holds(last) and world.names == {"fresh", "main"}
+
+
+@with_store
+async def test_a_deleted_job_that_a_restore_brings_back_takes_no_place_among_the_kept(make):
+    world = make(kept=2)
+    first = await world.train("first")
+    await world.train("junk")
+    backup = dict(world.ledger)
+    await world.delete("junk")
+    await world.restore(backup)
+    await world.train("second")
+    assert world.holds(first)
+
+
+@pytest.mark.parametrize("whole", [1, 50])
+@pytest.mark.parametrize("touch", ["cancel", "explain", "wait", "slow clock"])
+@with_store
+async def test_nothing_makes_an_ended_job_younger(make, touch, whole, monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", whole)
+    world = make(kept=2)
+    await world.checkpoint(old := await world.launch("old"), 1)
+    await world.order(Cancel("old"))
+    world.kill(old)
+    await world.train("result", 1)
+    if touch == "cancel":
+        await world.order(Cancel("old"))
+    elif touch == "explain":
+        explain(world.controller, world.now, "old", 0, 0, [])
+    elif touch == "wait":
+        world.now += 60
+    else:
+        world.now -= 1000
+        await world.fail_over()
+    await world.rest()
+    await world.train("last")
+    assert world.names == {"result", "last"}
+
+
+@pytest.mark.parametrize("choice", ["newest", "kept"])
+@with_store
+async def test_after_a_restore_no_job_starts_behind_a_checkpoint_that_was_not_filed(make, choice):
+    world = make()
+    filed = await world.checkpoint(job := await world.launch("run"), 10)
+    backup, world.is_cut_off = dict(world.ledger), True
+    unfiled = await world.checkpoint(job, 10)
+    world.kill(job)
+    world.is_cut_off = False
+    await world.restore(backup)
+    assert await world.resumes_from("run") == "refused"
+    await world.order(Adopt("run", filed.step if choice == "kept" else None), surveys=True)
+    await world.fail_over()
+    assert (await world.resumes_from("run")).shards == (
+        filed if choice == "kept" else unfiled
+    ).shards
+
+
+@with_store
+async def test_what_a_crash_leaves_holds_up_no_launch(make):
+    world = make()
+    await world.restore({})
+    last = await world.checkpoint(job := await world.launch("run"), 10)
+    await world.upload("run", 1, 13)
+    world.kill(job)
+    await world.fail_over()
+    assert await world.resumes_from("run") == last
+
+
+@pytest.mark.parametrize("state", ["forked", "failed"])
+@with_store
+async def test_a_restore_does_not_undo_a_cancel(make, state):
+    world = make()
+    await world.fork("spare")
+    if state == "failed":
+        (job := await world.launch("spare")).finish("failed")
+        await world.rest()
+        world.kill(job)
+    backup = dict(world.ledger)
+    await world.order(Cancel("spare"))
+    world.ledger = backup
+    world.elect()
+    assert await world.resumes_from("spare") == "cancelled"
+
+
+@with_store
+async def test_a_job_that_is_ahead_of_the_ledger_can_be_cancelled_and_deleted(make):
+    world = make()
+    (job := await world.launch("run")).step()
+    await world.rest()
+    backup = dict(world.ledger)
+    world.change(job, FAST)
+    await world.restore(backup)
+    assert world.status("run").state == "ledger-behind"
+    await world.order(Cancel("run"))
+    assert (world.status("run").state, job.stopped) == ("cancelled", "cancelled")
+    await world.delete("run")
+    assert not world.objects
+
+
+@with_store
+async def test_a_checkpoint_goes_by_the_step_in_its_header(make):
+    world = make()
+    job = await world.launch("run")
+    await world.checkpoint(job, 10, own_step=37)
+    world.kill(job)
+    world.elect()
+    assert world.status("run").checkpoints == (37,)
+    found = await world.survey("run")
+    assert world.controller.checkpoint(world.now, "run", 37, found).step == 10
+
+
+@pytest.mark.parametrize(
+    ("folder", "offsets"), [("9/99", [10**400, 1.0]), ("9/99", [-9, 1]), (f"{10**30}/1", [0, 1])]
+)
+@with_store
+async def test_a_malformed_object_is_passed_over(make, folder, offsets):
+    world = make()
+    last = await world.train("odd")
+    layout = json.dumps({"header": {"data_offsets": offsets}}).encode()
+    world.objects[f"odd/checkpoints-v1/{folder}/x"] = len(layout).to_bytes(8, "little") + layout
+    world.objects[f"odd/checkpoints-v1/{folder}/spared"] = b""
+    await world.fail_over()
+    assert max((await world.survey("odd")).positions) <= (9, 99)
+    assert await world.resumes_from("odd") == last
+
+
+@with_store
+async def test_an_error_in_one_jobs_survey_holds_up_no_other(make, monkeypatch):
+    async def contents(store):
+        if store._folder.startswith("odd"):
+            raise OverflowError
+        return await real(store)
+
+    world, real = make(), Store.contents
+    for name in ("odd", "sound"):
+        await world.train(name)
+    world.elect()
+    monkeypatch.setattr(Store, "contents", contents)
+    review = asyncio.create_task(world.collector.review(world.controller.to_review()))
+    while not (world.controller.jobs["sound"].surveyed or review.done()):
+        await asyncio.sleep(0.01)
+    assert not review.done()
+    review.cancel()
