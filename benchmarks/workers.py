@@ -60,9 +60,9 @@ def work(placement, checkpoint_mb):
 
 async def leads_events(live, kind, wanted=lambda event: True):
     """Waits until there is one."""
-    path = live.history / f"worker-{JOB}-0.jsonl"
     while True:
-        events = read_file(path) if path.exists() else ()
+        paths = live.history.glob(f"worker-{JOB}-*-0.jsonl")
+        events = (event for path in paths for event in read_file(path))
         if found := [event for event in events if isinstance(event, kind) and wanted(event)]:
             return found
         await asyncio.sleep(1.0)

@@ -1,5 +1,7 @@
 """The checker passes a sound history, and names each way of spoiling it."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
@@ -11,7 +13,7 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.history import events as ev
 from cotune.history.check import check
-from cotune.history.files import HistoryWriter, read_history
+from cotune.history.files import HistoryWriter, read_history, worker_file
 
 SETTINGS = {1: Setting(32, 1), 2: Setting(4, 2), 3: Setting(1, 2)}
 CEILINGS = {1: 1e6, 2: 1e5, 3: 1e6}
@@ -184,6 +186,42 @@ def test_a_replaced_gateway_that_wakes_does_not_speak_for_its_successor():
     successor = ev.GrantHeard(6, "job", 0, 0, 2, 1.0, generation=2)
     woken = ev.GrantHeard(6.5, "job", 0, 0, 1, 1.0, generation=1)
     assert judge([*sound(), successor, woken]).violations == []
+
+
+def test_a_lost_gateways_ceiling_ends_with_its_generation():
+    lost = ev.GrantHeard(0, "job", 0, 0, 1, 1.0, generation=1)
+    successor = ev.GrantHeard(6, "job", 1, 0, 2, 1.0, generation=2)
+    events = [*without(ev.GrantHeard | ev.SpineCounted), lost, successor, *counts(lambda at: 5e5)]
+    assert any("ran ahead" in each.text for each in judge(events).violations)
+
+
+@pytest.mark.parametrize(("digest", "breaches"), [(101, 0), (7, 1)])
+def test_the_weights_of_a_save_for_a_signal_are_compared(digest, breaches):
+    events = [
+        *applied(1, 1, 1, 1),
+        ev.GenerationEntered(2, "job", 0, 2, 1, 101, carried_from=1),
+        ev.CheckpointAcknowledged(3, "job", 2, 1),
+        ev.GenerationEntered(4, "job", 0, 3, 1, digest),
+    ]
+    assert sum("other weights" in each.text for each in judge(events).violations) == breaches
+
+
+def test_a_clock_that_steps_back_is_no_breach(tmp_path):
+    rounds = [applied(at, 1, step, 1)[0] for step, at in enumerate((5, 6, 5.5, 6.5), 1)]
+    HistoryWriter(tmp_path, worker_file("job", 0)).write_all(rounds)
+    assert check(read_history(tmp_path)).violations == []
+
+
+def test_two_launches_of_a_rank_write_to_different_files(monkeypatch):
+    first = worker_file("job", 0)
+    monkeypatch.setattr(os, "getpid", lambda: 0)
+    assert worker_file("job", 0) != first
+
+
+def test_a_file_that_cannot_be_opened_is_refused_by_name(tmp_path):
+    (tmp_path / "run.jsonl").symlink_to(tmp_path / "gone")
+    with pytest.raises(InputError, match=r"run\.jsonl: No such file"):
+        read_history(tmp_path)
 
 
 def test_a_burst_within_one_interval_is_no_breach():

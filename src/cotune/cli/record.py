@@ -71,11 +71,12 @@ def record(
     settings = _grid(bits or [], accumulation or ACCUMULATIONS, landing or (), local_steps or ())
     runs = _runs_so_far(out, resume)
     missing = [setting for setting in settings if setting not in runs]
-    noises = []
+    kept, added, noises = out.read_bytes() if runs else b"", [], []
     for trace in recorder.record(workload, missing, seed, max_batches, processes):
         run = runs[trace.setting] = trace.run()
         noises.append(trace.loss_noise())
-        _save(out, runs)
+        added.append(run)
+        _save(out, kept, added)
         steps = _steps_to(target, run)
         progress_console.print(f"{run.setting}: {f'{steps} steps' if steps else 'target missed'}")
     noises = list(filter(math.isfinite, noises))
@@ -127,12 +128,18 @@ def _runs_so_far(out: Path, resume: bool) -> "dict[Setting, Run]":
     return {run.setting: run for run in read_recording(out).runs}
 
 
-def _save(out: Path, runs: "dict[Setting, Run]") -> None:
-    """Whole or not at all, since hours of training may be in the file."""
-    from cotune.lab.scenario.recording_csv import write_recording
+def _save(out: Path, kept: bytes, added: "list[Run]") -> None:
+    """Whole or not at all, since hours of training may be in the file. What it held stays as it
+    was, and new runs follow under a header of their own."""
+    from cotune.lab.scenario.recording_csv import as_table
 
+    table = as_table(sorted(added, key=lambda run: run.setting)).encode()
+    out = out.resolve()
     partial = out.with_name(f".{out.name}.partial")
-    write_recording(partial, (runs[setting] for setting in sorted(runs)))
+    with partial.open("wb") as file:
+        file.write(kept + b"\n" * (kept[-1:] not in (b"", b"\n")) + table)
+        file.flush()
+        os.fsync(file.fileno())
     partial.replace(out)
 
 

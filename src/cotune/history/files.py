@@ -1,9 +1,12 @@
 """A history on disk: a folder of JSON Lines files, one for each process that wrote."""
 
 import hashlib
+import os
+import platform
 import re
 from collections.abc import Iterable, Iterator
-from operator import attrgetter
+from itertools import accumulate
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -12,6 +15,7 @@ from cotune.core.errors import InputError
 from cotune.history.events import FORMAT, AnyEvent, Event, RunStarted
 
 _LONGEST_NAME = 200
+_WORKER = "worker-"
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(AnyEvent)
@@ -34,6 +38,12 @@ class HistoryWriter:
         self._file.close()
 
 
+def worker_file(job: str, rank: int) -> str:
+    """No two processes share one, so that machines' folders can be copied into each other."""
+    process = hashlib.sha256(f"{platform.node()} {os.getpid()}".encode()).hexdigest()[:8]
+    return f"{_WORKER}{job}-{process}-{rank}"
+
+
 def _file_name(name: str) -> str:
     """A job's name may hold anything, so an odd one becomes its safe letters and a hash."""
     safe = re.sub(r"[^A-Za-z0-9_.-]", "_", name)[:_LONGEST_NAME]
@@ -41,7 +51,11 @@ def _file_name(name: str) -> str:
 
 
 def read_file(path: Path) -> Iterator[AnyEvent]:
-    with path.open("rb") as lines:
+    try:
+        lines = path.open("rb")
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    with lines:
         for number, line in enumerate(lines, 1):
             if not line.endswith(b"\n"):
                 return  # Its writer is still writing it.
@@ -59,4 +73,14 @@ def read_history(folder: Path) -> list[AnyEvent]:
     paths = sorted(folder.glob("*.jsonl"))
     if not paths:
         raise InputError(f"{folder} holds no history (no .jsonl file)")
-    return sorted((event for path in paths for event in read_file(path)), key=attrgetter("at"))
+    timed = (each for path in paths for each in _timed(path))
+    return [event for _, event in sorted(timed, key=itemgetter(0))]
+
+
+def _timed(path: Path) -> Iterator[tuple[float, AnyEvent]]:
+    """A worker's own order holds, even if its clock has gone back."""
+    events = list(read_file(path))
+    times = (event.at for event in events)
+    return zip(
+        accumulate(times, max) if path.name.startswith(_WORKER) else times, events, strict=True
+    )

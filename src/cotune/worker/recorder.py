@@ -6,7 +6,7 @@ from typing import Concatenate, ParamSpec
 
 from cotune.core.measurements import Measurement
 from cotune.history.events import Event, StepMeasured
-from cotune.history.files import HistoryWriter
+from cotune.history.files import HistoryWriter, worker_file
 from cotune.worker.placement import Placement
 
 Fields = ParamSpec("Fields")
@@ -18,7 +18,7 @@ class Recorder:
     def __init__(self, placement: Placement) -> None:
         self._job = placement.ticket.job
         folder = placement.history
-        self._writer = folder and HistoryWriter(folder, f"worker-{self._job}-{placement.rank}")
+        self._writer = folder and HistoryWriter(folder, worker_file(self._job, placement.rank))
 
     def record(
         self,

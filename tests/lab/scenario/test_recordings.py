@@ -56,6 +56,42 @@ def test_a_bad_recording_is_refused_by_line_and_cause(tmp_path, text, message):
         runs_in(tmp_path, text)
 
 
+PLAIN_TABLE = (
+    "bits,accumulation,step,loss\n32,1,0,5.512\n32,1,1000,2.254\n8,1,0,5.512\n8,1,1000,2.5\n"
+)
+
+
+def with_column(name, cell="1"):
+    header, *rows = PLAIN_TABLE.splitlines()
+    return "\n".join([f"{name},{header}", *(f"{cell},{row}" for row in rows)])
+
+
+ORDINARY = {
+    "a separator in a heading": with_column('"tokens, M"'),
+    "a cell that is a column's name": with_column("sweep", "bits"),
+    "a decimal comma in another column": with_column("gpus", '"0,1"').replace(",2.5", ",2.500"),
+    **{name: with_column(name) for name in ("global_step", "loss_scale", "padding", "max_steps")},
+    "a title that names the columns": f"Loss by step for each bits and accumulation\n{PLAIN_TABLE}",
+    "a remark with a quotation mark": PLAIN_TABLE.replace("\n8,1,0", '\n# so, "8 bits\n8,1,0'),
+    "two files joined": PLAIN_TABLE.partition("\n8,")[0]
+    + "\nloss;step;bits;accumulation\n5,512;0;8;1\n2,5;1000;8;1",
+    "steps in thousands": PLAIN_TABLE.translate({44: ";", 46: ","})
+    .replace("1000", "1.000")
+    .replace("2,5\n", "2,500\n"),
+}
+
+
+@pytest.mark.parametrize("case", ORDINARY)
+def test_an_ordinary_table_is_read_as_a_plain_one(tmp_path, case):
+    assert runs_in(tmp_path, ORDINARY[case]) == runs_in(tmp_path, PLAIN_TABLE)
+
+
+def test_a_quotation_that_is_left_open_swallows_no_rows(tmp_path):
+    text = 'bits,accumulation,step,loss,note\n32,1,0,5,"first\n32,1,9,2,\n'
+    with pytest.raises(InputError, match="line 2: a quotation mark is not closed"):
+        runs_in(tmp_path, text)
+
+
 def test_what_is_written_reads_back(tmp_path):
     runs = runs_in(tmp_path, RECORDING)
     write_recording(tmp_path / "copy.csv", runs)

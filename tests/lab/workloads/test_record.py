@@ -95,6 +95,16 @@ def test_a_recording_is_added_to_but_never_overwritten(record, tmp_path):
     assert set(before.splitlines()) < set((tmp_path / "r.csv").read_text().splitlines())
 
 
+def test_adding_to_a_recording_keeps_every_byte_of_it(record, tmp_path):
+    own = (
+        "A sweep\r\nbits;accumulation;step;loss;wall\r\n# seed 7\r\n32;4;50;nan;1\r\n32;4;90;0,5;2"
+    )
+    (tmp_path / "r.csv").write_bytes(own.encode())
+    record("own_model:SHIFT --out r.csv --bits 8 --accumulation 4 --resume")
+    assert (tmp_path / "r.csv").read_bytes().startswith(own.encode())
+    assert [run.setting.bits for run in read_recording(tmp_path / "r.csv").runs] == [8, 32]
+
+
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [

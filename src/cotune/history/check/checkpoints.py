@@ -56,10 +56,17 @@ def _restore_fault(
     is_unheard = entered.after_step > step and not (entered.carried_from or job.ledger_was_read)
     savers = range(source, entered.generation) if is_unheard else (source,)
     of_a_pod = any((it, entered.after_step, entered.digest) in job.pod_weights for it in savers)
-    then = job.rounds.get((source, entered.after_step))
-    if then is not None and then.digest != entered.digest and not of_a_pod:
+    then = {digest for it in savers for digest in _digests(job, it, entered.after_step)}
+    if then and entered.digest not in then and not of_a_pod:
         return f"with other weights than the job had after step {entered.after_step}"
     return None
+
+
+def _digests(job: JobEvidence, generation: int, step: int) -> set[int]:
+    """Of its weights after `step`. One that only saves, as for a signal, makes no round."""
+    if applied := job.rounds.get((generation, step)):
+        return {applied.digest}
+    return {it.digest for it in job.entered if (it.generation, it.after_step) == (generation, step)}
 
 
 def _forebears(job: JobEvidence, generation: int, step: int) -> set[int]:

@@ -22,8 +22,11 @@ class Ceilings:
         self._times = [-math.inf]
         self._ceilings = [job.log[0].entry.configuration.grant.ceiling]
         by_gateway: dict[int, float] = {}
+        generation = 0
         for event in heard:
-            if event.version in job.versions:
+            if event.generation > generation:  # Its gateways take the place of all earlier ones.
+                generation, by_gateway = event.generation, {}
+            if event.version in job.versions and event.generation in (0, generation):
                 by_gateway[event.rank] = job.versions[event.version].grant.ceiling
                 self._times.append(event.at)
                 self._ceilings.append(max(by_gateway.values()))

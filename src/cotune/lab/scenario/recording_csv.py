@@ -2,13 +2,14 @@
 
 import csv
 import difflib
+import io
 import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import compress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import astuple
 
@@ -28,6 +29,8 @@ NEVER_NEGATIVE = ("noise_scale", "codec_error", "learning_rate", "slowdown_noise
 SEPARATORS = ",;\t| "
 # Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
 COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
+_ANY_SEPARATOR = re.compile(f"[{SEPARATORS}]")
+_NUMBER = re.compile(r"[-+.\de]+")
 ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
 
 GROUPED = re.compile(r"[1-9]\d{0,2}([.,'\s])\d{3}(\1\d{3})*(?!\1)([.,]\d+)?")
@@ -42,13 +45,10 @@ class _Header(NamedTuple):
 
 def read_recording(path: Path) -> Recording:
     lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
-    header = _find_header(path, lines)
     rows: dict[Setting, dict[float, tuple[int, Row]]] = defaultdict(dict)
-    data = list(_data_lines(path, lines, header))
-    _ungroup([cells for _, cells in data])
-    for line, cells in data:
+    for line, named in _named_rows(path, lines):
         try:
-            setting, row = _parse_row(cells, header)
+            setting, row = _parse_row(named)
             earlier_line, earlier = rows[setting].setdefault(row.step, (line, row))
             if earlier is not row and repr(earlier) != repr(row):
                 raise ValueError(f"step {row.step:g} of {setting} differs from line {earlier_line}")
@@ -65,6 +65,10 @@ def read_recording(path: Path) -> Recording:
 
 
 def write_recording(path: Path, runs: Iterable[Run]) -> None:
+    path.write_text(as_table(runs))
+
+
+def as_table(runs: Iterable[Run]) -> str:
     """Leaves out the optional columns that say nothing."""
     table = []
     for run in runs:
@@ -77,9 +81,9 @@ def write_recording(path: Path, runs: Iterable[Run]) -> None:
         name in REQUIRED_COLUMNS or any(row[column] not in ("", 1) for row in table)
         for column, name in enumerate(COLUMNS)
     ]
-    with path.open("w", newline="") as file:
-        rows = (compress(row, used) for row in (COLUMNS, *table))
-        csv.writer(file, lineterminator="\n").writerows(rows)
+    rows = (compress(row, used) for row in (COLUMNS, *table))
+    csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
+    return text.getvalue()
 
 
 def _cell(value: float) -> str:
@@ -90,17 +94,58 @@ def _column_name(cell: str) -> str:
     return re.sub(r"[\s_-]+", "_", cell.strip().lower())
 
 
-def _find_header(path: Path, lines: list[str]) -> _Header:
-    """The line and separator that give most of the required columns. Titles may stand above it."""
-    candidates = [
-        _Header(number, separator, [_column_name(cell.strip(' "')) for cell in cells])
-        for number, line in enumerate(lines[:MAX_TITLE_LINES], 1)
-        for separator in SEPARATORS
-        for cells in [line.split() if separator == " " else line.split(separator)]
+def _named_rows(path: Path, lines: list[str]) -> Iterator[tuple[int, dict[str, str]]]:
+    """Each row's line, and its known cells. A header holds for the rows down to the next one."""
+    # Before any parsing, as a remark may hold a lone quotation mark.
+    lines = [
+        "" if COMMENT.match(_ANY_SEPARATOR.split(it.strip().lstrip('"'), 1)[0].rstrip('"')) else it
+        for it in lines
     ]
-    header = max(candidates, key=lambda each: len(set(each.names) & set(REQUIRED_COLUMNS)))
-    if not set(header.names) & set(REQUIRED_COLUMNS):
+    headers = _headers(path, lines)
+    ends = [*(header.line - 1 for header in headers[1:]), None]
+    for header, end in zip(headers, ends, strict=True):
+        rows = list(_rows(path, lines[header.line : end], header))
+        if rows or end is None:
+            _check_names(path, header)
+        _ungroup([named for _, named in rows])
+        yield from rows
+
+
+def _headers(path: Path, lines: list[str]) -> list[_Header]:
+    """The lines that name all required columns; or else the nearest to that, among the first."""
+
+    def as_header(number: int) -> _Header:
+        readings = (
+            _Header(number, separator, list(map(_column_name, next(reader, []))))
+            for separator in SEPARATORS
+            for reader in [_reader([lines[number - 1][: csv.field_size_limit()]], separator)]
+        )
+        return max(readings, key=_required)
+
+    likely = (n for n, line in enumerate(lines, 1) if "accumulation" in line.lower())
+    whole = [it for it in map(as_header, likely) if _required(it) == len(REQUIRED_COLUMNS)]
+    if whole and not any(map(_is_row, lines[: whole[0].line - 1])):
+        return whole
+    titles = range(1, min(len(lines), MAX_TITLE_LINES, *(it.line - 1 for it in whole)) + 1)
+    if not _required(nearest := max(map(as_header, titles), key=_required)):
         raise InputError(f"{path} has no header with the columns {', '.join(REQUIRED_COLUMNS)}")
+    return [nearest]
+
+
+def _is_row(line: str) -> bool:
+    cells = _ANY_SEPARATOR.split(line.strip())
+    return sum(bool(_NUMBER.fullmatch(cell)) for cell in cells) >= max(4, len(cells) - 1)
+
+
+def _required(header: _Header) -> int:
+    return len(set(header.names) & set(REQUIRED_COLUMNS))
+
+
+def _reader(lines: Iterable[str], separator: str) -> Any:
+    return csv.reader(lines, delimiter=separator, skipinitialspace=True)
+
+
+def _check_names(path: Path, header: _Header) -> None:
     place = f"{path}, line {header.line}"
     unknown = [name for name in header.names if name not in COLUMNS]
     for column in COLUMNS:
@@ -108,43 +153,55 @@ def _find_header(path: Path, lines: list[str]) -> _Header:
             raise InputError(f"{place}: the column {column!r} appears twice")
         if column in header.names:
             continue
-        if misspelt := difflib.get_close_matches(column, unknown, n=1, cutoff=0.7):
+        # Other columns may stand beside an optional one's name, as `global_step` does.
+        cutoff = 0.7 if column in REQUIRED_COLUMNS else 0.85
+        if misspelt := difflib.get_close_matches(column, unknown, n=1, cutoff=cutoff):
             raise InputError(f"{place}: unknown column {misspelt[0]!r}; did you mean {column!r}?")
         if column in REQUIRED_COLUMNS:
             raise InputError(f"{place}: the column {column!r} is missing")
-    return header
 
 
-def _data_lines(path: Path, lines: list[str], header: _Header) -> Iterator[tuple[int, list[str]]]:
-    """Rows that hold data: not empty ones, comments, or the header again."""
-    reader = csv.reader(lines[header.line :], delimiter=header.separator, skipinitialspace=True)
+def _rows(path: Path, lines: list[str], header: _Header) -> Iterator[tuple[int, dict[str, str]]]:
+    """The empty line that is added ends up inside any quotation that is left open."""
+    reader, line, names = _reader([*lines, ""], header.separator), header.line + 1, header.names
     try:
         for row in reader:
-            cells = [cell.strip() for cell in row]
-            if any(cells) and not COMMENT.match(cells[0]) and cells[0].lower() not in COLUMNS:
-                yield header.line + reader.line_num, cells
+            if not any(cells := [cell.strip() for cell in row]):
+                pass
+            elif reader.line_num > len(lines):
+                raise csv.Error("a quotation mark is not closed")
+            elif any(cells[len(names) :]):
+                _check_names(path, header)
+                raise csv.Error(f"{len(cells)} cells, but the header has {len(names)}")
+            else:
+                named = zip(names, cells, strict=False)
+                yield line, {name: cell for name, cell in named if name in COLUMNS}
+            line = header.line + reader.line_num + 1
     except csv.Error as error:
-        raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from None
+        raise InputError(f"{path}, line {line}: {error}") from None
 
 
-def _ungroup(rows: list[list[str]]) -> None:
+def _ungroup(rows: list[dict[str, str]]) -> None:
     """Takes out the marks of thousands. A file with 0.25 in it means 1300 by 1,300."""
-    distinct = {cell for cells in rows for cell in cells}
+    distinct = {cell for named in rows for cell in named.values()}
     grouped = {cell: found for cell in distinct if (found := GROUPED.fullmatch(cell))}
     marks = {found[1] for cell in distinct - grouped.keys() if (found := DECIMAL.fullmatch(cell))}
+    if not marks:  # Steps are whole, so if their mark is not the losses', it marks thousands.
+        of_steps, of_losses = (
+            {grouped[cell][1] for named in rows if (cell := named.get(column)) in grouped}
+            for column in ("step", "loss")
+        )
+        marks = of_losses - of_steps if of_steps else set()
     plain = {
         cell: cell.replace(found[1], "")
         for cell, found in grouped.items()
         if found[1] not in marks and (marks or found[2] or found[3] or found[1] not in ".,")
     }
-    for cells in rows if plain else ():
-        cells[:] = (plain.get(cell, cell) for cell in cells)
+    for named in rows if plain else ():
+        named.update({name: plain.get(cell, cell) for name, cell in named.items()})
 
 
-def _parse_row(cells: list[str], header: _Header) -> tuple[Setting, Row]:
-    if any(cells[len(header.names) :]):
-        raise ValueError(f"{len(cells)} cells, but the header has {len(header.names)}")
-    named = dict(zip(header.names, cells, strict=False))
+def _parse_row(named: dict[str, str]) -> tuple[Setting, Row]:
     bits, accumulation, *values, local_steps = (
         _parse_cell(column, named.get(column, "")) for column in COLUMNS[:-1]
     )
