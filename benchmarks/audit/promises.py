@@ -327,9 +327,7 @@ def every_job_finishes(job: JobRecord):
         ends = job.of("finish")
         last = {(end["weights"], end["outcome"]) for end in ends}
         saved = {(export["weights"], job.plan.outcome) for export in job.of("export")}
-        # Faults go on past the end of a short job, which may then end with some ranks away.
-        needed = len(job.plan.pods) / (1 if job.plan.ends == 1 else 2)
-        enough = len({end["rank"] for end in ends}) >= needed
+        enough = bool(ends) and not _lingering_ranks(job, ends)
         alike = len({end["step"] for end in ends}) == len(last) == 1
         yield unless(enough and alike and last <= saved, f"it ended with {ends}")
         yield unless(not ends or _is_whole(job, ends[0]), f"its end lacks some work: {ends[:1]}")
@@ -338,17 +336,21 @@ def every_job_finishes(job: JobRecord):
             yield f"rank {error['rank']} failed at {error['at']:.1f}: {error['text']}"
 
 
+def _lingering_ranks(job: JobRecord, ends: list[dict]) -> set[int]:
+    """Faults go on past a short job's end, so a rank may have come too late, or been struck."""
+    late = [error for error in job.of("error") if TOO_LATE in error["text"]]
+    ranks = set(range(len(job.plan.pods))) - {each["rank"] for each in (*ends, *late)}
+    newest = {each["rank"]: each for each in sorted(job.of("launch"), key=lambda it: it["at"])}
+    killed = {process_of(each) for each in job.of("signal") if each["action"] in ("kill", "term")}
+    return {rank for rank in ranks if rank in newest and process_of(newest[rank]) not in killed}
+
+
 def _is_fair(job: JobRecord, error: dict) -> bool:
     text = error["text"]
     if "has taken over rank" in text:
         return any(s["action"] == "replace" and s["at"] < error["at"] for s in job.of("signal"))
     if "another lead has begun" in text:
-        # So may the side of a partition end that asked for the next generation in vain.
-        parted = (f for f in job.record.of("fault") if f["worker"] and f["seconds"] >= OUTAGE_S[0])
-        lost = any(
-            f["action"] != "kill" and 0 < error["at"] - f["at"] < 2 * f["seconds"] for f in parted
-        )
-        return lost or process_of(error) in job.ousted
+        return process_of(error) in job.ousted
     if TOO_LATE in text:
         # Only the last checkpoint is then awaited, so nobody takes another step.
         return not any(got["at"] > error["at"] + CLOCKS_AGREE_S for got in job.of("got"))

@@ -248,7 +248,7 @@ class JobRecord:
             found[sent["step"]].append(sent)
         return found
 
-    def was_lost(self, last: dict, until: float) -> bool:
+    def was_lost(self, last: dict, until: float, healed_after: float = -math.inf) -> bool:
         """Its process was killed, silent or cut off; or told to go while nothing could be saved."""
         host = PODS[self.pod_of(last)]
 
@@ -259,10 +259,11 @@ class JobRecord:
         signals = (each for each in self.of("signal") if process_of(each) == process_of(last))
         actions = {each["action"] for each in signals if during(each)}
         faults = list(filter(during, self.record.of("fault")))
+        cuts = (f for f in faults if f["action"] in ("cut", "split", "orphan"))
         return bool(
             actions - {"term"}
             or ("term" in actions and any(fault["action"] == "fill" for fault in faults))
-            or any(f["host"] == host and f["action"] in ("cut", "split", "orphan") for f in faults)
+            or any(f["host"] == host and f["at"] + f["seconds"] > healed_after for f in cuts)
             or any(last["at"] < up and down < until for down, up in self._power_cuts[host])
         )
 

@@ -13,6 +13,10 @@ from benchmarks.audit.streams import origins_of, spent_in
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
 
+_DIVERGED_STEPS = 4
+# A holder whose cut had healed this long before the job went on was within reach.
+_RETURN_S = 10.0
+
 
 def one_configuration_a_round(job: JobRecord):
     for where in job.rounds:
@@ -83,10 +87,9 @@ def steps_done_again(job: JobRecord) -> Counter:
 
 def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
-    left = {process_of(got) for got in last.gots if not job.was_lost(got, until)}
-    if left and left <= job.ousted and process_of(following.got) not in job.ousted:
-        return "second launch"
-    if any(since < sent["at"] < until and np.isnan(sent["loss"]) for sent in job.of("sent")):
+    left = [got for got in last.gots if not job.was_lost(got, until, following.began - _RETURN_S)]
+    bad = (sent for sent in job.of("sent") if since < sent["at"] < until and np.isnan(sent["loss"]))
+    if max(Counter(sent["rank"] for sent in bad).values(), default=0) >= _DIVERGED_STEPS:
         return "divergence"
     if not left:
         return "all holders lost"
@@ -94,10 +97,9 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
     if is_unheard and any(since < cut["at"] < until for cut in cuts):
         return "one side heard the commit"
-    for old, new in pairwise(job.entries):
-        # What is saved on the way out of a trial is the step before it.
-        if (new.undoes or old.risky) and since < new.seen and new.absent < until:
-            return "trial undone" if new.undoes else "ended in a trial"
+    for new in job.entries:
+        if new.undoes and since < new.seen and new.absent < until:
+            return "trial undone"
     return None
 
 

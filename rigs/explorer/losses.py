@@ -93,7 +93,7 @@ def _ways_out(world: World) -> list[str]:
             continue
         # A trainer that raises is asked for nothing more, and a replaced process leaves no job.
         is_own = not isinstance(worker.error, CotuneError) or "taken over" in str(worker.error)
-        if not (is_own or world.may_not_save(applied[0])):
+        if not (is_own or world.may_not_save(applied)):
             breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
     return breaches
 

@@ -5,6 +5,7 @@ import random
 import re
 from collections import Counter
 from collections.abc import Sequence
+from math import inf
 from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
@@ -20,6 +21,8 @@ from rigs.explorer.world import Worker, World
 FAIR_ERRORS = ("has taken over", "already finished", "has finished")
 FENCED = "another lead has begun"
 LEFT_BEHIND = ("out of reach", "has not answered")
+# In which a process that was never in the job finds that it has ended, through a fault or two.
+LEARNING_S = 50.0
 DIVERGED = "training diverged"
 
 
@@ -255,9 +258,11 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
         return newest is not None and int(missing[1]) < newest.step
     if _is_own_or_shared_failure(world, worker):
         return True
-    stranded = worker.launch < world.launch or (first_return and first_return <= worker.ended_at)
-    # Only a process that was never in a generation cannot ask the ledger what became of it.
-    waits = unsaved or (stranded and not worker.model.has_joined)
+    # Nobody starts the other ranks of a launch that was replaced, or of a job that has ended.
+    ended_at = inf if first_return is None else first_return
+    is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
+    may_not_know = worker.ended_at < ended_at + LEARNING_S and not worker.model.has_joined
+    waits = unsaved or (is_stranded and may_not_know)
     fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
     # Another launch has every rank, and a process that never trained may yet belong to it.

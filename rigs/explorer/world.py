@@ -13,6 +13,7 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
+from cotune.core.configuration import Position
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import REDONE_STEPS
 from cotune.core.tickets import Address, StoreAccess, Ticket
@@ -118,7 +119,7 @@ class Worker:
         """A stash will do only if the store has refused, or a fault has used up the grace."""
         may_stash |= self.model.applied == self._inherited
         applied = self.model.applied
-        is_calm = applied and not self._world.may_not_save(applied[0])
+        is_calm = applied and not self._world.may_not_save(applied)
         if applied and is_calm and applied[1] > self._world.saved_step:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
@@ -227,8 +228,13 @@ class World:
         checkpoint = self.cluster.entries[-1].checkpoint if self.cluster.entries else None
         return checkpoint.step if checkpoint else 0
 
-    def may_not_save(self, generation: int) -> bool:
-        """Whether a step of that generation may have been given up for a reason."""
+    def may_not_save(self, held: Position) -> bool:
+        """Whether that step may have been given up for a reason."""
+        generation, step = held
+        # Only a further step can vouch for a skipped one, and another fault may prevent that.
+        is_skipped = any(bad == step for _, bad in self.bad_batches)
+        if is_skipped and not self.faults <= {"bad_batch", "pre_empt_all", "relaunch"}:
+            return True
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
         return bool(stepped or went_back or self.poison)
@@ -273,7 +279,7 @@ class World:
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
-            if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held[0]):
+            if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held):
                 self.passed_over.append((begun.generation, worker))
 
     def _is_hindered(self) -> bool:

@@ -101,8 +101,11 @@ class Switchboard:
         caller = self._callers.setdefault(identity, _Caller())
         open_channels = [each for each in caller.channels if not each.closed]
         if identity != messages.OPERATOR and len(open_channels) >= CHANNELS_PER_JOB:
-            caller.reports.pop(open_channels[0], None)  # It is not the lead that hangs up.
-            open_channels[0].abort()
+            # A crowd of new processes must not push their job's lead out.
+            leads = {each for each, last in caller.reports.items() if not last.inquires}
+            spare = min(open_channels, key=leads.__contains__)
+            caller.reports.pop(spare, None)  # It is not the lead that hangs up.
+            spare.abort()
         caller.channels[channel], caller.clock_offset = now(), inf
         channel.send(self._presence())
         try:

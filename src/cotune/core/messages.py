@@ -103,6 +103,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     sighted: int = 0
     # With `entry`: the doors of its generation.
     doors: tuple[Address, ...] = ()
+    # It is no lead, but a new process that asks for the job's last entry and its doors.
+    inquires: bool = False
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -1,9 +1,19 @@
-"""Which states go on from a checkpoint that generation 9 saved of generation 3's step 20."""
+"""Which state a generation starts from, and what it waits for."""
 
 import pytest
 
 from cotune.controller.core.origins import descends
+from cotune.controller.core.status import explain
+from cotune.controller.core.work import Adopt
 from cotune.core.entries import Manifest
+from cotune.core.tickets import Address
+from cotune.worker.core.lead_work import Evicted
+from tests.controller.core.world import FAST, World
+
+
+@pytest.fixture
+def world():
+    return World()
 
 
 @pytest.mark.parametrize(
@@ -18,4 +28,33 @@ from cotune.core.entries import Manifest
     ],
 )
 def test_a_state_goes_on_from_a_checkpoint_only_if_its_line_passes_it(held, carried, goes_on):
+    """Generation 9 has saved step 20 of generation 3."""
     assert descends(held, Manifest(9, 20, (), since=3), carried) == goes_on
+
+
+def test_a_second_launch_waits_for_a_first_whose_entries_were_adopted(world):
+    first = world.start(doors=(Address("192.0.2.1", 1),))
+    backup = dict(world.ledger)
+    world.change(first, FAST)
+    world.ledger = backup
+    world.elect()
+    world.settle()
+    world.command(Adopt("job"))
+    world.settle()
+    first.step()
+    first.lead._saves = True
+    second = world.submit()
+    world.settle()
+    assert first.heard_of(Evicted) and not second.configuration
+
+
+def test_explain_names_the_steps_that_were_given_up(world):
+    first = world.start()
+    first.checkpoint()
+    first.finish("failed", "a bug")
+    world.settle()
+    world.kill(first)
+    world.start()
+    entries = explain(world.controller, world.now, "job", 0, 99, world.log()).entries
+    told = [entry.given_up for entry in entries if entry.given_up]
+    assert told == ["steps 2 to 4 are given up: no worker that held them is left"]

@@ -46,3 +46,21 @@ def test_one_that_then_falls_silent_is_dropped_as_soon_as_ever(monkeypatch, capl
     seen, sign = [], f"lost touch with rank {rank}" if rank else "takes the lead"
     finish(world)
     assert [sign in text for text in seen] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="a link that answers no ping in 2.4 s counts as a partition")
+def test_a_flood_that_breaks_every_link_and_delays_each_answer_costs_no_worker():
+    world = calm(steps=100)
+
+    def across(*ends):
+        return not ({0, 1}.isdisjoint(ends) or {2, 3}.isdisjoint(ends))
+
+    # What has been held up gets through every 3 s, as behind a queue of that length.
+    for began in range(5, 35, 3):
+        world.at(began, world.network.cut, across)
+        world.at(
+            began, lambda: [it.reset() for it in world.network.connections if type(it) is Link]
+        )
+        world.at(began + 2.99, world.network.heal, across)
+    finish(world)
+    assert not regroups(world.events)

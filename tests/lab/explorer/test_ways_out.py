@@ -12,7 +12,8 @@ from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplie
 from cotune.storage.checkpoints import StoreRefused
 from rigs.explorer.cluster import Restless, Store
 from rigs.explorer.network import CONTROLLER
-from rigs.explorer.schedule import Faults
+from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.world import Worker
 from tests.lab.explorer.test_losses import assert_no_step_again, streaming
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
 
@@ -256,3 +257,66 @@ def test_a_generation_that_is_due_to_end_trains_on_while_no_controller_could_beg
     assert max(later - earlier for earlier, later in pairwise(ends)) < 5
     assert world.of(Regrouped)[-1].at > world.began + 20
     assert world.of(RoundApplied)[-1].setting.streams == (cause == "a joiner")
+
+
+def test_a_replacement_joins_while_rank_0_is_away():
+    world = unsaved(steps=200)
+    world.quorum = 0.75
+    world.at(3, world.kill, 0, 1000)
+    world.at(8, world.kill, 3, 2)
+    assert world.run(deadline=120) and judge(world) == []
+    assert world.ranks[3].returned and world.of(Regrouped)[-1].at < 20
+
+
+def test_a_second_launch_that_waits_for_its_rank_0_joins_no_crew_of_the_first():
+    world = unsaved(steps=200)
+    world.at(3, world.kill, 3, 1000)
+    world.at(4, setattr, world, "launch", 1)
+    world.at(4.1, world.start, 3)
+    world.run(deadline=30)
+    assert not world.ranks[3].model.has_joined
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+@pytest.mark.parametrize("comes", ["before the end", "after it", "before a failure"])
+def test_a_process_that_was_never_in_its_job_ends_soon_after_it(monkeypatch, rank, comes):
+    monkeypatch.setattr("rigs.explorer.world.PATIENCE_S", 1800)
+    world = unsaved(steps=100)
+    world.at(1, world.kill, rank, 10_000)
+    world.at(2, world.network.cut, lambda *ends: 4 in ends and not {*ends}.isdisjoint(range(4)))
+    world.at(2, lambda: world.workers.append(Worker(world, rank, 0)))
+    if comes == "after it":
+        world.at(2.1, lambda: pause(world, world.workers[4], 40))
+    elif comes == "before a failure":
+        world.at(15, lambda: world.ranks[1].model.crash())
+    assert world.run(deadline=150)
+    assert ("has failed" if "fail" in comes else "already finished") in str(world.workers[4].error)
+
+
+def cut_at_a_commit(seed, isolates=False):
+    """Two pods are parted just as the first of them applies step 10."""
+    world = unsaved(steps=60, seed=seed)
+    world.pods, world.network.latency = [0, 1], 0.05
+
+    def part():
+        first = world.of(RoundApplied)[-1].rank
+        world.network.cut(blocks := lambda *ends: first in ends if isolates else {*ends} == {0, 1})
+        world.at(20, world.network.heal, blocks)
+
+    when(world, lambda: any(event.stamp.step == 10 for event in world.of(RoundApplied)), part)
+    finish(world)
+    return world
+
+
+@pytest.mark.xfail(strict=True, reason="one pod can apply a last step that the other does again")
+def test_a_step_that_one_side_of_a_partition_applied_is_not_done_again():
+    for seed in range(10):
+        assert entered(cut_at_a_commit(seed, isolates=True))[1] == 10
+
+
+@pytest.mark.xfail(strict=True, reason="a worker that misses a commit is told of an aborted step")
+def test_a_worker_applies_each_step_of_its_own_that_the_job_keeps():
+    for seed in range(10):
+        world = cut_at_a_commit(seed)
+        for rank in world.ranks if entered(world)[1] == 10 else ():
+            assert any((e.rank, e.stamp.step) == (rank, 10) for e in world.of(RoundApplied))

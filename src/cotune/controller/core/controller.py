@@ -41,7 +41,7 @@ from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
-from cotune.core.messages import LEDGER_BEHIND, GenerationRequest, Report
+from cotune.core.messages import LEDGER_BEHIND, GenerationRequest, Report, Update
 from cotune.core.transactions import Outcome
 from cotune.tuning.policy import Policy
 
@@ -103,6 +103,10 @@ class Controller:
 
     def report(self, now: float, name: str, report: Report) -> list[Work]:
         """A report from a lead that has proved to be of job `name`."""
+        if report.inquires:
+            known = self.find(now, name)
+            update = replace(known.update(), doors=known.saved.doors) if known else Update()
+            return [Send(name, update, inquirers=True)]
         job = self.find(now, name) or self._add(now, name)
         work = self._hear(now, job, report)
         is_waiting = report.request or job.behind or report.witnessed > job.number

@@ -64,9 +64,13 @@ class Send(Struct, frozen=True):
     update: Update
     # Only to the lead whose request has this token.
     asker: int | None = None
+    # In place of the leads: to the new processes that have asked about the job.
+    inquirers: bool = False
 
     def is_for(self, last: Report | None) -> bool:
         """`last` is a lead's newest report."""
+        if self.inquirers != bool(last and last.inquires):
+            return False
         return self.asker is None or bool(
             last and last.request and last.request.token == self.asker
         )

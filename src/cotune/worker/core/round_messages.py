@@ -158,6 +158,8 @@ class Whereabouts(Message, frozen=True):
     running: int = 0
     # Its last step, unless it is about to end.
     holds: Position | None = None
+    # Where it looks for rank 0.
+    home: Address | None = None
 
 
 # From any rank straight to the lead, across generations.

@@ -139,6 +139,10 @@ class JobLead:
         return self._roster.connected
 
     @property
+    def lacks_ranks(self) -> bool:
+        return bool(self._roster.missing(self._clock()))
+
+    @property
     def is_ending(self) -> bool:
         return self._roster.closed or self._roster.ending is not None
 
@@ -196,7 +200,7 @@ class JobLead:
             return
         if launch != self._launch:
             self._wind_up(Stop(REPLACED.text, is_fenced=True))
-        elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
+        elif self.lacks_ranks:  # Or else it goes on, and the others join it.
             self._save()
 
     def _wind_up(self, stop: Stop) -> None:

@@ -1,10 +1,12 @@
 """Joins the pure `Lead` to the controller's replicas."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Iterable
 
-from cotune.core.messages import Update
+from cotune.core.messages import Report, Update
+from cotune.core.tickets import Ticket
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
@@ -14,6 +16,26 @@ from cotune.worker.tasks import Tasks
 
 # A lead that was cut off is back for this long before it counts on not having been replaced.
 _HEARING_S = 2.0
+_ANSWER_S = 3.0
+
+
+async def ask_about(ticket: Ticket) -> Update | None:
+    """What the ledger says of the job; None if no leader answers. Raises if the key is refused."""
+    updates: list[Update] = []
+
+    def on_update(update: Update) -> None:
+        updates.append(update)
+        calls.settle()
+
+    uplink = Uplink.of_job(ticket, lambda: uplink.send(Report(inquires=True)), on_update)
+    calls = Tasks()
+    calls.start(uplink.run())
+    try:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(calls.outcome, _ANSWER_S)
+    finally:
+        await calls.stop()
+    return updates[0] if updates else None
 
 
 class Liaison:
@@ -59,7 +81,7 @@ class Liaison:
             return self._perform(lead.unanswered(self._clock(), at.generation))
         if found == "vacant":
             self._perform(lead.vacated(self._clock(), at.generation))
-        self._perform(lead.found(self._clock(), at, None if found == "vacant" else found))
+        self._perform(lead.found(self._clock(), at, None if found == "vacant" else found.holds))
 
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))

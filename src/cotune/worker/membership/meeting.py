@@ -80,7 +80,7 @@ class Door:
         first = _decode(await channel.receive())
         if isinstance(first, Hello):
             return await self._attend(channel, first)
-        self._note(first)
+        self.note(first)
         channel.send(msgspec.msgpack.encode(self._own()))
 
     async def _ask(self, rank: int) -> Whereabouts | None:
@@ -110,10 +110,10 @@ class Door:
             if door == doors[0] or isinstance(error, Refused):
                 self.failure = error
             return None
-        self._note(answer)
+        self.note(answer)
         return replace(answer, door=door)
 
-    def _note(self, other: Whereabouts) -> None:
+    def note(self, other: Whereabouts) -> None:
         if other.lead and other.lead[0] and other.lead[1] != self.address:
             self._said_to_lead, self.known[other.lead[0]] = other.lead
 

@@ -6,12 +6,15 @@ import logging
 import math
 from collections.abc import AsyncIterator, Callable
 
+from msgspec.structs import replace
+
 from cotune.core.backoff import pauses
 from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.pulse import Doubt
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
 from cotune.worker.membership.meeting import Door
 from cotune.worker.trainer import TakesRoom
@@ -53,10 +56,13 @@ class Succession:
         self._apart: tuple[Address | None, float] = None, -math.inf
         # It has been told to end, so nobody is to wait for its steps.
         self.is_parting = False
+        self._inquiry: asyncio.Task[None] | None = None
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
         with contextlib.closing(await self.door.open()):
+            if self._placement.ticket.controllers:
+                self._inquiry = self._context.tasks.start(self._inquire())
             try:
                 yield
             finally:
@@ -70,6 +76,8 @@ class Succession:
 
     def started(self, start: Start) -> None:
         self._start = start
+        if self._inquiry:
+            self._inquiry.cancel()
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
 
     def stand_apart(self) -> None:
@@ -80,6 +88,12 @@ class Succession:
     @property
     def _shunned(self) -> Address | None:
         return self._apart[0] if self._clock() < self._apart[1] else None
+
+    async def _inquire(self) -> None:
+        def is_alone() -> bool:
+            return self.lead.lacks_ranks if self.lead else not self._followed
+
+        await Inquiry(self._context, self.door, is_alone).run()
 
     async def resign(self) -> None:
         if lead := self.lead:
@@ -119,13 +133,14 @@ class Succession:
     def _whereabouts(self) -> Whereabouts:
         rank, door, live = self._placement.rank, self.door.address, self._context.holdings.live
         holds = live.position if live and not self.is_parting else None
+        own = Whereabouts(rank, door, "waits", holds=holds, home=self._placement.lead)
         if self.lead:
-            return Whereabouts(rank, door, "leads", (rank, door), self.lead.running, holds)
+            return replace(own, role="leads", lead=(rank, door), running=self.lead.running)
         if self._followed:
-            return Whereabouts(rank, door, "follows", self._followed, holds=holds)
-        is_alone = self._is_stranded or self._shunned
-        is_heir = rank == 0 or (self._start and (rank in self._start.heirs or is_alone))
-        return Whereabouts(rank, door, "seeks" if is_heir else "waits", holds=holds)
+            return replace(own, role="follows", lead=self._followed)
+        may_lead = self._is_stranded or self._shunned
+        is_heir = rank == 0 or (self._start and (rank in self._start.heirs or may_lead))
+        return replace(own, role="seeks") if is_heir else own
 
     async def _attend(self, channel: Channel, hello: Hello) -> None:
         if self.lead:

@@ -11,11 +11,10 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Literal
 
-from cotune.core.configuration import Position
 from cotune.core.messages import MAX_DOORS
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
-from cotune.worker.core.round_messages import Present
+from cotune.worker.core.round_messages import Present, Whereabouts
 from cotune.worker.membership.meeting import seen_from, try_door
 from cotune.worker.placement import Placement
 
@@ -47,12 +46,11 @@ def _numeric(host: str, controller: Address) -> str:
     return address + _ON + machine if is_private and address != machine else address
 
 
-async def knock(ticket: Ticket, door: Address) -> Position | Literal["vacant", "silent"] | None:
-    """What the worker there holds, if one answers."""
+async def knock(ticket: Ticket, door: Address) -> Whereabouts | Literal["vacant", "silent"]:
     host, _, machine = door.host.partition(_ON)
     try:
         if machine and machine != address_towards(ticket.controllers[0]):
             return "silent"
-        return (await try_door(ticket, Address(host, door.port))).holds
+        return await try_door(ticket, Address(host, door.port))
     except OSError as error:
         return "vacant" if isinstance(error, ConnectionRefusedError) else "silent"

@@ -1,0 +1,12 @@
+# A flooded link drops live workers
+
+Ids: K37. State: open.
+
+A model found it in live runs; [full-links.md](../full-links.md) has the figures. At 110% of UDP with 1 s buffers, every link over the spine breaks and no
+ping is answered in 2.4 s, so each side takes the other for lost.
+
+To a worker that is a partition. Waiting longer for pings would slow the recovery from every real one, so it was left. It costs time, and at most
+the one step that a partition can. By reading, the other half of the report no longer holds: a worker that is dropped in the last settling raises
+from its `commit`, and does not return unsettled weights.
+
+Test, expected to fail: the last of `tests/lab/explorer/test_full_links.py`.
