@@ -148,7 +148,12 @@ def revoke(job: str, folder: ClusterOption = None) -> None:
 
 
 @app.command()
-def rotate(folder: ClusterOption = None) -> None:
+def rotate(
+    folder: ClusterOption = None,
+    without: Annotated[
+        list[str] | None, typer.Option(metavar="NODE", help="A node whose machine is off.")
+    ] = None,
+) -> None:
     """Change a stopped cluster's secret, which ends every ticket. Its data stays."""
     import asyncio
 
@@ -156,7 +161,7 @@ def rotate(folder: ClusterOption = None) -> None:
     from cotune.cluster.folder import SECRET_NAME, change_secret
 
     cluster = find_cluster(folder)
-    asyncio.run(admin.require_stopped(cluster))
+    asyncio.run(admin.require_stopped(cluster, [cluster.node(name) for name in without or ()]))
     change_secret(cluster)
     _say(
         f"Copy {cluster.folder / SECRET_NAME} to every other host, and run `cotune up` on each."

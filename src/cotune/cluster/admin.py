@@ -5,6 +5,7 @@ import time
 from collections.abc import Collection
 
 from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
+from cotune.cluster.files import lock_holder
 from cotune.cluster.model import Cluster, Node, S3Key
 from cotune.cluster.revoking import revoked_jobs
 from cotune.cluster.status import can_go_on_without, health, supervised_reports
@@ -85,10 +86,22 @@ def check_job_name(job: str) -> None:
         )
 
 
-async def require_stopped(cluster: Cluster) -> None:
+async def require_stopped(cluster: Cluster, lost: Collection[Node] = ()) -> None:
+    """A node that still had the old secret would honour old tickets, so silence is not enough."""
     reports = await supervised_reports(cluster)
-    if running := [str(node) for node, each in reports.items() if isinstance(each, NodeReport)]:
+    running = [
+        str(node)
+        for node in cluster.nodes
+        if isinstance(reports.get(node), NodeReport) or lock_holder(cluster.lock(node))
+    ]
+    if running:
         raise CotuneError(f"first run `cotune down` on every host: {', '.join(running)} still run")
+    for node, report in reports.items():
+        if isinstance(report, Unreachable) and not (report.is_stopped or node in lost):
+            raise CotuneError(
+                f"{node} may still run: {report.why}. Stop it; or if its machine is off, and will"
+                f" get the new secret before it starts, give --without {node}"
+            )
 
 
 async def require_running(cluster: Cluster) -> None:

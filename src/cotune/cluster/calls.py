@@ -64,10 +64,18 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     missing_blocks: int = 0
     free_bytes: int = 0
     revoked: frozenset[str] = frozenset()
+    # A replica whose set has once been completed from outside the replicas' disks.
+    knows_revoked: bool = False
 
 
 class Unreachable(Struct, frozen=True):
     why: str
+    # Its host says that nothing listens. A silent node may only be stalled.
+    is_stopped: bool = False
+
+
+class NotListening(CotuneError):
+    pass
 
 
 class _Envelope(Struct):
@@ -122,7 +130,7 @@ async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -
     except CotuneError:
         raise
     except ConnectionRefusedError:
-        raise CotuneError(f"nothing listens at {address}") from None
+        raise NotListening(f"nothing listens at {address}") from None
     except OSError as error:
         raise CotuneError(f"no answer from {address} ({str(error) or 'timed out'})") from None
 
@@ -137,7 +145,7 @@ async def gather_reports(
         try:
             return await call(cluster, node, request or GetReport(), timeout)
         except CotuneError as error:
-            return Unreachable(str(error))
+            return Unreachable(str(error), isinstance(error, NotListening))
 
     return await asyncio.gather(*map(report_of, nodes))
 

@@ -51,7 +51,9 @@ async def _run(cluster: Cluster, node: Node) -> None:
         if not isinstance(request, Revoke):
             return await supervisor.answer(request)
         register.save(request.jobs)
-        return NodeReport(state="serving", revoked=register.jobs)
+        return NodeReport(
+            state="serving", revoked=register.jobs, knows_revoked=register.is_informed
+        )
 
     with contextlib.closing(await answer_calls(cluster, node, answer, vouch, register)):
         beside = [_replica(cluster, node.number, register)] if node.kind == "controller" else []

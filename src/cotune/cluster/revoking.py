@@ -1,27 +1,65 @@
 """Each replica and store node saves the set of revoked tickets, and trades it with the rest.
 
 The set only grows, so copies merge by union, and a store node needs no ledger to refuse a job.
+It outlasts every replica's disk: on the store nodes, or else in the cluster's own S3 service.
 """
 
 import asyncio
 import contextlib
+import os
 from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
 
 import msgspec
 
 from cotune.cluster.calls import REPORT_TIMEOUT_S, NodeReport, Revoke, gather_reports
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
+from cotune.storage.checkpoints import Store, StoreError
+from cotune.storage.checkpoints.contents import hashed
 from cotune.transport.revocations import Revocations
 
 _FIRST_TRADE_S, _TRADE_S = 0.2, 3.0
 _SAVING_S = 10.0
+# For several hundred names of the greatest length.
+_RESERVE_BYTES = 256 << 10
 
 
 class _File(msgspec.Struct):
     format: int
     jobs: frozenset[str]
+    informed: bool = True
+
+
+class _Reserve:
+    """Room that is set aside for a full disk. It is written in place, a name to a line."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def read(self) -> frozenset[str]:
+        jobs = set()
+        for line in self._used().splitlines():
+            with contextlib.suppress(msgspec.DecodeError):  # A power cut may have torn it.
+                jobs.add(msgspec.json.decode(line, type=str))
+        return frozenset(jobs)
+
+    def clear(self) -> None:
+        if self._used() or not self._path.exists():
+            write_private(self._path, bytes(_RESERVE_BYTES))
+
+    def append(self, jobs: Iterable[str]) -> None:
+        with self._path.open("r+b") as file:
+            file.seek(len(self._used()))
+            file.write(b"".join(b"\n" + msgspec.json.encode(job) for job in jobs))
+            file.flush()
+            os.fsync(file.fileno())
+
+    def _used(self) -> bytes:
+        return self._path.read_bytes().rstrip(b"\0") if self._path.exists() else b""
 
 
 class Register(Revocations):
@@ -29,52 +67,110 @@ class Register(Revocations):
         super().__init__(current=False)
         self._cluster, self._node = cluster, node
         self._path = cluster.disk(node) / "revoked.json"
+        self._reserve = _Reserve(self._path.with_suffix(".reserve"))
         # A damaged file is as an empty disk: the others have the set.
+        self._file = _File(1, frozenset(), informed=False)
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            self.add(msgspec.json.decode(self._path.read_bytes(), type=_File).jobs)
+            self._file = msgspec.json.decode(self._path.read_bytes(), type=_File)
+        self.add(self._file.jobs | self._reserve.read())
         self._saved = self.jobs
+        # Otherwise every replica may have lost its disk, and their majority proves nothing.
+        self.is_informed = self._file.informed and node.kind == "controller"
 
     def save(self, jobs: frozenset[str]) -> None:
         self.add(jobs)
+        with contextlib.suppress(OSError):
+            if (file := _File(1, self.jobs, self.is_informed)) != self._file:
+                make_folder(self._path.parent)
+                write_private(self._path, msgspec.json.encode(file))
+                self._file, self._saved = file, file.jobs
         if self._saved != self.jobs:
             try:
-                make_folder(self._path.parent)
-                write_private(self._path, msgspec.json.encode(_File(1, self.jobs)))
+                self._reserve.append(self.jobs - self._saved)
             except OSError as error:
-                raise CotuneError(f"cannot write {self._path}: {error.strerror}") from None
+                why = f"cannot write {self._path}, nor its reserve: {error.strerror}"
+                raise CotuneError(why) from None
             self._saved = self.jobs
 
     async def run(self) -> None:
+        has_own_s3 = self._node.kind == "controller" and self._cluster.file.checkpoints.s3
+        await race(self._trade_with_nodes(), *([self._trade_with_s3()] if has_own_s3 else []))
+
+    async def _trade_with_nodes(self) -> None:
+        cluster, kind = self._cluster, self._node.kind
         while True:
-            answers = await _trade(self._cluster, self.jobs, REPORT_TIMEOUT_S)
-            with contextlib.suppress(CotuneError):
-                self.save(frozenset().union(*answers.values()))
-            self.current |= self._node.kind not in _short_kinds(
-                self._cluster, {self._node, *answers}
-            )
+            answers = await _trade(cluster, self.jobs, REPORT_TIMEOUT_S)
+            short = _short_kinds(cluster, {self._node, *answers})
+            stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
+            is_told = stores_answer or any(report.knows_revoked for report in answers.values())
+            self._learn(_union(answers), is_told and kind == "controller")
+            self.current |= kind not in short and (self.is_informed or kind == "store")
             await asyncio.sleep(_TRADE_S if self.current else _FIRST_TRADE_S)
+
+    async def _trade_with_s3(self) -> None:
+        there: frozenset[str] | None = None
+        while True:
+            with contextlib.suppress(StoreError):
+                if there is None:
+                    self._learn(there := await _read_from_s3(self._cluster), is_all=True)
+                await _write_to_s3(self._cluster, (jobs := self.jobs) - there)
+                there = jobs
+            await asyncio.sleep(_TRADE_S)
+
+    def _learn(self, jobs: frozenset[str], is_all: bool) -> None:
+        self.is_informed |= is_all
+        with contextlib.suppress(CotuneError, OSError):
+            self.save(jobs)
+            if self._file.jobs == self.jobs:
+                self._reserve.clear()
 
 
 async def revoked_jobs(cluster: Cluster) -> frozenset[str]:
-    return frozenset().union(*(await _trade(cluster, frozenset(), REPORT_TIMEOUT_S)).values())
+    return _union(await _trade(cluster, frozenset(), REPORT_TIMEOUT_S))
 
 
 async def revoke_everywhere(cluster: Cluster, job: str) -> None:
-    """Return once most replicas, and most store nodes, have saved it."""
+    """Return once most replicas, and most store nodes or the S3 service, have saved it."""
     answers = await _trade(cluster, frozenset([job]), _SAVING_S)
     if kinds := _short_kinds(cluster, set(answers)):
         raise CotuneError(
             f"too few {' and '.join(kinds)} nodes saved the revocation, so it is unconfirmed; see"
             " `cotune status`, and repeat it"
         )
+    if cluster.file.checkpoints.s3:
+        try:
+            await _write_to_s3(cluster, [job])
+        except CotuneError as error:
+            raise CotuneError(
+                "the replicas refuse the ticket, but the S3 service has not saved that, so it is"
+                f" unconfirmed; repeat it ({error})"
+            ) from None
 
 
-async def _trade(
-    cluster: Cluster, jobs: frozenset[str], timeout: float
-) -> dict[Node, frozenset[str]]:
+def _s3(cluster: Cluster) -> Store:
+    """Under the prefix of a name that no job can have, so no ticket opens it."""
+    return Store(cluster.store_access(""), patience=0)
+
+
+async def _write_to_s3(cluster: Cluster, jobs: Iterable[str]) -> None:
+    for job in jobs:
+        await _s3(cluster).put(0, 0, job.encode())
+
+
+async def _read_from_s3(cluster: Cluster) -> frozenset[str]:
+    store = _s3(cluster)
+    keys = hashed((await store.contents()).keys)
+    return frozenset([(await store.get_record([key])).decode() for key in keys])
+
+
+def _union(answers: dict[Node, NodeReport]) -> frozenset[str]:
+    return frozenset().union(*(report.revoked for report in answers.values()))
+
+
+async def _trade(cluster: Cluster, jobs: frozenset[str], timeout: float) -> dict[Node, NodeReport]:
     nodes = cluster.supervised
     reports = zip(nodes, await gather_reports(cluster, nodes, timeout, Revoke(jobs)), strict=True)
-    return {node: report.revoked for node, report in reports if isinstance(report, NodeReport)}
+    return {node: report for node, report in reports if isinstance(report, NodeReport)}
 
 
 def _short_kinds(cluster: Cluster, nodes: set[Node]) -> list[str]:
