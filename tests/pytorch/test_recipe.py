@@ -142,7 +142,7 @@ def test_a_dataset_that_names_a_file_is_known_by_its_bytes(tmp_path, name, text,
     ("first", "second"),
     [
         ({"lr": lambda seen: 0.1}, {"lr": lambda seen: 0.01}),
-        ({"share": lambda step: 1 - step / 9}, {"share": lambda step: 1 / (step + 9)}),
+        ({"share": lambda step: 1 - step / 9}, {"share": lambda step: 1 + step / 9}),
     ],
     ids=["rate", "same numbers"],
 )
