@@ -40,7 +40,8 @@ from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
 from cotune.torch.methods.weights import have_extremes, share_memory
 from cotune.torch.saving import snapshots
-from cotune.torch.saving.parts import ModelPart, OptimizerPart, PassingBuffers
+from cotune.torch.saving.optimizer_part import OptimizerPart
+from cotune.torch.saving.parts import ModelPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.saving.state import Progress, Stateful, TrainingState
 from cotune.torch.step import Step
@@ -151,7 +152,8 @@ class Stepper(Generic[Batch]):
         counts = has_budget and self._shows_updates
         loss_scale = LossScale(scaler)
         saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
-        saved |= {"optimizer": OptimizerPart(optimizer), "scaler": loss_scale.scaler}
+        saved |= {"optimizer": OptimizerPart(optimizer, model.parameters())}
+        saved |= {"scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
         parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
         given = (state or {}).items()

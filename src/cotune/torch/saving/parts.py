@@ -1,35 +1,11 @@
-"""A model and an optimizer that come back as they were saved, beyond what PyTorch restores."""
+"""A model that comes back as it was saved, beyond what PyTorch restores."""
 
 from collections.abc import Mapping
 from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
-
-
-class OptimizerPart:
-    def __init__(self, optimizer: Optimizer) -> None:
-        self._optimizer = optimizer
-
-    def state_dict(self) -> Mapping[str, Any]:
-        return self._optimizer.state_dict()
-
-    def load_state_dict(self, saved: Any) -> None:
-        optimizer = self._optimizer
-        optimizer.load_state_dict(saved)
-        if type(optimizer).load_state_dict is not Optimizer.load_state_dict:
-            return
-        for group, saved_group in zip(optimizer.param_groups, saved["param_groups"], strict=True):
-            for parameter, number in zip(group["params"], saved_group["params"], strict=True):
-                # Loading has cast all state to the parameter's type, fp32 master weights too.
-                for name, value in saved["state"].get(number, {}).items():
-                    is_like = isinstance(value, Tensor) and value.shape == parameter.shape
-                    is_flat = is_like and value.is_contiguous() and parameter.is_contiguous()
-                    if is_like and group.get("fused") and not is_flat:
-                        # A fused step reads it in the parameter's order, whatever its strides.
-                        value = torch.empty_like(parameter, dtype=value.dtype).copy_(value)
-                    optimizer.state[parameter][name] = value
+from torch.nn.utils import prune
 
 
 class ModelPart:
@@ -40,13 +16,34 @@ class ModelPart:
         return self._model.state_dict()
 
     def load_state_dict(self, saved: Any) -> None:
+        self._prune_as(saved)
         for name, buffer in self._model.named_buffers(remove_duplicate=False):
             if name in saved and saved[name].shape != buffer.shape:
                 owner, _, attribute = name.rpartition(".")  # It changed size in training.
                 setattr(
                     self._model.get_submodule(owner), attribute, buffer.new_empty(saved[name].shape)
                 )
-        self._model.load_state_dict(saved)
+        # Its own `state_dict` may leave out a part, such as a frozen backbone.
+        parameters = {name for name, _ in self._model.named_parameters(remove_duplicate=False)}
+        known = parameters | {name for name, _ in self._model.named_buffers(remove_duplicate=False)}
+        is_part = saved.keys() <= known and parameters - saved.keys()
+        if is_part and saved.keys() == self._model.state_dict().keys():
+            self._model.load_state_dict(saved, strict=False)
+        else:
+            self._model.load_state_dict(saved)
+
+    def _prune_as(self, saved: Mapping[str, Any]) -> None:
+        """PyTorch's pruning renames a parameter, and gives it a mask."""
+        for path, module in self._model.named_modules(remove_duplicate=False):
+            prefix = path and f"{path}."
+            for name in list(module._parameters):
+                plain = name.removesuffix("_orig")
+                if {f"{prefix}{name}_orig", f"{prefix}{name}_mask"} <= saved.keys():
+                    prune.identity(module, name)  # type: ignore[no-untyped-call]
+                elif (
+                    plain != name and f"{plain}_mask" in module._buffers and prefix + plain in saved
+                ):
+                    prune.remove(module, plain)  # type: ignore[no-untyped-call]
 
 
 class PassingBuffers:

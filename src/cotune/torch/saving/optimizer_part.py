@@ -1,0 +1,113 @@
+"""An optimizer that comes back as it was saved, in the objects that the script may hold."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.optim import Optimizer
+
+from cotune.torch.data.generators import parts_of
+
+# A checkpoint of 0.3.0 or before has neither.
+_IN_MODELS_ORDER, _INNER = "in the model's order", "inner optimizers"
+_BY_PLACE: tuple[str, ...] = "params", "param_names"
+
+
+class OptimizerPart:
+    """PyTorch knows a parameter by its place in its group, which a set leaves to chance. Here each
+    group is in the order of `parameters`."""
+
+    def __init__(self, optimizer: Optimizer, parameters: Iterable[Tensor]) -> None:
+        self._optimizer = optimizer
+        self._places = {parameter: place for place, parameter in enumerate(parameters)}
+        held = parts_of(optimizer, "", depth=3, without=(Tensor, torch.nn.Module)).values()
+        self._all = [each for each in held if isinstance(each, Optimizer)]
+
+    def state_dict(self) -> Mapping[str, Any]:
+        with self._in_order():
+            saved = {**self._optimizer.state_dict(), _IN_MODELS_ORDER: True}
+            inner = [each.state_dict() for each in self._unsaved()]
+        return saved | {_INNER: inner} if inner else saved
+
+    def load_state_dict(self, saved: Any) -> None:
+        saved = dict(saved)
+        is_sorted, inner = saved.pop(_IN_MODELS_ORDER, False), saved.pop(_INNER, ())
+        unsaved = self._unsaved()
+        with self._in_order(is_sorted), _same_objects(self._all):
+            for optimizer, state in (self._optimizer, saved), *zip(unsaved, inner, strict=False):
+                _load(optimizer, state)
+
+    def _unsaved(self) -> list[Optimizer]:
+        """Those inside a wrapper that has no `state_dict` of its own to save them."""
+        outer, *inner = self._all
+        return [each for each in inner if _is_stock(outer) and each.state is not outer.state]
+
+    @contextmanager
+    def _in_order(self, is_wanted: bool = True) -> Iterator[None]:
+        stock = (each for each in self._all if is_wanted and _is_stock(each))
+        groups = {id(group): group for each in stock for group in each.param_groups}.values()
+        before = [{key: it[key] for key in _BY_PLACE if key in it} for it in groups]
+        for group, lists in zip(groups, before, strict=True):
+            places = [self._places.get(parameter, -1) for parameter in group["params"]]
+            order = sorted(range(len(places)), key=places.__getitem__)
+            group.update({key: [items[at] for at in order] for key, items in lists.items()})
+        try:
+            yield
+        finally:
+            for group, lists in zip(groups, before, strict=True):
+                group.update(lists)
+
+
+def _is_stock(optimizer: Optimizer) -> bool:
+    kind = type(optimizer)
+    saves, loads = kind.state_dict, kind.load_state_dict
+    return saves is Optimizer.state_dict and loads is Optimizer.load_state_dict
+
+
+def _load(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    optimizer.load_state_dict(saved)
+    if type(optimizer).load_state_dict is not Optimizer.load_state_dict:
+        return
+    for group, saved_group in zip(optimizer.param_groups, saved["param_groups"], strict=True):
+        for parameter, number in zip(group["params"], saved_group["params"], strict=True):
+            # Loading has cast all state to the parameter's type, fp32 master weights too.
+            for name, value in saved["state"].get(number, {}).items():
+                is_like = isinstance(value, Tensor) and value.shape == parameter.shape
+                is_flat = is_like and value.is_contiguous() and parameter.is_contiguous()
+                if is_like and group.get("fused") and not is_flat:
+                    # A fused step reads it in the parameter's order, whatever its strides.
+                    value = torch.empty_like(parameter, dtype=value.dtype).copy_(value)
+                optimizer.state[parameter][name] = value
+
+
+@contextmanager
+def _same_objects(optimizers: Iterable[Optimizer]) -> Iterator[None]:
+    """PyTorch loads into new groups and a new `state`, but a script or wrapper holds the old."""
+    owners = [each for each in optimizers if {"param_groups", "state"} <= vars(each).keys()]
+    before = [(each.param_groups, list(each.param_groups), each.state) for each in owners]
+    yield
+    for optimizer, (held, groups, state) in zip(owners, before, strict=True):
+        if len(groups) == len(optimizer.param_groups):
+            for group, loaded in zip(groups, optimizer.param_groups, strict=True):
+                _refill(group, _keeping_tensors(group, loaded))
+            held[:], optimizer.param_groups = groups, held
+        optimizer.state = _refill(state, optimizer.state)
+
+
+def _keeping_tensors(group: dict[str, Any], loaded: dict[str, Any]) -> dict[str, Any]:
+    """A script may fill a rate that is a tensor."""
+    for key, value in loaded.items():
+        old = group.get(key)
+        if isinstance(old, Tensor) and isinstance(value, Tensor) and old.shape == value.shape:
+            old.detach().copy_(value)
+            loaded[key] = old
+    return loaded
+
+
+def _refill(old: Any, new: Any) -> Any:
+    if old is not new:
+        old.clear()
+        old.update(new)
+    return old
