@@ -326,6 +326,17 @@ def test_the_match_is_the_ratio_of_a_pods_gradient_to_the_mean(shares, noise):
         assert match.rate(pod) == pytest.approx(ratio, rel=0.06)
 
 
+def test_rows_that_are_never_used_do_not_hide_the_noise():
+    sizes, random = (2_000_000, 3000, 64, 4000, 64), np.random.default_rng(0)
+    match, joiner, gradients = Match(*sizes), Match(*sizes), np.zeros((2, sum(sizes)), np.float32)
+    for step in range(1, 120, 4):
+        gradients[:, sizes[0] :] = random.normal(size=(2, sum(sizes[1:])))
+        match.observe({pod: match.sample(gradients[pod], step) for pod in (0, 1)}, {0: 0.5, 1: 0.5})
+    assert match.rate(0) == pytest.approx(2**0.5, rel=0.03)
+    joiner.load(match.state())
+    assert (joiner.sample(gradients[0], 1) == match.sample(gradients[0], 1)).all()
+
+
 def test_a_joiner_follows_the_match_and_a_bad_step_teaches_it_nothing():
     first, joiner, shares = Match(2000), Match(2000), {0: 0.3, 1: 0.7}
     watch(first, shares, 1, range(20))

@@ -1,81 +1,162 @@
-"""A streaming pod has updated for a step that is aborted, and its state is then taken up."""
+"""Streaming pods are saved, aborted, left behind and taken back, and no sample counts twice.
 
-import math
+The model has a weight for each sample, which training on that sample raises by 1.
+"""
 
 import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
-from cotune.lab.workloads.emulation import EmulatedJob
-from cotune.worker.trainer import Commit
-from tests.lab.workloads.test_emulation import WORKLOAD
-from tests.pytorch.toys import weights
+from cotune.worker.trainer import Arrivals, Commit
+from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 
-STREAMED, SUMMED = Setting(1, 1, landing="split"), Setting(32, 1)
+SAMPLES, BATCH, STEPS = 64, 8, 4
+# Each step's last pieces are still in flight when it ends.
+LATE, ON_TIME = Setting(8, 1, landing="late"), Setting(8, 1, landing="on-time")
 
 
-def aborted(updated):
-    job = EmulatedJob(WORKLOAD, STREAMED, seed=0)
-    for _ in range(4):
+def tallying(setting, pods=2):
+    def script(_):
+        model = nn.ParameterList([torch.zeros(SAMPLES)])
+        optimizer = torch.optim.SGD(model.parameters(), BATCH)
+        loader = DataLoader(range(SAMPLES), BATCH // pods)
+        return Script(model, optimizer, loader, lambda it, batch: (-it[0][batch].sum(), len(batch)))
+
+    job = emulated(script, setting, pods)
+    for pod in job.pods:
+        pod.learner.batches.keeps_marks = True
+    return job
+
+
+def counts(pod):
+    return pod.script.model[0].round().int().tolist()
+
+
+def once(samples):
+    return [int(sample in samples) for sample in range(SAMPLES)]
+
+
+def progress(pod):
+    return pod.learner.state.progress
+
+
+def abort(pod, setting, is_updated):
+    own = pod.contribute(setting)
+    if is_updated:
+        pod.streamed.update(Commit(own.tally), setting, pod.sending(*setting.parts()))
+    pod.streamed.drop_step()
+    pod.learner.resume()
+
+
+def aborted(updated, setting=LATE):
+    job = tallying(setting)
+    for _ in range(STEPS):
         job.step()
     for rank, pod in enumerate(job.pods):
-        pod.learner.batches.keeps_marks = True
-        own = pod.contribute(STREAMED)
-        if rank in updated:
-            pod.streamed.update(Commit(own.tally), STREAMED, pod.sending(*STREAMED.parts()))
-        pod.streamed.drop_step()
-        pod.learner.resume()
+        abort(pod, setting, rank in updated)
     return job
 
 
 def restarted(pod, setting, pods):
     with pod.streamed.pod_weights():
         shards = pod.learner.state.pack()
-    job = EmulatedJob(WORKLOAD, setting, seed=0, pods=pods)
+    job = tallying(setting, pods)
     for each in job.pods:
-        with each.turn():
-            each.learner.restore(shards)
+        take_up(each, shards)
     return job
 
 
-def adders(job):
-    """The ranks that add a gradient to the next step."""
-    result = job.step()
-    assert result.applied and math.isfinite(result.loss + result.grad_norm)
-    return [rank for rank, pod in enumerate(job.pods) if pod.learner.gradients.used.any()]
+def take_up(pod, shards):
+    pod.streamed.reset()
+    with pod.turn():
+        pod.streamed.load(pod.learner.restore(shards))
 
 
-@pytest.mark.parametrize("setting", [STREAMED, SUMMED])
-@pytest.mark.parametrize(
-    ("updated", "pods", "left"), [([0], 2, [1]), ([1], 4, [0, 1]), ([0, 1], 2, [])]
-)
-def test_once_pods_have_settled_only_the_rest_of_the_step_counts(setting, updated, pods, left):
+def settle(pods, shares):
+    rests = [piece for pod in pods for piece in pod.streamed.send_rest(pod.sending(8))]
+    assert len({pod.streamed.settle(Arrivals(rests, shares)) for pod in pods}) == 1
+
+
+def lend(giver, taker):
+    shared = b"".join(giver.learner.state.lend(0, 1, giver.streamed.state()))
+    take_up(taker, [shared, giver.learner.state.pack()[1]])
+
+
+@pytest.mark.parametrize("setting", [LATE, SUMMED])
+@pytest.mark.parametrize("pods", [1, 2, 4])
+@pytest.mark.parametrize("updated", [[0], [1], [0, 1]])
+def test_once_pods_have_settled_each_sample_counts_once_at_any_size(setting, pods, updated):
     first = aborted(updated)
     first.finish()
-    job = restarted(first.pods[0], setting, pods)
-    assert adders(job) == left
-    assert adders(job) == list(range(pods))
-    assert job.pods[0].learner.state.progress.samples == 6 * WORKLOAD.batch_size
+    trained(job := restarted(first.pods[0], setting, pods), SAMPLES // BATCH - STEPS)
+    assert counts(job.pods[0]) == once(range(SAMPLES))
+    assert progress(job.pods[0]).dropped_distances == 0
 
 
-@pytest.mark.parametrize(("giver", "left"), [(0, []), (1, [0, 1])])
-def test_one_pods_own_state_stands_for_the_whole_step_or_for_none_of_it(giver, left):
+def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
+    job = aborted(updated=[0])
+    job.pods[0].streamed.send_rest(job.pods[0].sending(8))
+    job._late = []
+    trained(job, 1)
+    assert counts(job.pods[0]) == once(range((STEPS + 1) * BATCH))
+
+
+@pytest.mark.parametrize("giver", [0, 1])
+def test_a_save_with_no_settling_counts_no_sample_twice_and_says_what_it_lacks(giver, caplog):
     first = aborted(updated=[0])
-    job = restarted(first.pods[giver], SUMMED, pods=2)
-    before = weights(job.model)
-    assert adders(job) == left
-    assert (weights(job.model) == before).all() == (not left)
-    assert {state["step"].item() for state in job.optimizer.state.values()} == {5}
-    assert first.pods[giver].learner.state.progress.spent == ()
+    trained(job := restarted(first.pods[giver], SUMMED, pods=2), SAMPLES // BATCH - STEPS)
+    lost = (STEPS - 1) * BATCH + (1 - giver) * BATCH // 2
+    assert counts(job.pods[0]) == once({*range(SAMPLES)} - {*range(lost, lost + BATCH // 2)})
+    assert (progress(job.pods[0]).dropped_distances, "1 lost in all" in caplog.text) == (1, True)
+    assert progress(first.pods[giver]).dropped_distances == 0
+
+
+@pytest.mark.parametrize("setting", [LATE, ON_TIME])
+@pytest.mark.parametrize("paused", ["between steps", "after an update", "before a landing"])
+def test_a_pod_that_was_only_paused_loses_nothing(setting, paused):
+    job = tallying(setting)
+    stayer, absentee = job.pods
+    for step in range(1, STEPS + 1):
+        if (step, paused) == (STEPS, "before a landing"):
+            absentee.streamed.land = lambda *_: (None, None)
+        job.step()
+    if paused == "after an update":
+        abort(absentee, setting, is_updated=True)
+    abort(stayer, setting, is_updated=True)
+    settle([stayer], {0: 0.5})
+    assert progress(stayer).dropped_distances == 1
+    lend(stayer, absentee)
+    settle(job.pods, {0: 1.0, 1: 0.0})
+    for pod in job.pods:
+        assert counts(pod) == once(range(STEPS * BATCH))
+        assert progress(pod).dropped_distances == 0
+
+
+def test_what_a_pod_has_settled_already_does_not_land_again_when_it_is_back():
+    stayer, absentee = aborted(updated=[]).pods
+    rests = [it for pod in (stayer, absentee) for it in pod.streamed.send_rest(pod.sending(8))]
+    stayer.streamed.settle(Arrivals(rests, {0: 0.5, 1: 0.5}))
+    settle([stayer], {0: 0.5})
+    lend(stayer, absentee)
+    settle([stayer, absentee], {0: 1.0, 1: 0.0})
+    assert counts(stayer) == once(range(STEPS * BATCH))
+
+
+def test_a_pod_that_is_replaced_before_it_is_missed_counts_as_lost():
+    job = aborted(updated=[])
+    lend(*job.pods)
+    job._late = []
+    trained(job, 2)
+    assert [progress(pod).dropped_distances for pod in job.pods] == [1, 1]
 
 
 def test_a_first_streamed_step_that_is_aborted_early_does_not_keep_the_job_from_streaming():
-    job = EmulatedJob(WORKLOAD, SUMMED, seed=0)
+    job = tallying(SUMMED)
     for pod in job.pods:
-        pod.learner.batches.keeps_marks = True
-        pod.contribute(STREAMED)
-        pod.streamed.drop_step()
-        pod.learner.resume()
+        abort(pod, LATE, is_updated=False)
     job.step()
-    job.setting = STREAMED
+    job.setting = LATE
     job.step()
     assert not any(pod.streamed._needs_one_model for pod in job.pods)

@@ -58,6 +58,17 @@ def test_they_follow_the_exact_ones_in_channels_of_any_scale():
     assert (sent.running_var / exact.running_var - 1).abs().max() < 0.025
 
 
+@pytest.mark.parametrize("widest", [1e6, 1e12])
+def test_one_wide_column_holds_no_other_still(widest):
+    exact, scales = nn.BatchNorm1d(CHANNELS), torch.full([CHANNELS], 0.02)
+    pair, scales[0] = Pair(copy.deepcopy(exact)), widest
+    for inputs in batches(200, scales):
+        exact(inputs)
+        pair.step(inputs)
+    assert ((pair.models[1].running_mean - exact.running_mean) / scales).abs().max() < 0.015
+    assert (pair.models[1].running_var / exact.running_var - 1).abs().max() < 0.025
+
+
 def test_a_variance_that_collapses_is_not_rounded_past_zero():
     pair = Pair(nn.BatchNorm1d(CHANNELS, momentum=1.0))
     for inputs in batches(3):

@@ -1,9 +1,14 @@
+from functools import partial
+
 import pytest
 import torch
-from torch.optim import ASGD, Adam, AdamW, RMSprop
+from torch.optim import ASGD, SGD, Adagrad, Adam, AdamW, RMSprop
+from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
 
+from cotune.core.configuration import Setting
 from cotune.torch.update.optimizers import ignores_scale
 from cotune.torch.update.schedule import Schedule
+from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 
 
 def during_and_after(kind, key, match, **options):
@@ -39,3 +44,49 @@ def test_a_decay_that_is_added_to_the_gradient_makes_its_scale_matter():
     assert ignores_scale(AdamW(weights, weight_decay=0.1))
     assert not ignores_scale(Adam(weights, weight_decay=0.1))
     assert not ignores_scale(torch.optim.SGD(weights))
+    assert not ignores_scale(Adagrad(weights, initial_accumulator_value=0.1))
+
+
+class Wrapper(torch.optim.Optimizer):
+    """It steps the schedule too, if it has one, and else shows no rate."""
+
+    def __init__(self, parameters, kind=SGD, schedule=None):
+        self.inner = kind(parameters := list(parameters), 0.01)
+        self._scheduler = schedule and schedule(self.inner)
+        super().__init__(self.inner.param_groups if schedule else parameters, {})
+
+    def step(self):
+        self.inner.step()
+        if self._scheduler:
+            self._scheduler.step()
+
+
+def noisy(make_optimizer, setting):
+    """Each weight's gradient is a small pull, in far more noise."""
+
+    def script(rank):
+        model, random = torch.nn.ParameterList([torch.zeros(4096)]), torch.Generator()
+        noise = 0.1 * torch.randn(200, 4096, generator=random.manual_seed(rank))
+        optimizer, batches = make_optimizer(model.parameters()), [*(noise - 0.01)]
+        return Script(model, optimizer, batches, lambda it, row: (it[0] @ row, 1), sharded=True)
+
+    return emulated(script, setting)
+
+
+@pytest.mark.parametrize(
+    "make_optimizer",
+    [partial(Wrapper, kind=Adam), Wrapper, partial(RMSprop, eps=1.0)],
+    ids=["Adam with no rate", "SGD with no rate", "a large eps"],
+)
+def test_streaming_moves_the_weights_as_far_as_a_sum(make_optimizer):
+    streamed, summed = (trained(noisy(make_optimizer, it), 100)[0] for it in (STREAMED, SUMMED))
+    assert streamed.mean().item() == pytest.approx(summed.mean().item(), rel=0.1)
+
+
+@pytest.mark.parametrize("setting", [STREAMED, Setting(32, 4)])
+@pytest.mark.parametrize(
+    "schedule", [partial(ExponentialLR, gamma=0.9), partial(LambdaLR, lr_lambda=lambda n: 0.9**n)]
+)
+def test_a_rate_that_the_optimizers_step_writes_is_kept(setting, schedule):
+    trained(job := noisy(partial(Wrapper, schedule=schedule), setting), 12)
+    assert job.optimizer.param_groups[0]["lr"] == pytest.approx(0.01 * 0.9**12)

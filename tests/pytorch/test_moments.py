@@ -5,6 +5,7 @@ import torch
 from torch import nn
 
 from cotune.torch.methods.moments import Moments
+from tests.pytorch.emulating import Script, emulated, trained
 
 BITS, SHARDS = 0.5, 3
 
@@ -65,3 +66,39 @@ def test_a_centred_moment_is_not_pooled_as_its_variance_could_turn_negative():
     for part in every_part(pod(1, torch.optim.RMSprop)[0]):
         ours.take(part, 0.5)
     assert all((state["square_avg"] >= state["grad_avg"].square()).all() for state in states)
+
+
+@pytest.mark.parametrize("growth", [1.01, 0.99])
+def test_pooling_does_not_hold_moments_back_from_a_slow_drift(growth):
+    pods = [pod(0, torch.optim.Adagrad) for _ in range(3)]
+    moment = pods[0][1][0]["sum"]
+    first = moment.clone()
+    for _ in range(100):
+        for _, states in pods:
+            states[0]["sum"] *= growth
+        told = [moments.part(8, 0, 0, 1) for moments, _ in pods]
+        for (moments, _), part in ((pods[n], told[n - by]) for n in range(3) for by in (1, 2)):
+            moments.take(part, 1 / 3)
+    torch.testing.assert_close(moment, first * growth**100, rtol=0.01, atol=0)
+
+
+def test_an_optimizer_may_keep_more_than_dictionaries_in_its_state():
+    parameters = [nn.Parameter(torch.zeros(3)) for _ in range(2)]
+    optimizer = torch.optim.SGD(parameters)
+    optimizer.state.update({"k": torch.tensor([1]), parameters[0]: torch.ones(3)})
+    moments = Moments(parameters, optimizer)
+    assert not moments.exist()
+    moments.take(moments.part(8, 0, 0, 1), 0.5)
+
+
+def test_two_pods_pool_what_each_has_seen_of_a_tables_rows():
+    def script(rank):
+        table = nn.Embedding(64, 32)
+        optimizer, rows = torch.optim.Adam(table.parameters()), [torch.tensor([rank])] * 40
+        return Script(table, optimizer, rows, lambda it, row: (it(row).sum(), 1), sharded=True)
+
+    trained(job := emulated(script), 40)
+    for each in job.pods:
+        (state,) = each.script.optimizer.state.values()
+        first, second, unseen = state["exp_avg_sq"][:3].mean(1).tolist()
+        assert (first, unseen) == (pytest.approx(second, rel=0.4), 0)

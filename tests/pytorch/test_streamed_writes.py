@@ -213,7 +213,7 @@ WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, s
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
 CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
 CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
-STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial"
+STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial", "stepping_old_views"
 NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "-inf", "-1e9"
 
 
@@ -263,8 +263,10 @@ def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
     assert ranks[0][dtype]["seen"] == [[step] for step in range(4, STEPS)]
 
 
-def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks):
-    assert [result.setting.streams for result in ranks[0]["lion"]["results"]] == [True] * STEPS
+@pytest.mark.parametrize("name", ["lion", "stepping_old_views"])
+def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks, name):
+    assert [result.setting.streams for result in ranks[0][name]["results"]] == [True] * STEPS
+    assert len({each[name]["weights"] for each in ranks}) == 1
 
 
 def test_weights_that_come_back_in_other_memory_change_nothing(ranks):

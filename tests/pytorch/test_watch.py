@@ -9,6 +9,7 @@ from torch.nn.functional import softshrink
 
 from cotune.lab.workloads.optimizers import Lion, MuonWithAdamW
 from cotune.torch.update.watch import Watch
+from tests.pytorch.emulating import Script, emulated, trained
 
 
 def only_moves(make_step):
@@ -35,11 +36,16 @@ WRITES = {
     "norm as a number": lambda weight: weight.mul_(1 / weight.square().sum().item()),
     "rows' norms": lambda weight: weight.renorm_(2, 0, 1.0),
     "sum of others": lambda weight: torch.add(weight.grad, 1, out=weight),
+    "numpy": lambda weight: weight.detach().numpy().__imul__(0),
+    "numpy, then a move": lambda weight: (weight.detach().numpy().fill(0), weight.add_(1)),
+    "added clamp": lambda weight: weight.add_((weight - weight.grad).clamp(-1, 1) - weight),
+    "added mask": lambda weight: weight.sub_(torch.eye(4) * weight),
 }
 MOVES = {
     "descent": lambda weight: weight.data.sub_(weight.grad.clamp_(-1, 1), alpha=0.1),
     "decay": lambda weight: weight.mul_(torch.tensor(0.9)).sub_(weight.grad + 0.1 * weight),
     "trust ratio": lambda weight: weight.sub_(weight.grad * weight.norm()),
+    "bounded ratio": lambda weight: weight.sub_(weight.grad * weight.norm().clamp(max=10)),
     "sparse": lambda weight: weight.sub_(weight.grad.to_sparse()),
 }
 
@@ -66,3 +72,37 @@ def test_the_labs_optimizers_and_those_that_one_may_wrap_only_move(kind):
 def test_a_compiled_step_is_seen_too():
     clamp = torch.compile(WRITES["clamp"], fullgraph=True, backend="eager")
     assert not only_moves(lambda weights: partial(clamp, weights[0]))
+
+
+def pruned_at(last):
+    """A streaming job ends with the one step in which its optimizer masks the weights."""
+
+    class Pruning(Lion):
+        def step(self):
+            super().step()
+            if job.steps == last:
+                self.param_groups[0]["params"][0].data.mul_(torch.eye(4))
+
+    def script(_):
+        model, batches = nn.Linear(4, 4), [torch.ones(4)] * 20
+        optimizer = Pruning(model.parameters())
+        return Script(model, optimizer, batches, lambda it, row: (it(row).sum(), 1), sharded=True)
+
+    job, unites = emulated(script), []
+    for pod in job.pods:
+        pod.learner.updater.could_stream = True
+    trained(job, last, lambda _: unites.append(job.pods[0].streamed._will_unite))
+    return job.model.weight, unites
+
+
+def test_a_mask_in_one_late_streamed_step_is_seen():
+    assert pruned_at(12)[1] == [False] * 11 + [True]
+
+
+@pytest.mark.xfail(strict=True, reason="no summed step follows, and settling rounds the weights")
+def test_a_mask_that_first_acts_in_the_last_step_holds():
+    assert pruned_at(12)[0].count_nonzero() == 4
+
+
+def test_hugging_faces_adafactor_only_moves():
+    assert only_moves(lambda weights: pytest.importorskip("transformers").Adafactor(weights).step)

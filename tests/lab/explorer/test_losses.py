@@ -403,13 +403,13 @@ def test_pods_that_unite_just_after_a_fault_settle_first(monkeypatch):
     assert not any(worker.model.state.unsettled for worker in world.workers)
 
 
-@pytest.mark.parametrize(("values", "settles"), [(8, True), (5_000_000, False)])
-def test_pods_settle_for_a_checkpoint_only_if_that_is_cheap(monkeypatch, values, settles):
+@pytest.mark.parametrize("values", [8, 5_000_000])
+def test_pods_settle_for_a_checkpoint_whatever_that_costs(monkeypatch, values):
     world = streaming(monkeypatch, values, steps=40)
     world.at(5, kill_all, world, 1)
     finish(world)
     assert entered(world)[1] > 0
-    assert world.ranks[0].model.state.unsettled != settles
+    assert not world.ranks[0].model.state.unsettled
 
 
 def test_streaming_pods_each_undo_a_trial_from_their_own_copy(monkeypatch):

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cotune.codecs.streaming.blocks import mixed
 from cotune.core.gradients import Floats
@@ -16,13 +17,18 @@ from cotune.core.gradients import Floats
 SAMPLES, SAMPLE_EVERY, GAIN = 256, 4, 0.1
 # Under any fp32 value's square. A running mean would otherwise stall just above zero.
 FORGOTTEN = 1e-100
-FORMAT = 1
+# While fewer picks than this share have met a gradient, as in a table of unused rows, the others
+# are drawn again.
+LEAST_LIVE = 1 / 4
+FORMAT = 2
 
 
 class Match:
     """Equal to the bit on all workers that observe the same."""
 
-    def __init__(self, values: int) -> None:
+    def __init__(self, *sizes: int) -> None:
+        """Of the gradient's tensors."""
+        self._sizes, values = np.array([size for size in sizes if size], np.uint64), sum(sizes)
         picks = mixed(np.arange(SAMPLES, dtype=np.uint64)) % max(values, 1)
         self._picks = np.sort(picks).astype(np.intp) if values > SAMPLES else np.arange(values)
         # For each pick, running means of the mean gradient's square and of its noise.
@@ -50,7 +56,10 @@ class Match:
         noise = sum(share * np.square(sample - mean) for share, sample in exact) / (len(pods) - 1)
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
         self._squares[self._squares < FORGOTTEN] = 0
-        mean, noise = self._squares[:, self._squares.any(axis=0)]
+        is_live = np.asarray(self._squares.any(axis=0))
+        mean, noise = self._squares[:, is_live]
+        if len(self._picks) == SAMPLES and len(mean) < LEAST_LIVE * SAMPLES:
+            self._draw_again(~is_live)
         # `fsum` is exact, so no processor's order of adding matters.
         kept = math.fsum((mean / (mean + noise * (len(pods) - 1))).tolist())
         self.noise_share = min(((len(mean) + 1) / (kept + 1) - 1) / (len(pods) - 1), 1.0)
@@ -63,13 +72,20 @@ class Match:
     def state(self) -> bytes:
         """For a worker that joins."""
         return msgspec.msgpack.encode(
-            (FORMAT, self._squares.tobytes(), self._rates, self.noise_share)
+            (FORMAT, self._squares.tobytes(), self._rates, self.noise_share, self._picks.tolist())
         )
 
     def load(self, state: bytes) -> None:
-        layout = tuple[int, bytes, dict[int, float], float]
-        version, squares, rates, noise_share = msgspec.msgpack.decode(state, type=layout)
+        layout = tuple[int, bytes, dict[int, float], float, list[int]]
+        version, squares, rates, noise_share, picks = msgspec.msgpack.decode(state, type=layout)
         if version != FORMAT or len(squares) != self._squares.nbytes:
             raise ValueError("the matched rate's state is of another format or model")
         self._squares = np.frombuffer(squares).reshape(2, -1).copy()
         self._rates, self.noise_share = rates, noise_share
+        self._picks = np.array(picks, np.intp)
+
+    def _draw_again(self, which: NDArray[np.bool_]) -> None:
+        """All tensors are as likely, however large."""
+        drawn = mixed((self._picks * SAMPLES + np.arange(SAMPLES)).astype(np.uint64))
+        tensors, starts = drawn % len(self._sizes), np.cumsum(self._sizes) - self._sizes
+        self._picks[which] = (starts[tensors] + mixed(drawn) % self._sizes[tensors])[which]

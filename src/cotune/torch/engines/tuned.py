@@ -202,8 +202,7 @@ class _Trainer:
 
     def _load(self, shards: Sequence[Blob]) -> None:
         self.streamed.reset()
-        if stream := self._learner.restore(shards):
-            self.streamed.load(stream)
+        self.streamed.load(self._learner.restore(shards))
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         packed: Sequence[Blob]

@@ -14,7 +14,7 @@ from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import COUNTS, SCALARS, Tally
 from cotune.torch.update.updater import StepResult
 
-_UPDATE = struct.Struct("<3d")
+_UPDATE = struct.Struct("<4d")
 _COUNTS_AT = _UPDATE.size // 4
 _SKETCH_AT = _COUNTS_AT + COUNTS
 _NO_SKETCH = np.zeros(SKETCH_LENGTH, np.float32)
@@ -26,6 +26,8 @@ class Update(NamedTuple):
     applied: float
     grad_norm: float
     needs_one_model: float
+    # The pod has begun again from the agreed weights, and has lost its distance.
+    has_dropped: float = 0.0
     # These are not told, as every pod knows them.
     lr: float = math.nan
     lr_factor: float = math.nan
@@ -41,7 +43,7 @@ class Readings(NamedTuple):
 def pack(step: int, update: Update, tally: Tally, last: Readings) -> Floats:
     """In the type of a tally."""
     sketch = last.sketch[: _sketch_length(step)]
-    parts = _UPDATE.pack(*update[:3]), tally.counts().data, sketch.data, last.sample.data
+    parts = _UPDATE.pack(*update[:4]), tally.counts().data, sketch.data, last.sample.data
     return np.frombuffer(b"".join(parts), np.float32)
 
 
@@ -53,11 +55,13 @@ class Heard:
         self.samples = {pod: news[stop:] for pod, news in pods}
         updates = {pod: Update(*_UPDATE.unpack_from(news.data)) for pod, news in pods}
         self.needs_one_model = any(update.needs_one_model for update in updates.values())
+        self.dropped = sum(bool(update.has_dropped) for update in updates.values())
         # A pod that could not take the step leaves it to the others.
         self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
         self.is_applied = bool(self._norms)
         # In Python's numbers, which are quicker for so few, and overflow without a word.
         self._counts = {pod: news[_COUNTS_AT:stop].tolist() for pod, news in pods}
+        self.counts = {pod: counts[0] for pod, counts in self._counts.items()}
         sums: list[Any] = [sum(each) for each in zip(*self._counts.values(), strict=True)]
         sums[SCALARS:] = np.array(sums[SCALARS:COUNTS]), np.array(sums[COUNTS:])
         self.tally = Tally(*sums)

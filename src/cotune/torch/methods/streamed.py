@@ -4,9 +4,10 @@ Only weights and optimizer differ by pod. Every pod hears every other's tally be
 the script sees the same loss, data position and end on all ranks, as under a sum.
 """
 
+import logging
 import math
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager
 from itertools import chain
 from typing import Any
@@ -17,9 +18,10 @@ from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
-from cotune.torch.data.places import Places, Span
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import drifts, moments, news
+from cotune.torch.methods.absences import Absence, Debt, Landing, Posted, Remains
+from cotune.torch.methods.counts import Counts
 from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.forecast import Forecasts
 from cotune.torch.methods.news import Heard, Readings, Update
@@ -27,11 +29,24 @@ from cotune.torch.methods.weights import PodWeights
 from cotune.torch.update.buffers import Offered
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
+from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
-# A piece begins with the length of what rides with it: second moments, or else spent spans.
-_RIDER = struct.Struct("<I")
-_decode_spans = msgspec.msgpack.Decoder(list[Span]).decode
+# A piece begins with the length of what rides with it: second moments, or else this mark of a
+# piece that has a debt in it, and so has been weighted by its sender.
+_RIDER, _WEIGHTED = struct.Struct("<I"), b"w"
+
+_log = logging.getLogger(__name__)
+
+
+class _Books(msgspec.Struct):
+    """The same in all pods."""
+
+    counts: Counts = msgspec.field(default_factory=Counts)
+    # The last landing, and the shares at which the pods' distances were earned; none once settled.
+    last: Landing = Landing(0, 0, 0)
+    shares: dict[int, float] = {}
+    absences: dict[int, Absence] = {}
 
 
 class Streamed:
@@ -46,22 +61,26 @@ class Streamed:
         self._glance = 0
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
+        self._debt: Debt | None = None
+        self._drops_told = 0
         self.reset()
 
     def reset(self) -> None:
-        """Before a restore. The model keeps the agreed weights."""
+        """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
-        self._weights, self._is_apart = None, False
-        self._match = Match(len(self._learner.gradients.local))
+        self._remains = self._weights and Remains(
+            self._pod, self._step, self._digest, self._weights, self._stream, self._posted
+        )
+        self._weights, self._is_apart, self._books = None, False, _Books()
+        self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: Update | None = None
-        # If that was applied: the step's micro-batches, and the ranks that took the pod's.
-        self._spent: tuple[Places, tuple[int, ...]] | None = None
+        self._posted: Posted = Posted()
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
         self._forecasts, self._disparity = Forecasts(), Disparity()
         self._untold: Offered = {}
-        self._needs_one_model = self.owes_settling = False
+        self._needs_one_model = self._has_dropped = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
 
@@ -89,16 +108,16 @@ class Streamed:
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
-        self._started().take_back()
-        is_redone, step = self._update is not None, learner.state.progress.step + 1
+        is_redone, step = self._update is not None, self._step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
+        self._started().keep_writes()
         self._untold = self._forecasts.check(update, tally, offer)
         if not update.applied:
             offer.buffers = {}
-        elif not is_redone:
-            self._spent = learner.places, sending.ranks
         has_gradient = update.applied and not is_redone
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
+        on_time, _ = _apart([piece for piece in pieces if not piece.late])
+        self._posted = Posted([*self._in_flight, *on_time], sending.shards)
         return self._news(update, tally, offer), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
@@ -109,7 +128,9 @@ class Streamed:
         if learner.doubts_split:
             self._disparity.observe(heard.samples, learner.leads)
         tally, needs_one_model = heard.tally, heard.needs_one_model
-        self._will_unite = needs_one_model
+        was_to_unite, self._will_unite = self._will_unite, needs_one_model
+        if tally.more:  # An epoch's last step says nothing of the others.
+            self._observe_counts(heard.counts, arrivals.shares)
         offer.buffers = drifts.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
@@ -124,11 +145,17 @@ class Streamed:
         result, signals = learner.conclude(result, tally, offer)
         learner.buffers.keep(self._untold)
         self._last_readings, self._readings = self._readings, Readings()
-        self._update, self._spent, self._digest = None, None, learner.state.digest()
-        self.owes_settling = learner.has_ended
+        last = self._books.last = Landing(self._step, self._digest, learner.state.digest())
+        self._books.shares, self._digest = dict(arrivals.shares), last.after
+        self._forget_update()
+        learner.state.progress.dropped_distances += heard.dropped
+        self._has_dropped = False
+        self._report_drops()
+        # Pods that wait to unite settle at each step, and must do so before the script writes.
+        self.owes_settling = learner.has_ended or (was_to_unite and needs_one_model)
         return result, Applied(
             signals,
-            self._compared_digest,
+            self._compared_digest(needs_one_model),
             learner.has_ended,
             learner.reached_target,
             pod_digest=0 if self._is_alone else weights.own_digest(),
@@ -137,51 +164,60 @@ class Streamed:
         )
 
     def send_rest(self, sending: Sending) -> list[Piece]:
-        self._find_writes()
-        self._stream.recall()
-        spent = msgspec.msgpack.encode(self._spent[0].spans(self._spent[1]) if self._spent else [])
-        seed, bits = -self._learner.state.progress.step, sending.on_time_bits
-        coded = cores.each(
-            lambda shard: self._stream.code(shard, None, bits, 0, seed, settles=True),
-            sending.shards,
-        )
-        pieces = chain.from_iterable(coded)
-        return [_with_rider(piece, b"" if piece.shard else spent) for piece in pieces]
+        """Without the update of an aborted step, which is then done anew."""
+        weights, stream, debt = self._started(), self._stream, self._debt
+        stream.recall()
+        own, rider = weights.committed.whole, b""
+        if debt and set(sending.shards) <= set(debt.shards):
+            own, rider = weights.agreed.whole.lerp(own, self._share).add_(debt.move), _WEIGHTED
+
+        def code(shard: int) -> list[Piece]:
+            return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
+
+        with weights.own_as(own):
+            pieces = chain.from_iterable(cores.each(code, sending.shards))
+            return [_with_rider(piece, rider) for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
+        due, riders = _apart(arrivals.due)
+        plain = [piece for piece, rider in zip(due, riders, strict=True) if not rider]
+        weighted = [piece for piece, rider in zip(due, riders, strict=True) if rider]
         if not self._take_writes():  # What the script wrote is newer than the pieces.
-            due, riders = _apart(arrivals.due)
-            self._stream.land(due, (), arrivals.shares, cores.each)
-            spans = chain.from_iterable(map(_decode_spans, filter(None, riders)))
-            self._learner.state.progress.spend(spans)
-        self._update = self._spent = None
+            self._stream.land(plain, (), arrivals.shares, cores.each)
+            if weighted:
+                self._stream.land(weighted, (), dict.fromkeys(arrivals.shares, 1.0), cores.each)
+        paid = {piece.pod for piece in weighted} - {piece.pod for piece in plain}
+        self._note_absences(arrivals.shares.keys(), paid)
+        self._forget_update()
         self._stream.adopt_agreed()
         self._started().show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
-        return self._compared_digest
+        return self._compared_digest(self._will_unite or self._needs_one_model)
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
+        self._in_flight: Sequence[Piece] = ()
         if self._weights:
             self._stream.recall()
             if self._weights.holds_own:
-                self._weights.take_back()
+                self._weights.keep_writes()
                 self._weights.show_agreed()
             if not self._is_apart:  # Summed steps may follow, with no restore between.
                 self._weights = None
 
     @contextmanager
     def pod_weights(self) -> Iterator[None]:
-        """In here the model holds its pod's own weights, or what the script has written since.
+        """In here the model holds all that this pod knows, or what the script has written since.
 
-        They stand for all pods', so an update of an aborted step counts as that whole step.
+        That is the agreed weights, and its own distance at its share. So no sample counts twice,
+        but unless the pods have just settled, the others' distances are left out.
         """
+        progress, others = self._learner.state.progress, self._earners() - {self._pod}
         with ExitStack() as stack:
             if self._weights and not self._find_writes():
-                stack.enter_context(self._weights.holding_own())
-                progress = self._learner.state.progress
-                stack.callback(setattr, progress, "spent", progress.spent)
-                progress.spend(self._spent[0].spans() if self._spent else ())
+                stack.enter_context(self._weights.holding_landed(self._share))
+                stack.callback(setattr, progress, "dropped_distances", progress.dropped_distances)
+                progress.dropped_distances += len(others)
             yield
 
     def state(self) -> dict[str, Any] | None:
@@ -189,50 +225,101 @@ class Streamed:
         if not self._weights:
             return None
         self._take_writes()
-        update = self._update and (tuple(self._update), self._spent)
-        weights, match = self._weights.hidden(), self._match.state()
-        return {"pod": self._pod, "weights": weights, "match": match, "update": update}
+        return {
+            "pod": self._pod,
+            "weights": self._weights.hidden(),
+            "is_updated": self._weights.is_updated,
+            "match": self._match.state(),
+            "books": msgspec.msgpack.encode(self._books),
+            "update": self._update and tuple(self._update),
+        }
 
-    def load(self, state: Mapping[str, Any]) -> None:
-        """Once the model holds the agreed weights."""
-        for tensor, saved in zip(self._started().hidden(), state["weights"], strict=True):
+    def load(self, state: Mapping[str, Any] | None) -> None:
+        """Once the model holds the agreed weights. With no `state`, all pods hold just those."""
+        if state:
+            self._books = msgspec.msgpack.decode(state["books"], type=_Books)
+        absence = self._books.absences.get(self._pod)
+        if not (self._debt and self._debt.absence == absence):
+            self._debt = self._remains.debt(absence) if self._remains and absence else None
+        self._remains = None
+        if not state:
+            return self._report_drops()
+        weights = self._started()
+        weights.is_updated = state["is_updated"]
+        for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
         self._is_apart, self.owes_settling = True, self._learner.has_ended
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
+            self._has_dropped = bool(self._share)
+            self._forget_update()
         elif state["update"]:
-            update, spent = state["update"]
-            self._update, self._spent = Update(*update), spent and (Places(*spent[0]), spent[1])
+            self._update = Update(*state["update"])
 
     @property
-    def _compared_digest(self) -> int:
+    def _step(self) -> int:
+        """The last that has ended."""
+        return self._learner.state.progress.step
+
+    @property
+    def _share(self) -> float:
+        return self._books.shares.get(self._pod, 0.0)
+
+    def _earners(self) -> set[int]:
+        """The pods that have a distance to land."""
+        return {pod for pod, share in self._books.shares.items() if share}
+
+    def _forget_update(self) -> None:
+        self._update, self._posted, self._started().is_updated = None, Posted(), False
+
+    def _note_absences(self, present: Set[int], paid: Set[int]) -> None:
+        """The pods that are `present` have settled, and some have `paid` a debt."""
+        books, progress = self._books, self._learner.state.progress
+        gone = {pod: Absence(books.last, books.shares[pod]) for pod in self._earners() - present}
+        still = {pod: it for pod, it in books.absences.items() if pod not in present}
+        books.absences, books.shares, self._debt = still | gone, {}, None
+        progress.dropped_distances += len(gone) - len(paid)
+        self._report_drops()
+
+    def _report_drops(self) -> None:
+        progress = self._learner.state.progress
+        told, self._drops_told = self._drops_told, progress.dropped_distances
+        if self._learner.leads and self._drops_told != told:
+            words = "a pod is back with what it had not landed"
+            if self._drops_told > told:
+                words = "what a pod had not landed is not in the weights"
+            _log.warning("at step %d, %s (%d lost in all)", self._step, words, self._drops_told)
+
+    def _observe_counts(self, by_pod: Mapping[int, float], shares: Mapping[int, float]) -> None:
+        counts = self._books.counts
+        were_uneven = counts.are_uneven
+        counts.observe(by_pod, shares, self._learner.places.micro_batches)
+        if counts.are_uneven and not were_uneven and self._learner.leads:
+            words = "the job stops streaming, as its pods' counts differ"
+            _log.warning("%s: give each worker as much data, and mix it first", words)
+
+    def _compared_digest(self, may_differ: bool) -> int:
         """None is compared until pods have united, as what the script wrote may differ by pod."""
-        may_differ = self._will_unite or self._needs_one_model
-        return 0 if may_differ and not self._learner.has_ended else self._digest
+        return NO_DIGEST if may_differ and not self._learner.has_ended else self._digest
 
     def _find_writes(self) -> bool:
         """Whether the script has changed the weights that it was shown, as it may at every step."""
-        if (weights := self._started()).holds_own:
-            return False
-        if self._learner.state.digest() != self._digest:
-            return True
-        weights.take_back()
-        return False
+        return not self._started().holds_own and self._learner.state.digest() != self._digest
 
     def _take_writes(self) -> bool:
         if is_written := self._find_writes():
-            # Anew, as the script may have given a parameter memory that it also uses otherwise.
-            del self._stream
-            self._weights, self._needs_one_model = None, True
-            self._started()
+            self._started().start_over()
+            self._stream.adopt_agreed()
+            self._forget_update()
+            self._digest, self._needs_one_model = self._learner.state.digest(), True
         return is_written
 
     def _started(self) -> PodWeights:
         if not self._weights:
             gradients = self._learner.gradients
             self._weights = weights = PodWeights(gradients.parameters, gradients.frozen)
-            self._stream = Stream(weights.own, weights.agreed, self._pod)
+            self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod)
             self._digest = self._learner.state.digest()
         return self._weights
 
@@ -240,26 +327,42 @@ class Streamed:
         learner = self._learner
         result = learner.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0 and not commit.non_finite_ranks:
-            sample = self._match.sample(learner.gradients.total, result.step) / tally.count
-            self._readings = Readings(tally.sketch, sample)
-            match = self._match.rate(self._pod)
-            result = learner.updater.update(learner.state.progress, tally, result, match)
-            self._started().take_update()
+            result = self._apply(tally, result)
         self._needs_one_model |= learner.updater.needs_one_model
         self._needs_one_model |= self._started().glance() != self._glance
         one_model = self._needs_one_model or bool(learner.buffers.too_large())
-        one_model |= self._disparity.is_lasting
-        return Update(result.applied, result.grad_norm, one_model, result.lr, result.lr_factor)
+        one_model |= self._disparity.is_lasting or self._books.counts.are_uneven
+        told = result.applied, result.grad_norm, one_model, self._has_dropped
+        return Update(*told, result.lr, result.lr_factor)
+
+    def _apply(self, tally: Tally, skipped: StepResult) -> StepResult:
+        learner, weights, count = self._learner, self._started(), tally.count
+        if tally.more and self._share:
+            count = self._books.counts.divisor(count, self._share, learner.places.micro_batches)
+        sample = self._match.sample(learner.gradients.total, skipped.step) / count
+        self._readings = Readings(tally.sketch, sample)
+        updater = learner.updater
+        match = 1.0 if updater.needs_one_model else self._match.rate(self._pod)
+        weights.begin_update()
+        result = updater.update(learner.state.progress, tally, skipped, match, count)
+        # A longer step would overshoot a bound.
+        weights.take_update(1.0 if updater.needs_one_model else match)
+        return result
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
-        pools = gradient is not None and self._pods >= moments.LEAST_PODS and self._moments.exist()
-        pooled = pools * moments.SHARE * (on_time + late)
+        singles = rows = 0.0
+        if gradient is not None and self._pods > 1:
+            self._moments.find_tables(gradient)
+            rows = self._moments.row_bits(on_time + late)
+            if self._pods >= moments.LEAST_PODS and self._moments.exist():
+                singles = moments.SHARE * (on_time + late)
+        pooled = singles + rows
         bits = (on_time, late - pooled) if late else (on_time - pooled, late)
 
         def code(shard: int) -> list[Piece]:
             *first, last = self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
-            rider = self._moments.part(pooled, seed, shard, shards) if pools else b""
+            rider = self._moments.part(singles, seed, shard, shards, rows)
             return [*(_with_rider(piece, b"") for piece in first), _with_rider(last, rider)]
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
@@ -271,7 +374,7 @@ class Streamed:
             self._stream.recall()
             landing, leaving = [piece for piece in due if not piece.late], []
         self._stream.land(landing, leaving, arrivals.shares, cores.each)
-        self._pods = len(arrivals.shares)
+        self._pods, self._in_flight = len(arrivals.shares), leaving
         for piece, rider in zip(due, riders, strict=True):
             if rider and piece.pod != self._pod:
                 self._moments.take(rider, arrivals.shares[piece.pod])
@@ -284,8 +387,7 @@ class Streamed:
             return rates
 
     def _news(self, update: Update, tally: Tally, offer: Offer) -> Contribution:
-        step = self._learner.state.progress.step + 1
-        packed = news.pack(step, update, tally, self._last_readings)
+        packed = news.pack(self._step + 1, update, tally, self._last_readings)
         is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
         offer = Offer(drifts.shrink(offer.buffers, self._learner.buffers), offer.next_opening)
         return Contribution(packed, is_finite, 0.0, offer.pack() if offered else None)

@@ -1,8 +1,7 @@
 """A streaming worker's two sets of weights, and which of them its model holds.
 
-The parameters' first memory keeps the agreed weights, so between steps the script sees one model
-on every rank, even through views that it took long ago. For a step, each parameter is pointed at
-the pod's own.
+Both are in memory that nothing else can see, and are copied into the parameters in turn. So a view
+that the script takes is right at any time, and it may move a parameter's memory as it likes.
 """
 
 from collections.abc import Iterator, Sequence
@@ -26,84 +25,117 @@ _GLANCE = 256
 _LARGEST = 1e4
 
 
-class PodWeights:
-    """Make it while all pods hold the same weights. `own` and `agreed` are flat, by tensor."""
+class Copy:
+    """Of all parameters, in fp32: `whole`, and views of it by tensor."""
 
-    def __init__(self, parameters: Sequence[Tensor], frozen: Sequence[Tensor] = ()) -> None:
-        self._frozen = frozen
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
         sizes = [parameter.numel() for parameter in parameters]
         starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
-        self._memory = memory = torch.zeros(starts[-1]).numpy()
-        self.own: list[Floats] = [
-            memory[at:][:size] for at, size in zip(starts, sizes, strict=False)
-        ]
-        self.agreed: list[Floats] = []
-        # Each parameter with its own and agreed values. Those not in dense fp32 are copied instead.
-        self._pointed: list[tuple[Tensor, Tensor, Tensor]] = []
-        self._copied: list[tuple[Tensor, Tensor, Tensor]] = []
-        for parameter, own in zip(parameters, self.own, strict=True):
-            is_plain = parameter.dtype == torch.float32 and is_dense(parameter)
-            agreed = parameter.data if is_plain else _contiguous_floats(parameter)
-            laid_out = torch.from_numpy(own).as_strided(agreed.shape, agreed.stride())
-            self.agreed.append(agreed.as_strided(own.shape, (1,)).numpy())
-            (self._pointed if is_plain else self._copied).append((parameter, laid_out, agreed))
-            np.copyto(own, self.agreed[-1])
-        self.holds_own = False
+        self.whole = torch.zeros(starts[-1])
+        flat = [self.whole[at:][:size] for at, size in zip(starts, sizes, strict=False)]
+        self.flat: list[Floats] = [each.numpy() for each in flat]
+        self.shaped = [each.view(like.shape) for each, like in zip(flat, parameters, strict=True)]
+
+
+class PodWeights:
+    """Make it while all pods hold the same weights."""
+
+    def __init__(self, parameters: Sequence[Tensor], frozen: Sequence[Tensor] = ()) -> None:
+        self._parameters, self._frozen = parameters, frozen
+        self.own, self.agreed = Copy(parameters), Copy(parameters)
+        # The own weights before the last update, so that an aborted step's can be taken back.
+        self._before = Copy(parameters)
+        self.start_over()
+
+    def start_over(self) -> None:
+        """From what the model holds."""
+        torch._foreach_copy_(self.agreed.shaped, self._held())
+        self.own.whole.copy_(self.agreed.whole)
+        self.holds_own = self._may_be_written = self.is_updated = False
 
     def own_digest(self) -> int:
-        return cores.digest([self._memory.view(np.uint8).data])
+        return cores.digest([self.own.whole.numpy().view(np.uint8).data])
 
     def glance(self) -> int:
-        """A hash of a little of each tensor that a step must leave alone, as all pods share it."""
+        """A hash of a little of each frozen tensor. All pods share these, so no step may write."""
         seen = xxh3_64()
-        for agreed in self.agreed:
-            seen.update(agreed[:_GLANCE].data)
         for parameter in self._frozen:
             seen.update(raw(parameter.data.reshape(-1)[:_GLANCE]))
         return seen.intdigest()
 
     def hidden(self) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
-        return [*map(torch.from_numpy, self.own), *(agreed for _, _, agreed in self._copied)]
+        pairs = zip(self._parameters, self.agreed.shaped, strict=True)
+        rounded = [agreed for parameter, agreed in pairs if parameter.dtype != torch.float32]
+        return [*self.own.shaped, *rounded, *(self._before.shaped if self.is_updated else ())]
+
+    @property
+    def committed(self) -> Copy:
+        """The own weights, without the update of a step that has not landed."""
+        return self._before if self.is_updated else self.own
 
     def use_own(self) -> None:
         if not self.holds_own:
-            self.holds_own = True
-            for parameter, own, _ in self._pointed:
-                parameter.data = own
-            for parameter, own, _ in self._copied:
-                parameter.data.copy_(own)
+            self.holds_own = self._may_be_written = True
+            torch._foreach_copy_(self._held(), self.own.shaped)
 
-    def take_update(self) -> None:
-        """After the optimizer's step, which may have replaced a parameter's memory."""
-        self.take_back()
-        for parameter, own, _ in self._copied:
-            # By the difference, or each landing would be rounded to the parameter's type.
-            own.add_(parameter.data.float().sub_(own.to(parameter.dtype)))
+    def keep_writes(self) -> None:
+        """Whatever the script has done to the own weights in a step that makes no update."""
+        if self._may_be_written:
+            self._may_be_written = False
+            self._follow(self.own, self.own)
 
-    def take_back(self) -> None:
-        """A script may try other weights in a parameter's memory, and then assign its backup."""
-        for parameter, own, agreed in self._pointed:
-            held = own if self.holds_own else agreed
-            if parameter.data_ptr() != held.data_ptr():
-                parameter.data = held.copy_(parameter.data)
+    def begin_update(self) -> None:
+        self._follow(self.own, self._before)
+
+    def take_update(self, stretch: float) -> None:
+        """After the optimizer's step, which is to count as `stretch` times as long."""
+        self._follow(self._before, self.own, stretch)
+        self._may_be_written, self.is_updated = False, True
 
     def show_agreed(self) -> None:
-        self.holds_own = False
-        for parameter, _, agreed in self._pointed:
-            parameter.data = agreed
-        for parameter, _, agreed in self._copied:
-            parameter.data.copy_(agreed)
+        self.holds_own = self._may_be_written = False
+        torch._foreach_copy_(self._held(), self.agreed.shaped)
 
     @contextmanager
-    def holding_own(self) -> Iterator[None]:
+    def holding_landed(self, share: float) -> Iterator[None]:
+        """In here the model holds what it would if this pod's distance alone had landed."""
+        self.keep_writes()
         held_own = self.holds_own
-        self.use_own()
+        copies = self._held(), self.agreed.shaped, self.committed.shaped
+        for held, agreed, own in zip(*copies, strict=True):
+            held.copy_(agreed.lerp(own, share))
         try:
             yield
         finally:
-            if not held_own:
-                self.show_agreed()
+            self.show_agreed()
+            if held_own:
+                self.use_own()
+
+    @contextmanager
+    def own_as(self, whole: Tensor) -> Iterator[None]:
+        """For the coder, which knows the own weights by their address."""
+        kept = None if whole is self.own.whole else self.own.whole.clone()
+        self.own.whole.copy_(whole)
+        try:
+            yield
+        finally:
+            if kept is not None:
+                self.own.whole.copy_(kept)
+
+    def _follow(self, start: Copy, end: Copy, stretch: float = 1.0) -> None:
+        """Sets `end` by how the model has moved from `start`."""
+        for held, old, new in zip(self._held(), start.shaped, end.shaped, strict=True):
+            if held.dtype != torch.float32:
+                # By the difference, or each landing would be rounded to the parameter's type.
+                torch.add(old, held.float().sub_(old.to(held.dtype)), alpha=stretch, out=new)
+            elif stretch == 1:
+                new.copy_(held)
+            else:
+                torch.lerp(old, held, stretch, out=new)
+
+    def _held(self) -> list[Tensor]:
+        return [parameter.data for parameter in self._parameters]
 
 
 def share_memory(parameters: Sequence[Tensor]) -> bool:
@@ -116,11 +148,3 @@ def have_extremes(parameters: Sequence[Tensor]) -> bool:
     """Such as a mask of -1e9. The error in coding its decay would swamp the rest of its block."""
     filled = (each.data for each in parameters if each.numel())
     return not all(torch.linalg.vector_norm(each, torch.inf) <= _LARGEST for each in filled)
-
-
-def is_dense(tensor: Tensor) -> bool:
-    return tensor.stride() == torch.empty_like(tensor, device="meta").stride()
-
-
-def _contiguous_floats(tensor: Tensor) -> Tensor:
-    return torch.empty(tensor.shape).copy_(tensor.data)

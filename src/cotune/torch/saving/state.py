@@ -62,6 +62,10 @@ class Progress(msgspec.Struct):
     # Spans of this epoch's order, past `position`, whose gradients the weights hold already: a
     # streaming pod had updated for a step that was then aborted.
     spent: tuple[tuple[int, int], ...] = ()
+    # The optimizer's step writes its own rate, which is therefore not scaled for another batch.
+    writes_own_rate: bool = False
+    # How often a streaming pod's progress that had not landed could not be kept.
+    dropped_distances: int = 0
 
     @property
     def own_steps(self) -> int:

@@ -41,11 +41,13 @@ class Gradients:
         self._total_memory = Scratch(len(self.halves.whole))
         self.local, self.total = self.halves.whole, self._total_memory.values
         flats = torch.from_numpy(self.local), torch.from_numpy(self.total), self.halves.own
-        self._local_views, self._total_views, self._half_views = map(self._views, flats)
+        self._local_views, self._summed_views, self._half_views = map(self._views, flats)
+        # By the address of a total: a tensor over it, and the views of that which become `.grad`.
+        self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
         # Where this step's micro-batches are added.
         self._own_views = self._local_views
         # Where the exchange writes its sum.
-        self.summed, self._summed_views = self.total, self._total_views
+        self.summed = self.total
         self.alternates = not self._total_memory.is_large
         self.used = np.zeros(len(named), np.float32)
         self._in_step = self._in_backward = False
@@ -84,7 +86,7 @@ class Gradients:
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
         if halved:
             self.halves.begin()
-        self.total, self._total_views = self.summed, self._summed_views
+        self.total = self.summed
         self.used[:] = self._final = 0
         self._waiting.clear()
         self._in_step = True
@@ -142,7 +144,7 @@ class Gradients:
         """For a streamed step, which is halved unless this worker is alone in its pod."""
         if self.is_halved:
             self.halves.widen()
-        self.total, self._total_views = self.local, self._local_views
+        self.total = self.local
 
     def alternate(self) -> None:
         """After a summed step, if it `alternates`: the next adds up where this one's sum is."""
@@ -153,7 +155,7 @@ class Gradients:
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
         """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
         for parameter, view, used in zip(
-            self.parameters, self._total_views, used_anywhere.tolist(), strict=True
+            self.parameters, self._views_to_lend(), used_anywhere.tolist(), strict=True
         ):
             if not used:
                 continue
@@ -245,6 +247,14 @@ class Gradients:
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups
         return {p for group in groups for p in group["params"] if p.requires_grad}
+
+    def _views_to_lend(self) -> list[Tensor]:
+        """They have a storage of their own, as handing one to another process moves it."""
+        address = self.total.ctypes.data
+        if address not in self._lent or self._lent[address][0].data_ptr() != address:
+            flat = torch.from_numpy(self.total)
+            self._lent[address] = flat, self._views(flat)
+        return self._lent[address][1]
 
     def _views(self, flat: Tensor) -> list[Tensor]:
         parts = torch.split(flat, [each.numel() for each in self.parameters])

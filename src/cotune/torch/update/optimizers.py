@@ -1,6 +1,7 @@
 """What is known of an optimizer."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -42,13 +43,33 @@ def holds_weights(optimizer: Optimizer, weights: Sequence[Tensor]) -> bool:
 
 
 def ignores_scale(optimizer: Optimizer) -> bool:
-    """Whether its step is the same for gradients that are all twice as large."""
+    """Whether its step is the same for gradients, and an `eps`, that are all twice as large."""
     is_decoupled = isinstance(optimizer, optim.AdamW)
-    adds_decay = not is_decoupled and any(it.get("weight_decay") for it in optimizer.param_groups)
-    return isinstance(optimizer, _NORMALISING) and not adds_decay
+    sized = ["initial_accumulator_value"] + ["weight_decay"] * (not is_decoupled)
+    has_size = any(group.get(key) for group in optimizer.param_groups for key in sized)
+    return isinstance(optimizer, _NORMALISING) and not has_size
 
 
-def longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) -> dict[str, Any]:
+@contextmanager
+def matched(optimizer: Optimizer, match: float) -> Iterator[None]:
+    """Sets the options for a pod's step, which is then made `match` times as long."""
+    factors = {"weight_decay": 1 / match} | ({"eps": match} if ignores_scale(optimizer) else {})
+    changes = []
+    for group in optimizer.param_groups:
+        changed = {key: group[key] * by for key, by in factors.items() if group.get(key)}
+        # The square allows for the usual coordinate, and rare rows need more.
+        changed |= _longer_memory(optimizer, group, match**4)
+        changes += [(group, key, group[key], value) for key, value in changed.items()]
+        group.update(changed)
+    try:
+        yield
+    finally:
+        for group, key, base, value in changes:
+            if group[key] is value:  # Or else the step has written another.
+                group[key] = base
+
+
+def _longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) -> dict[str, Any]:
     """A group's options for a second moment that spans `by` times as many steps.
 
     A pod sees a rare row less often than the job does, and a short memory would forget it between

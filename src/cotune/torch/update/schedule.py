@@ -3,7 +3,7 @@
 import math
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from copy import deepcopy
 from dataclasses import dataclass
 from itertools import zip_longest
@@ -16,7 +16,7 @@ from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, LRScheduler
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch.saving.functions import ignores_argument
-from cotune.torch.update.optimizers import longer_memory
+from cotune.torch.update.optimizers import matched
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
 # A rule's name, or a function of the batch over the owner's own batch.
@@ -34,6 +34,8 @@ class Schedule:
     batch_is_in_samples: bool
     # The last update had a lower rate than the one before, in some group.
     has_fallen: bool = False
+    # In the last update, the optimizer's step itself changed a rate.
+    was_written_in_step: bool = False
     _position: int | None = None
     # Each group's rate in the last update; and as the job left it, with its value at the time.
     _used: tuple[float, ...] = ()
@@ -114,8 +116,8 @@ class Schedule:
     def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
         """Scales the rates for one update, and gives the first group's base rate.
 
-        They are put back afterwards, as most schedulers compute each rate from the last.
-        `match` is a further factor, which must not raise the decay.
+        They are put back afterwards, as most schedulers compute each rate from the last. One that
+        the optimizer's step has written is kept. `match` is a streaming pod's.
         """
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
@@ -128,22 +130,22 @@ class Schedule:
         before, self._used = self._used, tuple(map(float, bases))
         self.has_fallen = any(map(lt, self._used, before))
         self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
-        factors = {"lr": factor * match, "weight_decay": 1 / match}
-        scaled = []
-        for group in groups:
-            changed = {
-                key: group[key] * by for key, by in factors.items() if by != 1 and group.get(key)
-            }
-            if match != 1:
-                # The square allows for the usual coordinate, and rare rows need more.
-                changed |= longer_memory(self.optimizer, group, match**4)
-            scaled += [(group, key, group[key]) for key in changed]
-            group.update(changed)
+        if factor != 1:
+            for group in groups:
+                group["lr"] = group["lr"] * factor
+        given = [float(group["lr"]) for group in groups]
         try:
-            yield float(bases[0]) if bases else math.nan
+            with matched(self.optimizer, match) if match != 1 else nullcontext():
+                yield float(bases[0]) if bases else math.nan
         finally:
-            for group, key, base in scaled:
-                group[key] = base
+            self.was_written_in_step = False
+            for group, base, rate in zip(groups, bases, given, strict=True):
+                if group["lr"] is not None and float(group["lr"]) != rate:
+                    # Either it goes on from the scaled rate, or the next step writes it anew.
+                    self.was_written_in_step = True
+                    group["lr"] = group["lr"] / factor if factor not in (0, 1) else group["lr"]
+                elif factor != 1:
+                    group["lr"] = base
             self._leave_rates()
 
     def advance(self, before: float, after: float, may_overrun: bool = False) -> None:

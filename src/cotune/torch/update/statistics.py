@@ -1,6 +1,6 @@
 """What the tuner wants to know about each step's gradient, at a small part of a step's cost."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -57,7 +57,8 @@ class Statistics:
         edges = np.searchsorted(coordinates, starts)
         places = torch.from_numpy(coordinates - np.repeat(starts[:-1], np.diff(edges)))
         for parameter, (first, last) in zip(parameters, pairwise(edges.tolist()), strict=True):
-            moment = self._optimizer.state.get(parameter, {}).get("exp_avg_sq")
+            state = self._optimizer.state.get(parameter)
+            moment = state.get("exp_avg_sq") if isinstance(state, Mapping) else None
             if first < last and moment is not None and moment.shape == parameter.shape:
                 moments[first:last] = moment.take(places[first:last]).float().numpy()
         roots = np.sqrt(moments)

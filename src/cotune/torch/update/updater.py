@@ -16,7 +16,7 @@ from cotune.torch.update.lookahead import Lookahead
 from cotune.torch.update.optimizers import holds_weights, ignores_scale, is_stock, may_stream
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.tally import Tally
-from cotune.torch.update.watch import Watch, is_watched
+from cotune.torch.update.watch import Watch, is_watched_closely
 
 # The smoothed loss forgets over about 1 / (1 - LOSS_DECAY) micro-batches a worker.
 LOSS_DECAY = 0.98
@@ -85,16 +85,22 @@ class Updater:
         self.schedule.note_position()
 
     def update(
-        self, progress: Progress, tally: Tally, skipped: StepResult, match: float = 1.0
+        self,
+        progress: Progress,
+        tally: Tally,
+        skipped: StepResult,
+        match: float = 1.0,
+        count: float | None = None,
     ) -> StepResult:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
-        down and the rate up, which cancels unless the optimizer divides by the gradient's size. One
-        that is known to gets it back at full size, as its long memory would blur a changing match.
+        down, and the caller lengthens the step, which cancels unless the optimizer divides by the
+        gradient's size. One that is known to gets it back at full size, as its long memory would
+        blur a changing match. A pod also has its own `count` to divide by.
         """
         total, bits = self.gradients.total, skipped.setting.gradient_bits
-        count = tally.count * match
+        count = (count or tally.count) * match
         surveyed = self.gradients.survey_total(bits, skipped.step)
         then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
         grad_norm = self.clipping.apply(total, count, tally.norm_sketch, surveyed, then)
@@ -103,7 +109,7 @@ class Updater:
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            self._step(bits, skipped.step)
+            self._step(skipped.setting, skipped.step)
         self.gradients.take_back()
         return replace(
             skipped,
@@ -122,15 +128,19 @@ class Updater:
         own, schedule = self.own_accumulation, self.schedule
         noise_scale = None if progress.noise_scale is None else progress.noise_scale / own
         factor = schedule.factor(setting.accumulation * self.share / own, noise_scale)
-        progress.counts_steps |= self.script_may_count and schedule.is_set_by_script
+        factor = 1.0 if progress.writes_own_rate else factor
+        is_counted = schedule.is_set_by_script or progress.writes_own_rate
+        progress.counts_steps |= self.script_may_count and is_counted
         with schedule.applied(progress.samples_seen - progress.extra_seen, factor, match) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
+        progress.writes_own_rate |= schedule.was_written_in_step
 
-    def _step(self, bits: float, step: int) -> None:
+    def _step(self, setting: Setting, step: int) -> None:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
-        if self.could_stream and is_watched(step) and not is_stock(optimizer):
-            with (watch := Watch(weights)).over_step():
+        bits, closely = setting.gradient_bits, is_watched_closely(step)
+        if self.could_stream and (closely or setting.streams) and not is_stock(optimizer):
+            with (watch := Watch(weights, closely)).over_step():
                 self.lookahead.step(bits)
             self.needs_one_model |= not watch.saw_only_moves
         else:

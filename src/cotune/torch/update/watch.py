@@ -10,26 +10,42 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.multiprocessing.reductions import StorageWeakRef
 from torch.utils._python_dispatch import TorchDispatchMode
+from xxhash import xxh3_64_intdigest
+
+from cotune.torch.contents import raw
 
 # As ATen names them, without the marks of being in place or for a list.
 _MOVES = {"add", "sub", "addcdiv", "addcmul", "addmm", "index_add"}
 _MOVES |= {"fused_adagrad", "fused_adam", "fused_adamw", "fused_sgd"}
 _SCALINGS = {"mul", "div"}
-# Watching costs up to 1 ms a tensor. The interval is a prime, so as to meet what is periodic.
+# Of the weights or of what is made of them, these can give a bound that is then added as a move.
+_BOUNDS = {"clamp", "clamp_min", "clamp_max", "maximum", "minimum", "hardtanh", "relu", "threshold"}
+_BOUNDS |= {"where", "masked_fill", "softshrink", "hardshrink", "round", "renorm", "tril", "triu"}
+# Watching costs up to 1 ms a tensor, and hashing a few passes.
+# The interval is a prime, so as to meet what is periodic.
 _FIRST_STEPS, _INTERVAL = 10, 17
 
 
-def is_watched(step: int) -> bool:
+def is_watched_closely(step: int) -> bool:
     """By the number alone, as watched code runs uncompiled, and workers must get the same bits."""
     return step <= _FIRST_STEPS or step % _INTERVAL == 0
 
 
 class Watch(TorchDispatchMode):
-    def __init__(self, weights: Sequence[Tensor]) -> None:
+    """If it watches `closely`, it also finds writes that go round PyTorch, as through numpy."""
+
+    def __init__(self, weights: Sequence[Tensor], closely: bool = True) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._weights, self._memory = weights, _memory_of(weights)
         self._seen: set[str] = set()
+        # The memory of what has been made of the weights, value by value. These keep it unique.
+        self._derived: dict[int, StorageWeakRef] = {}
+        # By memory and weight, as of the last write that was seen.
+        self._digests: dict[int, dict[Tensor, int]] = {}
+        for weight in weights if closely else ():
+            self._digests.setdefault(_memory(weight), {})[weight] = _digest(weight)
 
     @contextmanager
     def over_step(self) -> Iterator[None]:
@@ -37,6 +53,7 @@ class Watch(TorchDispatchMode):
         eager = getattr(torch.compiler, "set_stance", nullcontext)
         with eager("force_eager"), self:
             yield
+        self._rehash(self._weights, expects_change=False)
 
     @property
     def saw_only_moves(self) -> bool:
@@ -46,21 +63,46 @@ class Watch(TorchDispatchMode):
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if not func.is_view and self._are_weights((*args, *kwargs.values())):
-            self._seen.add(self._kind(func._schema, args, kwargs))
-        return func(*args, **kwargs)
-
-    def _kind(self, schema: Any, args: Any, kwargs: Any) -> str:
+        inputs = [*_tensors((*args, *kwargs.values()))]
+        memory = _memory_of(inputs)
+        has_weights = not self._memory.isdisjoint(memory)
+        if func.is_view or (not has_weights and memory.isdisjoint(self._derived)):
+            return func(*args, **kwargs)
+        schema = func._schema
         name = schema.name.partition("::")[2].removeprefix("_foreach").strip("_")
         given = dict(zip((each.name for each in schema.arguments), args, strict=False)) | kwargs
-        written = [given.get(each.name) for each in schema.arguments if each.is_write]
-        is_written = self._are_weights(written)
+        written = [*_tensors(given.get(each.name) for each in schema.arguments if each.is_write)]
+        if name in _BOUNDS:
+            self._seen.add("write")
+        elif has_weights:
+            self._seen.add(self._kind(name, args, self._are_weights(written)))
+        self._rehash(written, expects_change=False)
+        result = func(*args, **kwargs)
+        self._rehash(written, expects_change=True)
+        if not name.endswith("_like"):
+            sizes = {each.numel() for each in inputs if each.numel() > 1}
+            for each in _tensors((result, written)):
+                if each.numel() in sizes and _memory(each) not in self._memory:
+                    self._derived[_memory(each)] = StorageWeakRef(each.untyped_storage())  # type: ignore[no-untyped-call]
+        return result
+
+    def _kind(self, name: str, args: Any, is_written: bool) -> str:
         is_in_place = is_written and self._are_weights(args[:1])
         if (name in _MOVES and is_in_place == is_written) or name.endswith("_like"):
             return "move"
         if name in _SCALINGS and not any(each.numel() > 1 for each in _tensors(args[1:])):
             return "scale" if is_in_place else "write" if is_written else "move"
-        return "write" if is_written else "read"
+        others = (each for each in _tensors(args) if _memory(each) not in self._memory)
+        is_masking = name == "mul" and any(each.numel() > 1 for each in others)
+        return "write" if is_written or is_masking else "read"
+
+    def _rehash(self, tensors: Iterable[Tensor], expects_change: bool) -> None:
+        for tensor in tensors:
+            digests = self._digests.get(_memory(tensor), {})
+            for weight in (tensor,) if tensor in digests else digests:
+                before, digests[weight] = digests[weight], _digest(weight)
+                if before != digests[weight] and not expects_change:
+                    self._seen.add("write")
 
     def _are_weights(self, values: Iterable[object]) -> bool:
         return not self._memory.isdisjoint(_memory_of(values))
@@ -74,5 +116,13 @@ def _tensors(values: Iterable[object]) -> Iterable[Tensor]:
             yield value
 
 
+def _memory(tensor: Tensor) -> int:
+    return int(tensor.untyped_storage()._cdata)
+
+
 def _memory_of(values: Iterable[object]) -> set[int]:
-    return {tensor.untyped_storage()._cdata for tensor in _tensors(values)}
+    return set(map(_memory, _tensors(values)))
+
+
+def _digest(weight: Tensor) -> int:
+    return xxh3_64_intdigest(raw(weight))

@@ -9,6 +9,9 @@ from cotune.core.errors import CotuneError
 from cotune.worker.core.round import Decide, Sequel, combine, commit_of
 from cotune.worker.core.round_messages import Ballot, Committed, Ready
 
+# From a pod whose script has written to the weights. They may differ until the pods unite.
+NO_DIGEST = 0
+
 _encode = msgspec.msgpack.Encoder().encode
 unpack = msgspec.msgpack.Decoder(Ballot).decode
 
@@ -26,7 +29,7 @@ def count(ballots: Sequence[Ballot]) -> tuple[Committed, Ready]:
     """Also returns the vote of all workers. Give them in the order of the pods."""
     (sequel,) = (ballot.sequel for ballot in ballots if ballot.sequel)
     vote = combine([ballot.vote for ballot in ballots])
-    if vote.digest is None:
+    if vote.digest is None and all(ballot.vote.digest != NO_DIGEST for ballot in ballots):
         raise CotuneError(f"the workers' weights differ after step {vote.stamp.step - 1}")
     offer = vote.offer[1] if vote.offer else b""
     commit = replace(sequel, tally=vote.tally, non_finite_ranks=vote.non_finite_ranks, offer=offer)

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Configuration, Grant, Setting
+from cotune.core.configuration import FULL_BITS, Grant, Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
@@ -16,16 +16,14 @@ from cotune.worker.core.round_messages import Held, Ready
 
 # This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
-# What settling may be expected to take: of a signal's grace, of the time between checkpoints, and
-# after a fault. Without it one pod's distance stands for all, at little cost to the loss.
-SHARE_OF_GRACE, SHARE_OF_TRAINING, AFTER_A_FAULT_S = 0.2, 0.005, 1.0
+# Of a signal's grace, what settling may be expected to take. Else other pods' distances are lost.
+SHARE_OF_GRACE = 0.2
 
 
 class Steering:
     """Lasts as long as its worker leads. `enter` begins each generation."""
 
-    def __init__(self, spec: JobSpec, workers: int, elastic: bool, checkpoint_every: float) -> None:
-        self._every = checkpoint_every
+    def __init__(self, spec: JobSpec, workers: int, elastic: bool) -> None:
         self.spec, self._workers, self._elastic = spec, workers, elastic
         # Of the last step, and the bytes a second at which its slowest gateway's pod sent.
         self.step_s, self._spine_rate = math.inf, 0.0
@@ -40,6 +38,8 @@ class Steering:
         self._crew, self._pods = crew, pods
         # Until the opening is decided: the state, if the pods begin apart.
         self._apart = carried if carried and carried.apart else None
+        # Of the last streamed step that was ordered, or that any pod has updated for.
+        self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
         self._quotas = Quotas(self._workers, crew, self.spec.keeps_batch, pods)
         self._pod_choice = PodChoice(self.spec, self._crew_pods)
 
@@ -66,29 +66,13 @@ class Steering:
             quotas = () if sizes else self._quotas.of(setting.accumulation, setting.streams)
             timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
             orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
-        if self._moves_shares(orders.quotas):
-            settle |= self._settles_cheaply(sequel.configuration, AFTER_A_FAULT_S)
-        elif sequel.snapshot:
-            settle |= self._settles_cheaply(sequel.configuration, SHARE_OF_TRAINING * self._every)
-        self._apart = None
+        # A distance lands at the share for which it was earned, and a checkpoint lacks none.
+        shares = pod_shares(self._crew, orders.quotas, self._pods) if setting.streams else None
+        settle |= self._shares is not None and (sequel.snapshot or shares != self._shares)
+        self._apart, self._shares = None, shares
         return sequel._replace(orders=replace(orders, settle=settle))
 
-    def _moves_shares(self, quotas: tuple[int, ...]) -> bool:
-        """As the generation opens, a pod has come or gone, or has updated for another share."""
-        if not (self._apart and self._apart.spread):
-            return False
-        before, now = self._apart.spread.shares, pod_shares(self._crew, quotas, self._pods)
-        return before != now if self._redone else before.keys() != now.keys()
-
-    def _settles_cheaply(self, following: Configuration, seconds: float) -> bool:
-        """Or for no more bytes than a step sends."""
-        setting, grant = following.setting, following.grant
-        return (
-            setting.step_bits >= SETTLING_BITS or self.crossing_s(SETTLING_BITS, grant) <= seconds
-        )
-
     def settles_for_signal(self, grant: Grant, grace: float) -> bool:
-        """Fewer bits would drop more than saving one pod's own weights does."""
         return self.crossing_s(SETTLING_BITS, grant) <= SHARE_OF_GRACE * grace
 
     def measure(

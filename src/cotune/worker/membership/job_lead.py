@@ -72,9 +72,7 @@ class JobLead:
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
-        self._steering = Steering(
-            context.spec, place.workers, self._trainer.elastic, place.checkpoint_every
-        )
+        self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
         ticket, workers, live = place.ticket, place.workers, context.holdings.live

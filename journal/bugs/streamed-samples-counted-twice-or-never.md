@@ -1,0 +1,23 @@
+# Streamed samples counted twice, or never
+
+Ids: K11, K12, K13, record/6, loops/7. State: fixed, but for what no living worker holds.
+
+Models found these, by reading and by testing from outside, with a weight for each sample. After a restart one sample had counted twice and one never. A pause of one pod lost a sample.
+A resume at another size lost half of an aborted step.
+
+There were three causes.
+
+- A checkpoint held one pod's own weights for all, unless settling was cheap. Pods now always settle for a periodic checkpoint, and whenever their shares change. A save that has no
+  time holds the agreed weights plus one pod's distance at its share, so nothing is there twice.
+- A pod that came back took another's state, and dropped its distance. The others now note the last step that they landed with it. It keeps aside what it had not landed by then, and
+  the settling on its return lands that at its old share.
+- An aborted step's update stayed in the weights, and the state named its micro-batches, which other workers cut differently. A worker now keeps the weights from before its update,
+  and settles or saves those. The step is done anew. The optimizer's state keeps that gradient, as one pod's state stands for all in these cases anyway.
+
+A distance mixes many steps and lives only in its pod, so it is lost with the pod's last worker, or in a save with no time to settle. So is that of a pod which was cut off and landed a step
+that the others did not, or which is back only after the job has stopped streaming. Each is logged, and counted in `job.progress.dropped_distances`. An older checkpoint that names spent
+micro-batches is read as before, and so is exact only at its own size.
+
+Cost: about eleven steps' link time for each checkpoint and each change of shares; one more copy of the weights; an optional field in a checkpoint.
+
+Tests: `tests/pytorch/test_aborted_updates.py`, `test_pods_settle_for_a_checkpoint_whatever_that_costs`.

@@ -1,0 +1,53 @@
+"""A streaming job weighs a token as a sum would, though its pods' counts differ."""
+
+from random import Random
+
+import pytest
+import torch
+from torch import nn
+
+from cotune.torch.methods.counts import Counts
+from tests.pytorch.emulating import Script, emulated, trained
+
+SHARES = {0: 0.5, 1: 0.5}
+
+
+def job_of(counts_of):
+    """The first weight adds up the steps' means of tokens in long batches, the second of all."""
+
+    def loss_of(model, count):
+        return -count * (model[0][0] * (count > 10) + model[0][1]), count
+
+    def script(rank):
+        model = nn.ParameterList([torch.zeros(2)])
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        return Script(model, optimizer, counts_of(rank), loss_of, sharded=True)
+
+    return emulated(script)
+
+
+def test_tokens_of_long_batches_weigh_about_as_much_as_in_a_sum():
+    random = Random(0)
+    by_rank = [[random.choice([4, 4, 4, 60]) for _ in range(300)] for _ in range(2)]
+    steps = list(zip(*by_rank, strict=True))
+    summed = sum(sum(it for it in step if it > 10) / sum(step) for step in steps) / len(steps)
+    own_means = sum(it > 10 for step in steps for it in step) / 2 / len(steps)
+    long, every = trained(job := job_of(by_rank.__getitem__), 300)[0].tolist()
+    assert long / every > summed - (summed - own_means) / 4
+    assert not any(pod.streamed._books.counts.are_uneven for pod in job.pods)
+
+
+def test_counts_that_vary_alike_in_all_pods_need_no_guess():
+    counts, random = Counts(), Random(0)
+    for _ in range(50):
+        count = random.randrange(1, 100)
+        assert counts.divisor(count, 0.5, 2) == count
+        counts.observe({0: count, 1: count}, SHARES, 2)
+
+
+@pytest.mark.parametrize("other", [[8] * 5, [2] * 40], ids=["runs out", "is shorter"])
+def test_a_pod_with_far_less_data_sends_the_job_back_to_one_model(other, caplog):
+    job = job_of([[8] * 40, other].__getitem__)
+    trained(job, 30)
+    assert all(pod.streamed._will_unite for pod in job.pods)
+    assert caplog.text.count("its pods' counts differ") == 1

@@ -1,0 +1,67 @@
+"""A script may view and move its tensors as it likes, whichever weights the model holds."""
+
+import pytest
+import torch
+from torch.nn.functional import cross_entropy
+
+from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
+from tests.pytorch.toys import classifier, points, weights
+
+
+def loss_of(model, batch):
+    return cross_entropy(model(batch[0]), batch[1], reduction="sum"), len(batch[1])
+
+
+class Descent(torch.optim.Optimizer):
+    def __init__(self, parameters, keeps_views=False):
+        super().__init__(parameters, {"lr": 0.1})
+        self._keeps_views, self._views = keeps_views, None
+
+    def step(self):
+        parameters = self.param_groups[0]["params"]
+        if not (self._keeps_views and self._views):
+            self._views = [each.data for each in parameters]
+        torch._foreach_sub_(self._views, [each.grad for each in parameters], alpha=0.1)
+
+
+def job_of(setting=STREAMED, **options):
+    def script(_):
+        model = classifier()
+        return Script(model, Descent(model.parameters(), **options), points(400), loss_of)
+
+    return emulated(script, setting)
+
+
+@pytest.mark.parametrize("setting", [STREAMED, SUMMED])
+def test_moving_weights_and_gradients_to_shared_memory_changes_nothing(setting):
+    def share(result):
+        for pod in job.pods * (result.step == 3):
+            pod.script.model.share_memory()
+
+    job = job_of(setting)
+    assert (weights(trained(job, 8, share)) == weights(trained(job_of(setting), 8))).all()
+
+
+def test_a_view_that_is_first_taken_in_a_streamed_step_outlasts_streaming():
+    def ends(**options):
+        trained(job := job_of(**options), 3)
+        job.setting = SUMMED
+        return weights(trained(job, 5))
+
+    assert (ends(keeps_views=True) == ends()).all()
+
+
+def test_a_view_from_before_the_job_shows_what_its_parameter_does_in_a_step():
+    def script(_):
+        model = classifier()
+        view = model[0].weight.data.t()
+
+        def checked(model, batch):
+            are_alike.append(torch.equal(view.t(), model[0].weight))
+            return loss_of(model, batch)
+
+        return Script(model, Descent(model.parameters()), points(), checked)
+
+    are_alike = []
+    trained(emulated(script), 4)
+    assert are_alike == [True] * 8
