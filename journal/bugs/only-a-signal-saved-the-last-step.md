@@ -9,7 +9,7 @@ a rank that stayed away.
 A second launch had a way of saving of its own, which gave up at any surprise. The other ends had none. A generation that had ended on a
 skipped step tried a further one only if its lead had not seen the skip.
 
-Now the lead winds a launch up as it does for a signal (`JobLead._wind_up`), and the handover's own path is gone. A crew in doubt takes further
+Now the lead winds a launch up as it does for a signal (`membership/way_out.py`), and the handover's own path is gone. A crew in doubt takes further
 steps unless four have failed. A worker that is told to stop stashes any step that the store lacks (`Member._part`).
 
 Cost: a failing job ends up to two minutes later, and may leave a stash. A handover takes one more generation, and redoes the step under way.

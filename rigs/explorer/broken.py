@@ -373,7 +373,7 @@ def let_go_before_saved() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._release(report.step) if lead._saving else note(lead, report)
+        return lead._way_out.release(report.step) if lead._saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 
@@ -446,7 +446,7 @@ def stashed_needlessly() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._release(None) if lead._saving else note(lead, report)
+        return lead._way_out.release(None) if lead._saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 

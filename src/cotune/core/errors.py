@@ -7,3 +7,7 @@ class CotuneError(Exception):
 
 class InputError(CotuneError):
     """A file, option or argument is wrong; the message names it and the cause."""
+
+
+class WeightsDiffer(CotuneError):
+    """Workers that must hold the same weights do not, so nobody can tell whose are right."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS, Configuration, Position, Stamp
-from cotune.core.errors import CotuneError
+from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.core.tickets import Address
 from cotune.history.events import GenerationEntered, InPod, RoundApplied
@@ -270,7 +270,7 @@ class Generation:
         verdict = await self._rounds.compare(self._digest, offer)
         if verdict is None:
             if carried or start.checkpoint or not sharing:
-                raise CotuneError("the workers' weights differ before the first step")
+                raise WeightsDiffer("the workers' weights differ before the first step")
             verdict = await self._share_weights(sharing, offer)
         goes_on = carried if carried and carried.shards is None else None
         self._opening.opened(keeps_copy=goes_on is not None)

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import Piece
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Stamp
-from cotune.core.errors import CotuneError
+from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import count, pack, unpack
@@ -194,7 +194,7 @@ class Streaming:
 
     def _decide_in_pod(self, vote: Ready) -> Sequel:
         if vote.digest is None:
-            raise CotuneError(f"the weights of the workers in pod {self._pod} differ")
+            raise WeightsDiffer(f"the weights of the workers in pod {self._pod} differ")
         self._pod_vote = vote
         return Sequel(self._start.configuration, snapshot=False)
 

@@ -102,6 +102,31 @@ def test_all_ranks_start_anew_beside_an_old_process_that_lives(
     )
 
 
+@pytest.mark.parametrize("elsewhere", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_so_they_do_beside_one_that_is_no_heir_and_whose_door_is_not_on_file(seed, elsewhere):
+    world = unsaved(steps=40, seed=seed)
+    world.pods = [0] * 20
+
+    def start_anew():
+        world.launch += elsewhere
+        for rank in range(19):
+            world.kill(rank, 1.5)
+        world.restart(world.ranks[19], 1.5)
+
+    world.at(5, start_anew)
+    finish(world)
+    assert min(entered(world)[1:]) > 10
+
+
+def test_no_step_is_saved_or_stashed_once_the_workers_weights_differ(monkeypatch):
+    world = unsaved(monkeypatch)
+    world.at(3, lambda: setattr(world.ranks[3].model.state, "own", 7))
+    assert world.run()
+    assert all("differ" in str(worker.error) for worker in world.workers)
+    assert not (stashed(world) or world.saved_step)
+
+
 @pytest.mark.parametrize("cut_s", [4, 10, 60])
 def test_a_second_launch_waits_for_a_first_that_only_the_controller_cannot_reach(cut_s):
     world = unsaved(steps=400)

@@ -54,9 +54,14 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
         return None
     if job.trains_on(now):
         return front
-    if not (job.live and job.latest.doors) or job.holders.are_gone(request, job.generation):
+    doors, spec = job.latest.doors, job.latest.spec
+    if not (job.live and doors and spec):
         return None
     wait_s = 0.0 if goes_back or front[1] <= reach else _worth_s(job, request, front[1] - reach)
+    if job.holders.are_gone(request, job.generation):
+        if not wait_s or len(doors) >= spec.workers:
+            return None
+        wait_s = job.lease.silent_after_s / 2  # For one whose door is not on file to speak up.
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 

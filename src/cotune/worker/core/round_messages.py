@@ -309,6 +309,8 @@ class Stop(Message, frozen=True):
     saved_step: int | None = None
     # It is a new process's error, which ends none that has trained.
     is_newcomers: bool = False
+    # Some worker's weights are wrong, so none are saved.
+    is_unsound: bool = False
 
 
 class Ping(Message, frozen=True):

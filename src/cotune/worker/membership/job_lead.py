@@ -1,25 +1,20 @@
 """What the lead does besides training: it starts generations, decides rounds and ends the job."""
 
 import asyncio
-import contextlib
 import logging
 import math
 from collections.abc import Callable, Iterable
 
-import msgspec
-from msgspec.structs import replace
-
-from cotune.core.configuration import Grant, Reason, Setting
+from cotune.core.configuration import Grant, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
-from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.handover import Inventory
-from cotune.worker.core.lead import REPLACED, Lead
+from cotune.worker.core.lead import Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.round import Sequel
@@ -27,8 +22,6 @@ from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Finished,
-    Held,
-    Hello,
     Objection,
     Orders,
     Ready,
@@ -45,16 +38,13 @@ from cotune.worker.core.steering import Steering
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
 from cotune.worker.membership.vacancy import landmarks
+from cotune.worker.membership.way_out import WayOut
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
-# How long a job that has failed waits for the ledger to record that.
-LAST_WORD_S = 2.0
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
 LAST_STEPS_S = 2.0
-# How long a launch that is to end may take to save. Its workers then stash their step.
-HANDOVER_S = 120.0
 
 _log = logging.getLogger(__name__)
 
@@ -93,16 +83,15 @@ class JobLead:
         self._gathering = Gathering(
             self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
         )
+        self._way_out = WayOut(
+            context, self._lead, self._roster, self._gathering, self._perform, self._review
+        )
+        self.attend, self.fail = self._way_out.attend, self._way_out.fail
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait = SpineWait()
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
-        self._recorded = asyncio.Event()
-        # How this launch ends once it has saved; and the last step that it has tried to save.
-        self._parting: Stop | None = None
-        self._tried: Held | None = None
-        self._has_veterans = False
         self._enter(generation=0, restored_step=0, crew=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
 
@@ -148,100 +137,14 @@ class JobLead:
         for timer in self._timers:
             timer.cancel()
         try:
-            if self._roster.ending:
-                await self._gathering.see_off()
-            stop = self._roster.ending if isinstance(self._roster.ending, Stop) else None
-            if stop and self._lead.holds_generation and not self._spares_the_job(stop):
-                failed = Ending("failed", stop.why)
-                self._perform(self._lead.finish(self._clock(), failed))
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
+            await self._way_out.see_off()
         finally:
             self._roster.ending = self._roster.ending or Stop("its lead has given way")
             self._gathering.close()
             await self._liaison.close()
 
-    def fail(self, failure: Stop) -> None:
-        """Its own worker has failed, so only the others' stashes are left."""
-        cause = self._parting if self._parting and not self._parting.is_fenced else failure
-        self._end_unsaved(cause)
-
-    def _end_job(self, ending: Finished | Stop) -> None:
-        self._gathering.post(self._roster.end_job(ending))
-        self._perform(self._lead.hold(self._clock(), None))
-
-    def _end_unsaved(self, stop: Stop) -> None:
-        self._end_job(replace(stop, saved_step=self._lead.checkpoint_step))
-
-    def _spares_the_job(self, failure: Stop) -> bool:
-        return failure.is_newcomers and self._has_veterans
-
     def _on_failed(self, failure: Stop) -> None:
-        if self._roster.closed:
-            self._end_unsaved(failure)
-        elif self._spares_the_job(failure) and not self._roster.ending:
-            _log.warning("the job goes on without a new worker: %s", failure.why)
-        else:
-            self._wind_up(failure)
-
-    def _on_refused(self, reason: Reason) -> None:
-        suspects = self._muster.suspects if self._muster else []
-        self._muster, refusal = None, Stop(reason.text, is_newcomers=bool(suspects))
-        self._perform(self._lead.end_generation(self._clock()))
-        if not suspects or self._placement.rank in suspects:
-            return self._end_unsaved(refusal)
-        for rank in suspects:
-            self._gathering.turn_away(rank, refusal)
-
-    def _on_evicted(self, launch: int | None) -> None:
-        if self._roster.closed:
-            return
-        if launch != self._launch:
-            self._wind_up(Stop(REPLACED.text, is_fenced=True))
-        elif self.lacks_ranks:  # Or else it goes on, and the others join it.
-            self._save()
-
-    def _wind_up(self, stop: Stop) -> None:
-        """Ends this launch, as a signal would: once its last step is saved, or cannot be."""
-        if self._parting or self._roster.ending:
-            return
-        self._parting, live = stop, self._newest
-        is_ahead = live and (self._roster.running or live.position[1] > self._lead.checkpoint_step)
-        if is_ahead and self._placement.keeps_checkpoints:
-            self._save()
-        else:
-            self._part(stop)
-
-    def _save(self) -> None:
-        self._roster.must_save_since = min(self._roster.must_save_since, self._clock())
-        self._review()
-
-    def _part(self, stop: Stop) -> None:
-        if stop.is_fenced:
-            self._perform(self._lead.give_way(self._clock()))
-        else:
-            self._end_unsaved(stop)
-
-    @property
-    def _newest(self) -> Held | None:
-        held = (self._holdings.live, *(its.live for its in self._roster.answers.values()))
-        return max(filter(None, held), key=lambda it: (it.progress, it.position), default=None)
-
-    def _dismiss(self, reason: Reason) -> None:
-        well = reason.code == "finished" and self._roster.closed
-        self._end_job(Finished() if well else self._stop_for(reason))
-
-    async def attend(self, channel: Channel, hello: Hello) -> None:
-        if self._parting and self._parting.is_fenced and not hello.last_generation:
-            return channel.send(msgspec.msgpack.encode(self._parting))
-        reason = self._lead.superseded(hello.last_generation, hello.launch)
-        await self._gathering.attend(channel, hello, self._stop_for(reason) if reason else None)
-
-    def _stop_for(self, reason: Reason) -> Stop:
-        finished_in = self._lead.finished_in if reason.code == "too-late" else 0
-        is_over = reason.code in ("finished", "too-late", "cancelled")
-        saved_step = None if is_over else self._lead.checkpoint_step
-        return Stop(reason.text, reason.code in ("fenced", "failed"), finished_in, saved_step)
+        self._way_out.on_failed(failure)
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay
@@ -257,7 +160,7 @@ class JobLead:
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening:
-                self._end_job(Stop(why))
+                self._way_out.end_job(Stop(why))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
@@ -312,7 +215,8 @@ class JobLead:
             steering.spec = steering.spec.as_one_model()
             if not setting.streams and len(set(self._pods)) > 1:  # So that the tuner hears of it.
                 self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
-        self._trained, self._reached, self._has_veterans = applied.finished, applied.reached, True
+        self._trained, self._reached = applied.finished, applied.reached
+        self._way_out.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
         if self._muster and (hint := self._spine_wait.hint(self._muster.spec, measurement)):
@@ -327,7 +231,7 @@ class JobLead:
         if why := self._health.diverged(measurement, wait):
             self._on_divergence(why)
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
-            self._end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
+            self._way_out.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
@@ -341,7 +245,7 @@ class JobLead:
 
     def _on_divergence(self, why: str) -> None:
         if self._health.hopeless or not self._placement.ticket.controllers:
-            self._end_job(Stop(why))
+            self._way_out.end_job(Stop(why))
         else:
             self._end_generation("diverged", why)
 
@@ -351,27 +255,21 @@ class JobLead:
 
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
-        roster, live = self._roster, self._newest
-        self._has_veterans |= any(not its.is_new for its in roster.answers.values())
-        if not roster.ending:
-            is_untried = not (live and self._tried and live.progress <= self._tried.progress)
-            self._perform(
-                self._lead.hold(self._clock(), live.position if live else None, is_untried)
-            )
+        roster = self._roster
+        self._way_out.offer_newest()
         if roster.running and self._liaison.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
             return self._request_generation()
-        if self._trained and not (
-            roster.leaving or roster.joiners or roster.missing(self._clock())
-        ):
+        if self._trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
         if roster.is_asked_to_save and not (self._saving or roster.closed):
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
             if not roster.leaving:
-                why = self._parting.why if self._parting else "other workers wait for its steps"
+                parting = self._way_out.parting
+                why = parting.why if parting else "other workers wait for its steps"
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
             can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
             needed_s = self._steering.step_s * (2 - self._stopping)
@@ -394,10 +292,7 @@ class JobLead:
 
     def _request_generation(self) -> None:
         now, place, trainer = self._clock(), self._placement, self._trainer
-        if self._parting and self._parting.is_fenced:
-            for rank, its in list(self._roster.answers.items()):
-                if not its.last_generation and rank != place.rank:  # It may be the other launch's.
-                    self._gathering.turn_away(rank, self._parting)
+        self._way_out.turn_away_strangers()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
@@ -417,7 +312,8 @@ class JobLead:
             cause = "pre-empted"
         self._roster.cause = cause
         if muster.saving and not (any(muster.held) or muster.stashed or cause == "diverged"):
-            return self._release(None)  # A generation would only give up what others may hold.
+            # A generation would only give up what others may hold.
+            return self._way_out.release(None)
         token = muster.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
@@ -438,7 +334,7 @@ class JobLead:
             return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if muster.saving and step <= self._lead.checkpoint_step:
-            return self._release(step)
+            return self._way_out.release(step)
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving, since)
@@ -462,13 +358,6 @@ class JobLead:
         roster.ration(self._liaison.share())
         self._gathering.post(roster.start(muster.starts(roster.call, begin)))
 
-    def _release(self, saved_step: int | None) -> None:
-        if self._parting:
-            return self._part(self._parting)
-        self._tried = self._newest if saved_step is None else None
-        self._gathering.post(self._roster.release(saved_step))
-        self._perform(self._lead.end_generation(self._clock()))
-
     def _on_uploaded(self, report: Uploaded) -> None:
         self._uploads.add(report)
         self._review_uploads()
@@ -480,12 +369,12 @@ class JobLead:
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
             case Uploaded(step=step, error=error) if step == self._last_step:
-                return self._end_unsaved(Stop(self._unsaved(step, error)))
+                return self._way_out.end_unsaved(Stop(self._unsaved(step, error)))
             case Uploaded(step=step, error=error):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self._saving:
-                    return self._release(None)
+                    return self._way_out.release(None)
         if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
             ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
@@ -524,24 +413,20 @@ class JobLead:
             if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 if self._lead.checkpoint_step >= self._last_step:
-                    self._end_job(Finished())
-                self._end_unsaved(Stop(f"its end may not be saved: {why}"))
-            elif self._is_past_saving(now):
-                self._release(None)
+                    self._way_out.end_job(Finished())
+                self._way_out.end_unsaved(Stop(f"its end may not be saved: {why}"))
+            elif self._way_out.is_past_saving(self._liaison.lacks_leader):
+                self._way_out.release(None)
             elif not roster.closed and now - self._whole_at > patience:
-                self._wind_up(Stop(f"ranks {missing} have been out of reach for {patience:g} s"))
+                why = f"ranks {missing} have been out of reach for {patience:g} s"
+                self._way_out.wind_up(Stop(why))
             elif not roster.running and (
                 why_not := self._lead.superseded(*newest_of(roster.answers))
             ):
-                self._dismiss(why_not)
+                self._way_out.dismiss(why_not)
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
-
-    def _is_past_saving(self, now: float) -> bool:
-        is_hopeless = self._parting and not self._parting.is_fenced and self._liaison.lacks_leader
-        is_overdue = now - self._roster.must_save_since > HANDOVER_S
-        return bool(is_hopeless or is_overdue) and not self.is_ending
 
     def _say_what_is_awaited(self, ranks: list[int]) -> None:
         if self._roster.closed:
@@ -569,17 +454,17 @@ class JobLead:
                 case ledger_side.Knock():
                     self._liaison.knock(item)
                 case ledger_side.Evicted(launch):
-                    self._on_evicted(launch)
+                    self._way_out.on_evicted(by_own_launch=launch == self._launch)
                 case ledger_side.Refused(reason):
-                    self._on_refused(reason)
+                    muster, self._muster = self._muster, None
+                    self._way_out.on_refused(reason, muster.suspects if muster else [])
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
                     if self._saving and self._roster.running:
-                        self._release(manifest.step)
+                        self._way_out.release(manifest.step)
                 case ledger_side.Dismissed(reason):
-                    self._recorded.set()
-                    self._dismiss(reason)
+                    self._way_out.dismiss(reason)
                 case ledger_side.Alarm(reason):
                     _log.error("refusing the controller's word: %s", reason.text)

@@ -25,6 +25,8 @@ _LONGEST_PAUSE_S = 1.0
 _LOOK_AROUND_S = 1.0
 # How long a worker whose rank a new process has taken stays away, to save what it holds.
 _APART_S = 30.0
+# A worker that finds no heir leads itself after this, and a second more for every eight workers.
+_STRANDED_S, _WORKERS_A_SECOND = 2.0, 8
 
 _log = logging.getLogger(__name__)
 
@@ -49,7 +51,7 @@ class Succession:
         # The rank and door of the lead, if one has been found; and the last that was.
         self._followed: tuple[int, Address] | None = None
         self._last = 0
-        # No heir has answered for long. The job may be over, which only a lead can learn.
+        # No heir answers. Only a lead can learn that the job is over, or offer its steps.
         self._is_stranded = False
         self._clock = asyncio.get_running_loop().time
         # The door of a lead that has no room for this worker, and until when it keeps away.
@@ -107,6 +109,7 @@ class Succession:
         deadline, remind_at = clock() + self._placement.patience, clock() + REMINDER_S
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
         self._followed, self._is_stranded = None, False
+        stranded_at = clock() + _STRANDED_S + self._placement.workers / _WORKERS_A_SECOND
         while clock() < deadline:
             chosen = (
                 self._whereabouts()
@@ -123,10 +126,11 @@ class Succession:
                     channel = await self.door.call(chosen.door)
                     self._followed, self._last = (chosen.rank, chosen.door), chosen.rank
                     return channel
+            self._is_stranded = clock() > stranded_at
             if clock() > remind_at:
                 lead, failure = self._placement.lead, self.door.failure
                 _log.warning("waiting for the job's lead at %s: %r", lead, failure)
-                remind_at, self._is_stranded = clock() + REMINDER_S, True
+                remind_at = clock() + REMINDER_S
             await asyncio.sleep(next(waits))
         return None
 

@@ -1,0 +1,173 @@
+"""How a lead ends its launch. Whatever the cause, it first tries to save the last step."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from cotune.core.configuration import Reason
+from cotune.core.entries import Ending
+from cotune.transport import Channel
+from cotune.worker.context import Context
+from cotune.worker.core.lead import REPLACED, Lead
+from cotune.worker.core.lead_work import Work
+from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.membership.gathering import Gathering
+
+# How long a job that has failed waits for the ledger to record that.
+LAST_WORD_S = 2.0
+# How long a launch that is to end may take to save. Its workers then stash their step.
+HANDOVER_S = 120.0
+
+_log = logging.getLogger(__name__)
+
+
+class WayOut:
+    """It asks the roster for a save, as a signal does. `release` follows once that is over."""
+
+    def __init__(
+        self,
+        context: Context,
+        lead: Lead,
+        roster: Roster,
+        gathering: Gathering,
+        perform: Callable[[Iterable[Work]], None],
+        review: Callable[[], None],
+    ) -> None:
+        self._placement, self._holdings = context.placement, context.holdings
+        self._lead, self._roster, self._gathering = lead, roster, gathering
+        self._perform, self._review = perform, review
+        self._clock = asyncio.get_running_loop().time
+        # How this launch ends once it has saved; and the last step that it has failed to save.
+        self.parting: Stop | None = None
+        self._tried: Held | None = None
+        # Some worker has trained, so a new one's error is only its own.
+        self.has_veterans = False
+        self._recorded = asyncio.Event()
+
+    def offer_newest(self) -> None:
+        """Lets the controller know which step another crew must wait for."""
+        roster, live = self._roster, self._newest
+        self.has_veterans |= any(not its.is_new for its in roster.answers.values())
+        if not roster.ending:
+            can_save = not (live and self._tried and live.progress <= self._tried.progress)
+            self._perform(self._lead.hold(self._clock(), live.position if live else None, can_save))
+
+    async def attend(self, channel: Channel, hello: Hello) -> None:
+        if (fence := self._fence) and not hello.last_generation:
+            return channel.send(msgspec.msgpack.encode(fence))
+        reason = self._lead.superseded(hello.last_generation, hello.launch)
+        await self._gathering.attend(channel, hello, self._stop_for(reason) if reason else None)
+
+    def turn_away_strangers(self) -> None:
+        """A process that has never been in the job may belong to the launch that takes over."""
+        if fence := self._fence:
+            for rank, its in list(self._roster.answers.items()):
+                if not its.last_generation and rank != self._placement.rank:
+                    self._gathering.turn_away(rank, fence)
+
+    def fail(self, failure: Stop) -> None:
+        """Its own worker has failed, so only the others' stashes are left."""
+        is_first = not self.parting or self._fence or failure.is_unsound
+        self.end_unsaved(failure if is_first else self.parting or failure)
+
+    def on_failed(self, failure: Stop) -> None:
+        if self._roster.closed or failure.is_unsound:
+            self.end_unsaved(failure)
+        elif self._spares_the_job(failure) and not self._roster.ending:
+            _log.warning("the job goes on without a new worker: %s", failure.why)
+        else:
+            self.wind_up(failure)
+
+    def on_refused(self, reason: Reason, suspects: list[int]) -> None:
+        refusal = Stop(reason.text, is_newcomers=bool(suspects))
+        self._perform(self._lead.end_generation(self._clock()))
+        if not suspects or self._placement.rank in suspects:
+            return self.end_unsaved(refusal)
+        for rank in suspects:
+            self._gathering.turn_away(rank, refusal)
+
+    def on_evicted(self, by_own_launch: bool) -> None:
+        if self._roster.closed:
+            return
+        if not by_own_launch:
+            self.wind_up(Stop(REPLACED.text, is_fenced=True))
+        elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
+            self._save()
+
+    def dismiss(self, reason: Reason) -> None:
+        self._recorded.set()
+        well = reason.code == "finished" and self._roster.closed
+        self.end_job(Finished() if well else self._stop_for(reason))
+
+    def wind_up(self, stop: Stop) -> None:
+        """Ends this launch once its last step is saved, or cannot be."""
+        if self.parting or self._roster.ending:
+            return
+        self.parting, live = stop, self._newest
+        is_ahead = live and (self._roster.running or live.position[1] > self._lead.checkpoint_step)
+        if is_ahead and self._placement.keeps_checkpoints:
+            self._save()
+        else:
+            self.release(None)
+
+    def is_past_saving(self, lacks_leader: bool) -> bool:
+        is_hopeless = self.parting and not self._fence and lacks_leader
+        is_overdue = self._clock() - self._roster.must_save_since > HANDOVER_S
+        return bool(is_hopeless or is_overdue) and not (self._roster.closed or self._roster.ending)
+
+    def release(self, saved_step: int | None) -> None:
+        """The job is saved as of that step, or could not be."""
+        if self._fence:
+            self._perform(self._lead.give_way(self._clock()))
+        elif self.parting:
+            self.end_unsaved(self.parting)
+        else:
+            self._tried = self._newest if saved_step is None else None
+            self._gathering.post(self._roster.release(saved_step))
+            self._perform(self._lead.end_generation(self._clock()))
+
+    def end_unsaved(self, stop: Stop) -> None:
+        """Each worker stashes what the store lacks."""
+        saved_step = None if stop.is_unsound else self._lead.checkpoint_step
+        self.end_job(replace(stop, saved_step=saved_step))
+
+    def end_job(self, ending: Finished | Stop) -> None:
+        self._gathering.post(self._roster.end_job(ending))
+        self._perform(self._lead.hold(self._clock(), None))
+
+    async def see_off(self) -> None:
+        """Waits for the ranks to hear of the end, and for the ledger to record a failure."""
+        if ending := self._roster.ending:
+            await self._gathering.see_off()
+        is_failure = isinstance(ending, Stop) and not self._spares_the_job(ending)
+        if isinstance(ending, Stop) and is_failure and self._lead.holds_generation:
+            self._perform(self._lead.finish(self._clock(), Ending("failed", ending.why)))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
+
+    @property
+    def _fence(self) -> Stop | None:
+        return self.parting if self.parting and self.parting.is_fenced else None
+
+    @property
+    def _newest(self) -> Held | None:
+        held = (self._holdings.live, *(its.live for its in self._roster.answers.values()))
+        return max(filter(None, held), key=lambda it: (it.progress, it.position), default=None)
+
+    def _save(self) -> None:
+        self._roster.must_save_since = min(self._roster.must_save_since, self._clock())
+        self._review()
+
+    def _spares_the_job(self, failure: Stop) -> bool:
+        return failure.is_newcomers and self.has_veterans
+
+    def _stop_for(self, reason: Reason) -> Stop:
+        finished_in = self._lead.finished_in if reason.code == "too-late" else 0
+        is_over = reason.code in ("finished", "too-late", "cancelled")
+        saved_step = None if is_over else self._lead.checkpoint_step
+        return Stop(reason.text, reason.code in ("fenced", "failed"), finished_in, saved_step)
