@@ -23,7 +23,8 @@ from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job
-from cotune.torch.engines.tuned import Tuned, _Call
+from cotune.torch.engines.posting import Call
+from cotune.torch.engines.tuned import Tuned
 from cotune.torch.methods.streamed import Streamed
 from cotune.worker.core import copies
 from cotune.worker.parcels import Parcels
@@ -224,7 +225,7 @@ def hear_of_a_dead_loader_at_the_worst_moment(folder, job, model, step):
 
     def late(engine, take=Tuned._next_request):
         request = take(engine)
-        if isinstance(request, _Call):
+        if isinstance(request, Call):
             signal.raise_signal(signal.SIGCHLD)
         return request
 

@@ -18,7 +18,7 @@ from cotune.worker.recorder import Recorder
 from cotune.worker.saving.holdings import Holdings
 from cotune.worker.saving.stash import Stash
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Trainer
+from cotune.worker.trainer import ChecksState, Trainer
 
 
 async def run_worker(
@@ -39,7 +39,7 @@ async def run_worker(
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     with contextlib.closing(Recorder(placement)) as recorder:
-        holdings = Holdings(Stash(placement))
+        holdings = Holdings(Stash(placement, trainer if isinstance(trainer, ChecksState) else None))
         context = Context(placement, trainer, recorder, tasks, randomness, exchange, spec, holdings)
         member = Member(context, hello, notice or Notice())
         async with member.serving():

@@ -218,9 +218,10 @@ class Generation:
         foreign_stamps: tuple[Stamp, ...] = (),
     ) -> None:
         position, streams = (stamp.generation, stamp.step), configuration.setting.streams
-        spread = self._holdings.live.spread if self._holdings.live else None
+        before = self._holdings.live
+        spread = before.spread if before else None
         ending = applied.finished, applied.reached
-        doubt = is_in_doubt(applied.signals, skipped)
+        doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
         self._holdings.live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
@@ -267,11 +268,15 @@ class Generation:
         self._holds_state = True
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
         offer = await sharing.offer_start() if sharing else None
+        if start.saving:  # No step follows, so no start is adopted.
+            offer = shards.candidacy()
         verdict = await self._rounds.compare(self._digest, offer)
         if verdict is None:
             if carried or start.checkpoint or not sharing:
                 raise WeightsDiffer("the workers' weights differ before the first step")
             verdict = await self._share_weights(sharing, offer)
+        if start.saving:
+            shards.choose(verdict.offer)
         goes_on = carried if carried and carried.shards is None else None
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:

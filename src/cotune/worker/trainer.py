@@ -8,6 +8,7 @@ from msgspec import Struct
 from cotune.codecs.streaming import Piece
 from cotune.collective.interface import Buffers, Paired
 from cotune.core.configuration import Configuration
+from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.worker.core.quotas import pod_shares
@@ -18,6 +19,10 @@ ANY_STEP = -1
 Blob = bytes | memoryview
 # Gives a shard by its number. Others may be reading it too.
 Fetch = Callable[[int], Awaitable[Blob]]
+
+
+class Unsavable(CotuneError):
+    """This state must not be saved, though a later one may be."""
 
 
 class Contribution(Struct, frozen=True):
@@ -271,3 +276,29 @@ class HasOwnPart(Protocol):
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """The last shard, from parts by rank. `restore` must do without any that are left out."""
+
+    def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
+        """The same for a checkpoint, from all the parts that there are. It refuses any misfit."""
+
+    def wants_saved_part(self, is_of_same_step: bool) -> bool:
+        """Whether a new process, which takes its state from another, should ask the checkpoint."""
+
+    def part_in(self, last_shard: bytes) -> bytes | None:
+        """A bundle of what that checkpoint has of this rank's own, to `restore` beside the rest."""
+
+
+@runtime_checkable
+class ChecksState(Protocol):
+    """A trainer that knows what its shards mean."""
+
+    # Its script was stopped between two steps, so another rank's copy of shard 0 may be newer.
+    is_interrupted: bool
+
+    async def vouch(self) -> None:
+        """Before its state is stored. Raises `Unsavable` if it has gone bad."""
+
+    def layout_of(self, shard: bytes) -> str:
+        """The same for shards that fit together; empty for those that fit any."""
+
+    def check_loadable(self, shards: Sequence[bytes]) -> None:
+        """From any thread. Raises an `InputError` if no launch could restore them on this rank."""

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from math import prod
 from typing import Any
 
+import numpy as np
 import safetensors
 
 MODEL_FILE = "model.safetensors"
@@ -13,6 +14,11 @@ HEADER = "header"
 OWN = "own/"
 # In a shard's metadata. Shards fit together only if it is the same in all that have it.
 LAYOUT = "layout"
+
+_REALS = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
+_TYPE_NAMES = {"bool": "BOOL", "bfloat16": "BF16", "uint8": "U8", "complex64": "C64"}
+_TYPE_NAMES |= {f"int{bits}": f"I{bits}" for bits in (8, 16, 32, 64)}
+_TYPE_NAMES |= {f"float{bits}": f"F{bits}" for bits in (16, 32, 64)}
 
 
 def model_file(shards: Iterable[bytes]) -> bytes | None:
@@ -31,22 +37,50 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
         model = _model_of_format_1(json.loads(bytes(header["data"]))["state"], tensors)
     else:
         model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}
+        if header:
+            model |= _empty_and_complex(json.loads(bytes(header["data"]))["state"], model)
     return as_safetensors(model) if model else None
 
 
 def _model_of_format_1(tree: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:
     """It numbers its tensors, and only its header has their names."""
-    for name in ("parts", "model"):
-        tree = dict(tree["dict"])[name]
-    leaves = ((name, its) for name, its in tree["dict"] if isinstance(its, dict))
+    leaves = _model_in(tree).items()
     return {name: tensors[str(its["tensor"])] for name, its in leaves if "tensor" in its}
+
+
+def _empty_and_complex(tree: Any, model: Mapping[str, Any]) -> dict[str, Any]:
+    """Shards have the first kind in their header alone, and the second as pairs of reals."""
+    found = {}
+    for name, its in _model_in(tree).items():
+        if "empty" in its:
+            kind, shape = its["empty"]
+            found[name] = {"dtype": _TYPE_NAMES.get(kind, "F32"), "shape": shape, "data": b""}
+        elif "complex" in its:
+            pairs = model[name]
+            # The format has one complex type, which `load_state_dict` converts.
+            data = np.frombuffer(pairs["data"], _REALS[pairs["dtype"]]).astype("<f4").tobytes()
+            found[name] = {"dtype": "C64", "shape": pairs["shape"][:-1], "data": data}
+    return found
+
+
+def _model_in(tree: Any) -> dict[str, Any]:
+    for name in ("parts", "model"):
+        tree = _items_of(tree).get(name, {})
+    return _items_of(tree)
+
+
+def _items_of(tree: Mapping[str, Any]) -> dict[str, Any]:
+    items = tree["ordered"][0] if "ordered" in tree else tree.get("dict", ())
+    return {key: its for key, its in items if isinstance(key, str) and isinstance(its, dict)}
 
 
 def as_safetensors(tensors: Mapping[str, Mapping[str, Any]]) -> bytes:
     return b"".join(safetensors_parts(tensors))
 
 
-def safetensors_parts(tensors: Mapping[str, Mapping[str, Any]]) -> list[bytes | memoryview]:
+def safetensors_parts(
+    tensors: Mapping[str, Mapping[str, Any]], notes: Mapping[str, str] | None = None
+) -> list[bytes | memoryview]:
     """Each has a `dtype`, a `shape` and its bytes as `data`.
 
     The library's writer holds all data twice, refuses tied weights, and needs PyTorch for bf16,
@@ -59,6 +93,6 @@ def safetensors_parts(tensors: Mapping[str, Mapping[str, Any]]) -> list[bytes | 
         offsets = start, (start := start + len(contents[-1]))
         layout[name] = {key: tensors[name][key] for key in ("dtype", "shape")}
         layout[name]["data_offsets"] = offsets
-    header = json.dumps({"__metadata__": {"format": "pt"}, **layout}).encode()
+    header = json.dumps({"__metadata__": {"format": "pt", **(notes or {})}, **layout}).encode()
     header += b" " * (-len(header) % 8)
     return [len(header).to_bytes(8, "little"), header, *contents]

@@ -18,6 +18,8 @@ SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has stayed away from the job for this long is interrupted where it is.
 _PATIENCE_S = 3.0
+# If that may leave its own state behind the step, it has this share of the grace to come back.
+_PATIENT_SHARE = 0.5
 _REMIND_S = 0.5
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
 _IMPATIENT_S = 1.0
@@ -42,7 +44,9 @@ class Preemption:
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
+        self._hear_children: Callable[[bool], None] | None = None
         self._hold: object = None
+        self._deafness = 0
         self._theirs: dict[int, Any] = {}
         self.pending: int | None = None
         self._since = 0.0
@@ -73,12 +77,24 @@ class Preemption:
     @contextlib.contextmanager
     def deaf_to_children(self) -> Iterator[None]:
         """PyTorch raises wherever it hears that a loader's process has died, as the same signal may
-        make it. It hears afterwards, unless the job is being saved.
+        make it. It hears afterwards, and not at all while a signal is held back.
         """
-        theirs, holding, missed = getsignal(signal.SIGCHLD), True, False
-        if not callable(theirs) or threading.current_thread() is not threading.main_thread():
+        is_main = threading.current_thread() is threading.main_thread()
+        if is_main:
+            self._deafness += 1
+            self._hold_children()
+        try:
             yield
+        finally:
+            if is_main:
+                self._deafness -= 1
+                self._release_children(catches_up=True)
+
+    def _hold_children(self) -> None:
+        theirs, holding, missed = getsignal(signal.SIGCHLD), True, False
+        if not callable(theirs) or theirs is self._hold:
             return
+        earlier = self._hear_children
 
         def hold(number: int, frame: FrameType | None) -> None:
             nonlocal missed
@@ -86,29 +102,43 @@ class Preemption:
             if not holding:  # A handler that was set meanwhile calls the one that it found.
                 theirs(number, frame)
 
-        signal.signal(signal.SIGCHLD, hold)
-        self._hold = hold
-        try:
-            yield
-        finally:
-            holding, self._hold = False, None
+        def hear(catches_up: bool) -> None:
+            nonlocal holding
+            holding = False
             if signal.getsignal(signal.SIGCHLD) is hold:
                 signal.signal(signal.SIGCHLD, theirs)
-            if missed and not self.pending:
+            if earlier:
+                earlier(catches_up)
+            if missed and catches_up:
                 signal.raise_signal(signal.SIGCHLD)
+
+        self._hold, self._hear_children = hold, hear
+        signal.signal(signal.SIGCHLD, hold)
+
+    def _release_children(self, catches_up: bool) -> None:
+        if (hear := self._hear_children) and not (self._deafness or self.pending):
+            self._hold = self._hear_children = None
+            hear(catches_up)
 
     def deliver(self) -> None:
         number, self.pending = self.pending, None
-        if number is not None:
+        if number is None:
+            return
+        try:
             self._pass_on(number, None)
+        finally:
+            self._release_children(catches_up=False)
 
     @property
     def is_too_late(self) -> bool:
         return time.monotonic() - self._since >= self._grace_s
 
-    def is_overdue(self, away_since: float) -> bool:
+    def is_overdue(self, away_since: float, may_lag: bool) -> bool:
         """A script that still comes back is saved there, where its own state fits the step."""
-        return time.monotonic() - away_since >= min(_PATIENCE_S, self._grace_s)
+        now = time.monotonic()
+        if may_lag and now - self._since < _PATIENT_SHARE * self._grace_s:
+            return False
+        return now - away_since >= min(_PATIENCE_S, self._grace_s)
 
     def _pass_on(self, number: int, frame: FrameType | None) -> None:
         handler = self._theirs[number]
@@ -131,6 +161,7 @@ class Preemption:
             self._pass_on(number, frame)
         elif self.pending is None and not reminded:
             self.pending, self._since = number, time.monotonic()
+            self._hold_children()
             self._on_signal()
             threading.Thread(target=self._remind, args=(self._since,), daemon=True).start()
         elif self.pending is not None and reminded:

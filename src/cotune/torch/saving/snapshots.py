@@ -8,6 +8,7 @@ themselves: each is a whole checkpoint in one shard, as the bytes of the tensor 
 import contextlib
 import json
 import os
+import re
 import tempfile
 import weakref
 from collections.abc import Mapping, Sequence
@@ -19,10 +20,12 @@ import safetensors.torch
 import torch
 from safetensors import SafetensorError
 from torch import Tensor
+from xxhash import xxh3_64_hexdigest
 
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import (
     HEADER,
+    LAYOUT,
     MODEL_FILE,
     MODEL_PREFIX,
     OWN,
@@ -34,10 +37,12 @@ from cotune.torch.saving.trees import as_tensor, flatten, rebuild
 from cotune.worker.trainer import Blob
 
 FORMAT = 2
-# Ranks that make different shards agree on these tensors. All others go with the header.
-SPREAD = (MODEL_PREFIX, "parts.optimizer.", "stream.weights.")
-# Loading copies these into memory that the job has already, but for a module's extra state.
-_COPIED_OUT = (MODEL_PREFIX, "stream.weights.")
+_WEIGHTS = (MODEL_PREFIX, "stream.weights.")
+# What optimizers keep for each weight. A script may put more beside it, on one rank alone.
+_MOMENTS = re.compile(
+    r"parts\.optimizer\.state\.\d+\.(exp_avg|exp_avg_sq|max_exp_avg_sq|exp_inf|momentum_buffer"
+    r"|square_avg|grad_avg|acc_delta|sum|ax|prev|step_size|variance)"
+)
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
@@ -48,19 +53,41 @@ def parts(state: Mapping[str, Any], shard: int, shards: int) -> list[Blob]:
     """Most are the tensors' own memory."""
     tensors: dict[str, Tensor] = {}
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
-    sizes = [0] * shards
-    mine: dict[str, Tensor] = {}
-    for name, tensor in tensors.items():
-        place = 0
-        if name.startswith(SPREAD):
-            place = sizes.index(min(sizes))
-            sizes[place] += tensor.nbytes
-        if place == shard:
-            mine[name] = tensor.detach()
+    sizes, places = [0] * shards, {}
+    # By name, as a dictionary's order may differ by rank.
+    for name in sorted(filter(_is_spread, tensors)):
+        places[name] = place = sizes.index(min(sizes))
+        sizes[place] += tensors[name].nbytes
+    mine = {name: it.detach() for name, it in tensors.items() if places.get(name, 0) == shard}
     if shard == 0:
         header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
         mine[HEADER] = as_tensor(json.dumps(header).encode())
-    return safetensors_parts({name: _described(tensor) for name, tensor in mine.items()})
+    # What goes with the header is the business of its rank alone.
+    beyond = [(n, at, tensors[n].dtype, tensors[n].shape) for n, at in places.items() if at]
+    step = state.get("progress", {}).get("step")
+    layout = {LAYOUT: xxh3_64_hexdigest(ascii((step, beyond)).encode())}
+    return safetensors_parts({name: _described(tensor) for name, tensor in mine.items()}, layout)
+
+
+def _is_weight(name: str) -> bool:
+    return name.startswith(_WEIGHTS) and "._extra_state" not in name
+
+
+def _is_spread(name: str) -> bool:
+    """Whether any rank can be counted on to hold it. All others go with the header."""
+    return _is_weight(name) or bool(_MOMENTS.fullmatch(name))
+
+
+def layout_of(shard: Blob) -> str | None:
+    """None if it holds own parts, or was made before layouts were noted."""
+    layout: str | None = _contents(shard)[1].get("__metadata__", {}).get(LAYOUT)
+    return layout
+
+
+def _contents(shard: Blob) -> tuple[int, dict[str, Any]]:
+    """Where its data begins, and its table of tensors."""
+    start = 8 + int.from_bytes(shard[:8], "little")
+    return start, json.loads(bytes(shard[8:start]))
 
 
 def _described(tensor: Tensor) -> dict[str, Any]:
@@ -83,15 +110,14 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
     """The library would copy all of it, for which a job that waits for this worker has no time."""
     if isinstance(shard, bytes):
         return safetensors.torch.load(shard)
-    start = 8 + int.from_bytes(shard[:8], "little")
-    layout, data = json.loads(bytes(shard[8:start])), torch.frombuffer(shard, dtype=torch.uint8)
+    (start, layout), data = _contents(shard), torch.frombuffer(shard, dtype=torch.uint8)
     layout.pop("__metadata__", None)
     tensors = {}
     for name, its in layout.items():
         view = data[start:][slice(*its["data_offsets"])].view(_type_named(its["dtype"]))
         view = view.reshape(its["shape"])
-        is_copied = name.startswith(_COPIED_OUT) and "._extra_state" not in name
-        tensors[name] = view if is_copied else view.clone()
+        # Loading copies weights into memory that the job has already.
+        tensors[name] = view if _is_weight(name) else view.clone()
     return tensors
 
 
@@ -115,20 +141,30 @@ class Spilled:
 
 
 def bundle(step: int, own_parts: Mapping[int, bytes]) -> bytes:
-    named = {f"{OWN}{step}/{rank}": as_tensor(part) for rank, part in own_parts.items()}
+    return bundle_of_steps({(step, rank): part for rank, part in own_parts.items()})
+
+
+def bundle_of_steps(own_parts: Mapping[tuple[int, int], bytes]) -> bytes:
+    named = {f"{OWN}{step}/{rank}": as_tensor(part) for (step, rank), part in own_parts.items()}
     return safetensors.torch.save(named)
+
+
+def own_parts_in(shard: Mapping[str, Tensor] | bytes) -> dict[tuple[int, int], bytes]:
+    """By step and rank. A shard of the shared state has none."""
+    tensors = _tensors_of(shard) if isinstance(shard, bytes) else shard
+    places = {name: name.split("/")[1:] for name in tensors if name.startswith(OWN)}
+    return {(int(at), int(of)): tensors[n].numpy().tobytes() for n, (at, of) in places.items()}
 
 
 def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
     """The state that all ranks share, and their own parts by step and rank."""
     tensors: dict[str, Tensor] = {}
-    own_parts, shared_shards = {}, 0
+    own_parts: dict[tuple[int, int], bytes] = {}
+    shared_shards = 0
     try:
         for shard in map(_tensors_of, shards):
-            if shard and all(name.startswith(OWN) for name in shard):
-                for name, part in shard.items():
-                    _, step, rank = name.split("/")
-                    own_parts[int(step), int(rank)] = part.numpy().tobytes()
+            if found := own_parts_in(shard):
+                own_parts |= found
             else:
                 tensors |= shard
                 shared_shards += 1
@@ -137,6 +173,8 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
             raise InputError(f"the checkpoint has format {header['format']}; this reads {FORMAT}")
         if header["shards"] != shared_shards:
             raise InputError(f"the checkpoint has {header['shards']} shards, not {shared_shards}")
+        if len(set(map(layout_of, shards)) - {None}) > 1:
+            raise InputError("the checkpoint is damaged: its shards do not fit together")
         return rebuild(header["state"], tensors), own_parts
     except (SafetensorError, KeyError, json.JSONDecodeError) as error:
         raise InputError(
@@ -146,7 +184,22 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
 
 def check_storable(state: Mapping[str, Any]) -> None:
     for name, part in state.items():
-        flatten(part, {}, name)
+        tensors: dict[str, Tensor] = {}
+        try:
+            flatten(part, tensors, name)
+        except RecursionError:
+            raise InputError(f"{name} contains itself, which a checkpoint cannot hold") from None
+        for where, tensor in tensors.items():
+            if tensor.is_meta or not _has_name(tensor.dtype):
+                kind = "meta" if tensor.is_meta else tensor.dtype
+                raise InputError(f"{where} is a {kind} tensor, which a checkpoint cannot hold")
+
+
+def _has_name(dtype: torch.dtype) -> bool:
+    try:
+        return _type_named(_type_name(dtype)) == dtype
+    except (SafetensorError, KeyError, ValueError, RuntimeError):
+        return False
 
 
 def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) -> None:

@@ -4,29 +4,27 @@ import logging
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Protocol
+from typing import Any, Literal
 
 import msgspec
 from torch import Tensor
-from xxhash import xxh3_64_intdigest
 
 from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.hashed import Hashed
+from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState, Parts, is_whole
+from cotune.torch.saving.own_state import Stateful as Stateful
+from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.saving.recipe import Recipe
-from cotune.worker.trainer import ANY_STEP, Blob
+from cotune.worker.trainer import Blob
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
-# Every rank sends its own part to the lead, in one message.
-OWN_EXTRA_BYTES = 256 * 1024
+# A trainer's books. Asking for them runs the script's hooks, and they are always of a whole step.
+_TRAINERS = "shared trainer"
+
+Word = Literal["", "stopped", "reached"]
 
 _log = logging.getLogger(__name__)
-
-
-class Stateful(Protocol):
-    def state_dict(self) -> Mapping[str, Any]: ...
-
-    def load_state_dict(self, state: Any, /) -> object: ...
 
 
 class Progress(msgspec.Struct):
@@ -50,10 +48,10 @@ class Progress(msgspec.Struct):
     finished: bool = False
     # A script has said that the target is reached.
     target_claimed: bool = False
-    # Only 0.2.0 set these, under local steps. What its script kept may differ by pod;
-    # and the script had called `stop`, in steps that a restart would not repeat.
+    # Only 0.2.0 set this, under local steps: what its script kept may differ by pod.
     parted: bool = False
-    stopping: Literal["", "stopped", "reached"] = ""
+    # Only just after a load: the script had called `stop`, and no step had carried that yet.
+    stopping: Word = ""
     # As in `Signals`.
     rate_has_fallen: bool = False
     counts_steps: bool = False
@@ -102,63 +100,75 @@ class TrainingState:
         self.progress = Progress()
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
-        self._parts, self._extra, self._weights, self._rank = parts, extra, Hashed(weights), rank
+        self._parts, self._weights, self._rank = parts, Hashed(weights), rank
+        self.extra = OwnState(extra, rank)
+        # The script may have objects to update between a commit and the next step.
+        self.has_scripts_objects = bool(extra) or any(
+            name.startswith("shared ") and name != _TRAINERS for name in parts
+        )
+        # It has been stopped there.
+        self.is_interrupted = False
+        # By rank, the step and content of the newest own part that this process has seen.
+        self.saved_parts: dict[int, tuple[int, bytes]] = {}
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
+    def check_storable(self) -> None:
+        parts = {**self._parts, **self.extra.objects}
+        snapshots.check_storable(
+            {f"parts.{name}": it.state_dict() for name, it in parts.items() if name != _TRAINERS}
+        )
+
     def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
-        return snapshots.pack(self._tree(), shard, shards)
+        return b"".join(self.lend(shard, shards, None))
 
     def lend(self, shard: int, shards: int, stream: object) -> list[Blob]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
-        return snapshots.parts(self._tree() | ({"stream": stream} if stream else {}), shard, shards)
+        tree = self._tree() | ({"stream": stream} if stream else {})
+        if shard == 0:
+            tree |= {"digests": self.extra.digests(), "interrupted": self.is_interrupted}
+        return snapshots.parts(tree, shard, shards)
 
     def too_large(self) -> dict[str, int]:
-        """The hashes of the parts of `extra` that are saved only once, and so must not differ."""
-        return {} if self.progress.parted else _left_out(self._own_extra(OWN_EXTRA_BYTES))
+        return {} if self.progress.parted else self.extra.too_large()
 
-    def _own_extra(self, room: float) -> dict[str, Any]:
-        """All of `extra` by its hash, and as much as fits in full: most is the same everywhere."""
-        digests, copies = {}, {}
-        for name, part in self._extra.items():
-            packed = snapshots.pack({"copy": part.state_dict()})
-            digests[name] = xxh3_64_intdigest(packed)
-            if len(packed) <= room:
-                copies[name], room = packed, room - len(packed)
-        return {"digests": digests, "copies": copies}
-
-    def own_part(self, room: float = OWN_EXTRA_BYTES) -> bytes:
+    def own_part(self, word: Word = "", room: float = OWN_EXTRA_BYTES) -> bytes:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
-        return snapshots.pack({"own": own, **self._own_extra(room)})
+        facts = {"own": own, "word": word, "interrupted": self.is_interrupted}
+        return snapshots.pack(facts | self.extra.saved(room))
 
     def pack(self) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
         own = self.own_part(room=math.inf)
         return self.shared_shard(), snapshots.bundle(self.progress.step, {self._rank: own})
 
-    def check_resumable(self, own_parts: Iterable[bytes]) -> None:
-        if self._extra and not self.progress.parted:
-            trees = (snapshots.unpack([part])[0] for part in own_parts)
-            first, *rest = (_left_out(tree).items() for tree in trees if "digests" in tree)
-            if names := {name for each in rest for name, _ in each ^ first}:
-                raise refuse_differing_state(names)
+    def note_saved(self, parts: Parts) -> None:
+        """A rank that is away from the next checkpoint keeps its `state` through these."""
+        for (step, rank), part in sorted(parts.items()) if self.extra.objects else ():
+            if is_whole(part):
+                self.saved_parts[rank] = step, part
 
     def export(self, folder: Path) -> None:
         snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
-        saved = tree["parts"]
         progress = msgspec.convert(tree["progress"], Progress)
-        parts = {**self._parts, **self._extra}
-        if missing := parts.keys() - saved.keys():
+        if missing := {*self._parts, *self.extra.objects} - tree["parts"].keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
         schedule = self._recipe.schedule
         other_batch = progress.schedule_batch not in (0, schedule.own_batch)
-        steps = progress.step, ANY_STEP
-        by_rank = {rank: part for (step, rank), part in own_parts.items() if step in steps}
-        own = self._take_own_part(by_rank, saved, progress.parted)
+        extra, own_part = self.extra.choose(tree, own_parts, self.progress.step)
+        own, saved = own_part["own"], tree["parts"] | extra
+        progress.stopping = progress.stopping or own_part.get("word", "")
+        if tree.get("interrupted") or own_part.get("interrupted"):
+            _log.warning(
+                "the script was interrupted after step %d, so on rank %d its `state` or `shared` "
+                "may lack an update for that step",
+                *(progress.own_steps, self._rank),
+            )
+        parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
         _load("model", parts.pop("model"), saved)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
@@ -175,6 +185,7 @@ class TrainingState:
             progress.schedule_batch = schedule.own_batch
             schedule.replay(progress.batches_seen)
         self.progress = progress
+        self.note_saved(own_parts)
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
         return tree.get("stream")
@@ -183,44 +194,10 @@ class TrainingState:
         return self._weights.digest()
 
     def _tree(self) -> dict[str, Any]:
-        parts = {name: part.state_dict() for name, part in {**self._parts, **self._extra}.items()}
+        stateful = {**self._parts, **self.extra.objects}
+        parts = {name: part.state_dict() for name, part in stateful.items()}
         progress = msgspec.to_builtins(self.progress)
         return {"progress": progress, "parts": parts, "buffers": self._buffers.state_dict()}
-
-    def _take_own_part(
-        self, by_rank: Mapping[int, bytes], saved: dict[str, Any], parted: bool
-    ) -> Any:
-        """Puts this rank's copies of `extra` into `saved`, and returns the states of `own`."""
-        if self._rank not in by_rank and self._extra:
-            names = ", ".join(self._extra)
-            _log.warning("rank %d takes another's %s: its own was not saved", self._rank, names)
-        if not by_rank:
-            return {}
-        # A keepsake holds a rank's data alone, so the rest comes from another.
-        ranks = sorted(by_rank, key=lambda rank: (rank != self._rank, rank))
-        parts = (snapshots.unpack([by_rank[rank]])[0] for rank in ranks)
-        first = next(parts)
-        mine = first if "digests" in first else next(part for part in parts if "digests" in part)
-        for name in self._extra:
-            if name in mine["copies"]:
-                saved[name] = snapshots.unpack([mine["copies"][name]])[0]["copy"]
-            elif parted:
-                continue
-            elif mine["digests"][name] != xxh3_64_intdigest(snapshots.pack({"copy": saved[name]})):
-                raise refuse_differing_state([name])
-        return mine["own"] | first["own"]
-
-
-def refuse_differing_state(names: Iterable[str]) -> InputError:
-    return InputError(
-        f"state {' or '.join(map(repr, sorted(names)))} differs by rank, but a checkpoint holds at "
-        f"most {OWN_EXTRA_BYTES:,} bytes for each; pass it in `shared` if one rank's copy will do, "
-        "or save it yourself"
-    )
-
-
-def _left_out(own: Mapping[str, Any]) -> dict[str, int]:
-    return {name: its for name, its in sorted(own["digests"].items()) if name not in own["copies"]}
 
 
 def _load(name: str, part: Stateful, saved: Mapping[str, Any]) -> None:

@@ -157,17 +157,22 @@ def shard_count(workers: int, gradient_bytes: float) -> int:
     return min(workers, 1 + int(gradient_bytes // _SHARD_BYTES))
 
 
-def uploaders(plan: Plan, store_pod: int | None, apart: bool = False) -> list[int]:
+def uploaders(
+    plan: Plan, store_pod: int | None, apart: bool = False, first: int | None = None
+) -> list[int]:
     """The ranks that upload: those that need no spine for it, or else those that hold a grant.
 
     Pods that are `apart` have different optimizers, whose shards would not fit together.
     """
     if store_pod in plan.pods:
-        return list(plan.pods[store_pod].ranks)
-    pods = list(plan.pods)[: 1 if apart else None]
-    if store_pod is None:
-        return sorted(rank for pod in pods for rank in plan.pods[pod].ranks)
-    return [rank for pod in pods for rank in plan.gateways(pod)]
+        ranks = list(plan.pods[store_pod].ranks)
+    elif store_pod is None:
+        ranks = [rank for pod in plan.pods.values() for rank in pod.ranks]
+    else:
+        ranks = [rank for pod in plan.pods for rank in plan.gateways(pod)]
+    pod = plan.pod_of[first if first is not None and first in ranks else ranks[0]]
+    ranks = [rank for rank in ranks if not apart or plan.pod_of[rank] == pod]
+    return sorted(sorted(ranks) if store_pod is None else ranks, key=lambda rank: rank != first)
 
 
 def copied_shards(plan: Plan, rank: int, shared: int) -> Sequence[int]:

@@ -277,7 +277,9 @@ class Lead:
         if urgent:
             self._committed_version = measurement.version
             self._committed_setting = measurement.setting
-        snapshots.in_doubt = is_in_doubt(measurement.signals, measurement.skipped)
+        snapshots.in_doubt = is_in_doubt(
+            measurement.signals, measurement.skipped, snapshots.in_doubt
+        )
         if measurement.skipped or snapshots.in_doubt:
             urgent |= snapshots.unhealthy_step < measurement.step - 1
             snapshots.unhealthy_step = measurement.step

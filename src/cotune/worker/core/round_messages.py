@@ -291,6 +291,8 @@ class Uploaded(Message, frozen=True):
     index: int
     shard: Shard | None
     error: str = ""
+    # As in `ChecksState.layout_of`.
+    layout: str = ""
 
 
 class Finished(Message, frozen=True):

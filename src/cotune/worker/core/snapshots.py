@@ -6,9 +6,10 @@ from cotune.core.entries import Entry, Manifest
 from cotune.core.measurements import Signals
 
 
-def is_in_doubt(signals: Signals, skipped: bool) -> bool:
+def is_in_doubt(signals: Signals, skipped: bool, was_in_doubt: bool) -> bool:
+    """A round in which nothing counted has not tried the weights, and so changes nothing."""
     if signals.loss is None:
-        return skipped and not signals.ends_sound
+        return not signals.ends_sound if skipped else was_in_doubt
     return not isfinite(signals.loss)
 
 

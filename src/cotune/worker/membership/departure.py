@@ -8,6 +8,7 @@ from collections.abc import Callable
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Held
 from cotune.worker.saving.opening import Opening
+from cotune.worker.trainer import Unsavable
 
 # The share of a signal's grace after which the state is also written to this machine's disk.
 OVERDUE_SHARE = 0.2
@@ -92,7 +93,7 @@ class Departure:
             self._tried = await Opening(self._context).stash(
                 lambda: self._unsaved and self._steady()
             )
-        except OSError as error:
+        except (OSError, Unsavable) as error:
             self._tried = live
             return _log.error("step %d is lost, unless the store takes it: %s", step, error)
         if self._tried:

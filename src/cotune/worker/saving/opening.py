@@ -1,19 +1,25 @@
 """Brings one worker to the state that a generation starts from, and serves it to the others."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.history.events import PodWeightsHeld
-from cotune.storage.checkpoints import Pacer
+from cotune.storage.checkpoints import Pacer, StoreError
 from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
 from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.saving import landing
 from cotune.worker.saving.relay import Relay
 from cotune.worker.saving.shards import Shards
-from cotune.worker.trainer import ANY_STEP, Arrivals, Blob, HasOwnPart, Streams
+from cotune.worker.trainer import ANY_STEP, Arrivals, Blob, ChecksState, HasOwnPart, Streams
+
+# The whole job stands still while a new process waits for its own part of a checkpoint.
+_OWN_PART_S = 5.0
+
+_log = logging.getLogger(__name__)
 
 
 class Opening:
@@ -64,14 +70,35 @@ class Opening:
         resumed.set()
         if holds_it and not (unites or any(start.sources)):
             return digest
+        self._own_shards = await self._find_own_parts(start, shards)
         self._restoring, self._start, self._holdings.landed = True, start, None
-        count = len(start.sources) + (self._placement.rank in start.keepsakes)
+        count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
         self._restoring = False
         self._holdings.live = carried if carried and carried.shards is None else None
         if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
             self._holdings.drop_copy()
         return digest
+
+    async def _find_own_parts(self, start: Start, shards: Shards) -> list[bytes]:
+        """What exists of this rank's own, beside a state that is another's."""
+        trainer, rank, saved = self._trainer, self._placement.rank, start.checkpoint
+        if not isinstance(trainer, HasOwnPart):
+            return []
+        found = []
+        if rank in start.keepsakes:
+            found.append(trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]}))
+        if not (start.carried and saved and start.sources[-1]) or self._holdings.live:
+            return found
+        if trainer.wants_saved_part(saved.step == start.carried.position[1]):
+            try:
+                async with asyncio.timeout(_OWN_PART_S):
+                    part = trainer.part_in(await shards.download(saved.shards[-1]))
+                found += [part] if part else []
+            except (TimeoutError, StoreError) as error:
+                why = str(error) or f"the store took over {_OWN_PART_S:g} s"
+                _log.error("rank %d goes without its part of the checkpoint: %s", rank, why)
+        return found
 
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
@@ -96,7 +123,10 @@ class Opening:
             await holdings.add_to_copy(live, index, shard)
 
     async def stash(self, steady: Callable[[], Held | None]) -> Held | None:
-        """Returns what it has kept; nothing if the trainer's state is not `steady`."""
+        """Returns what it has kept; nothing if the trainer's state is not `steady`.
+
+        Raises `Unsavable` or an `OSError` if it cannot.
+        """
         if not (live := steady()):
             return None
 
@@ -106,6 +136,8 @@ class Opening:
 
         self._holdings.unlanded = None
         await self._trainer.resume()
+        if isinstance(self._trainer, ChecksState):
+            await self._trainer.vouch()
         if live.apart:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
@@ -134,10 +166,8 @@ class Opening:
         return [await self._make(index, position)]
 
     async def _fetch(self, index: int) -> Blob:
-        start, rank = self._start, self._placement.rank
-        if index == len(start.sources):
-            assert isinstance(self._trainer, HasOwnPart)
-            return self._trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]})
+        if index >= (count := len(self._start.sources)):
+            return self._own_shards[index - count]
         self._awaited += 1
         shard = await self.relay.get(index)
         self._awaited -= 1

@@ -15,7 +15,7 @@ from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
-from cotune.worker.trainer import HasOwnPart
+from cotune.worker.trainer import ChecksState, HasOwnPart, Unsavable
 
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 30.0
 
@@ -63,6 +63,9 @@ class Shards:
         self._failed: tuple[int, int] | None = None
         self._randomness, self._clock = context.randomness, asyncio.get_running_loop().time
         self._retries_until = -inf
+        self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
+        # The rank that is to make shard 0, if one has been chosen.
+        self._first: int | None = None
 
     @cached_property
     def _store(self) -> Store:
@@ -82,17 +85,33 @@ class Shards:
     async def download(self, shard: Shard) -> bytes:
         return await self._source.get(shard)
 
+    def candidacy(self) -> bytes | None:
+        """An offer to make shard 0, which has the script's objects, in a generation that saves."""
+        rank, is_interrupted = self._placement.rank, self._checks and self._checks.is_interrupted
+        is_able = rank in uploaders(self._plan, self._store_pod) and not is_interrupted
+        return str(rank).encode() if is_able else None
+
+    def choose(self, candidacy: bytes) -> None:
+        self._first = int(candidacy) if candidacy else None
+
     def _mine(self, apart: bool) -> list[int]:
         count = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
-        ranks, rank = uploaders(self._plan, self._store_pod, apart), self._placement.rank
+        ranks = uploaders(self._plan, self._store_pod, apart, self._first)
+        rank = self._placement.rank
         return [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
 
     async def snapshot(self, generation: int, step: int, apart: bool = False) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         self.cancel()  # The lead follows one snapshot at a time.
-        shards = {index: await self._trainer.snapshot(index) for index in self._mine(apart)}
-        if shards:
-            self._uploading.append(self._tasks.start(self._upload(generation, step, shards)))
+        if not (mine := self._mine(apart)):
+            return
+        try:
+            if self._checks:
+                await self._checks.vouch()
+        except Unsavable as error:
+            return self._report(Uploaded(generation, step, mine[0], None, str(error)))
+        shards = {index: await self._trainer.snapshot(index) for index in mine}
+        self._uploading.append(self._tasks.start(self._upload(generation, step, shards)))
 
     def gather(self, part: OwnPart) -> None:
         """On the lead, which can always upload: it is in the store's pod, or holds a grant."""
@@ -104,7 +123,7 @@ class Shards:
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, part.content
         if is_news and len(parts) == len(self._crew):
-            last = {self._trainer.shards - 1: self._trainer.bundle(part.step, parts | self._absent)}
+            last = {self._trainer.shards - 1: self._trainer.bundle_all(parts | self._absent)}
             self._uploading.append(self._tasks.start(self._upload(*newest, last)))
 
     def insist(self) -> None:
@@ -131,6 +150,7 @@ class Shards:
             self._failed = None
             await self._store.discard(failed)
         for index in list(shards):
+            layout = self._checks.layout_of(shards[index]) if self._checks else ""
             try:
                 shard = await self._put(generation, step, shards.pop(index))
             except StoreRefused as error:
@@ -140,4 +160,4 @@ class Shards:
                 await self._store.discard(failed)
                 self._report(Uploaded(generation, step, index, None, str(error)))
                 return
-            self._report(Uploaded(generation, step, index, shard))
+            self._report(Uploaded(generation, step, index, shard, layout=layout))

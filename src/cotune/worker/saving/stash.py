@@ -20,8 +20,10 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from cotune.core.errors import InputError
 from cotune.worker.core.round_messages import Stashed
 from cotune.worker.placement import Placement
+from cotune.worker.trainer import ChecksState
 
 FORMAT = 1
 # In place of the rank whose own part a shard is.
@@ -140,7 +142,8 @@ class Folder:
 
 
 class Stash:
-    def __init__(self, placement: Placement) -> None:
+    def __init__(self, placement: Placement, checks: ChecksState | None = None) -> None:
+        self._checks = checks
         ticket, self._rank, self._grace = placement.ticket, placement.rank, placement.grace
         # Another cluster may have a job of this name, but not with this key.
         name = f"{quote(ticket.job, safe='')[:100]}-{xxhash.xxh3_64_hexdigest(ticket.key)}"
@@ -150,6 +153,7 @@ class Stash:
         self.found: Stashed | None = None
         self.has_own_part = False
         self.shards: list[bytes] = []
+        self._useless: set[Stashed] = set()
 
     def claimed(self) -> contextlib.AbstractContextManager[None]:
         """In here, this process may yet leave a step. A launch that did not wait would lose it."""
@@ -167,14 +171,18 @@ class Stash:
         for label in sorted(await folder.labels(), key=lambda label: label.rank == self._rank):
             by_state[label.state][label.index] = label
         for state, labels in sorted(by_state.items(), key=lambda it: it[0].merit, reverse=True):
-            if len(labels) < state.shards:
+            if len(labels) < state.shards or state in self._useless:
                 continue
             try:
-                self.shards = [await folder.read(labels[index]) for index in range(state.shards)]
-            except (OSError, msgspec.DecodeError) as error:
-                _log.warning("step %d on this machine is of no use: %s", state.position[1], error)
+                shards = [await folder.read(labels[index]) for index in range(state.shards)]
+                if self._checks:
+                    await asyncio.to_thread(self._checks.check_loadable, shards)
+            except (OSError, msgspec.DecodeError, InputError) as error:
+                _log.warning("step %d in %s is of no use: %s", state.position[1], self.path, error)
+                if not isinstance(error, OSError):
+                    self._useless.add(state)
                 continue
-            self.found = state
+            self.found, self.shards = state, shards
             self.has_own_part = labels[state.shards - 1].rank == self._rank
             return
 

@@ -1,0 +1,277 @@
+"""What the step loop asks of the user's thread, and how."""
+
+import asyncio
+from asyncio import Future
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from queue import SimpleQueue
+from typing import Any, TypeVar
+
+from cotune.codecs.streaming import Piece
+from cotune.core.configuration import Configuration, Setting
+from cotune.core.gradients import Floats
+from cotune.torch.learner import Learner
+from cotune.torch.methods.streamed import Streamed
+from cotune.torch.methods.summed import apply_sum
+from cotune.torch.saving import own_state, snapshots
+from cotune.torch.saving.soundness import Soundness
+from cotune.torch.saving.state import Word
+from cotune.torch.update.updater import StepResult
+from cotune.worker.core.handover import shard_count
+from cotune.worker.trainer import (
+    ANY_STEP,
+    Applied,
+    Arrivals,
+    Blob,
+    Commit,
+    Contribution,
+    Fetch,
+    Sending,
+    Shift,
+    Unsavable,
+)
+
+T = TypeVar("T")
+
+# The weights, two moments and a streaming pod's own weights; and some slack for the rest.
+_COPIES_IN_A_STATE, _SLACK_BYTES = 4, 1 << 22
+
+
+@dataclass(frozen=True)
+class Compute:
+    setting: Setting
+    shift: Shift
+    ready: Callable[[int], None]
+    answer: Future[Contribution]
+    hear_early: Callable[[Contribution], None] | None
+
+
+@dataclass(frozen=True)
+class Apply:
+    """Part of the script's `commit`. The last part also gives the step's result."""
+
+    work: Callable[[Setting], tuple[StepResult | None, Any]]
+    answer: Future[Any]
+
+
+@dataclass(frozen=True)
+class Call:
+    work: Callable[[], Any]
+    shift: Shift
+    answer: Future[Any]
+
+
+@dataclass(frozen=True)
+class Ended:
+    error: BaseException | None
+
+
+class Released:
+    """The job is saved, or waiting for that is of no more use."""
+
+
+Request = Compute | Apply | Call | Ended
+
+
+class PostingTrainer:
+    """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
+
+    def __init__(self, learner: Learner[Any], pod: int) -> None:
+        self.requests: SimpleQueue[Request | Released] = SimpleQueue()
+        self._learner = learner
+        self.shapes = learner.gradients.shapes
+        self.alternates = learner.gradients.alternates
+        self.paired = learner.gradients.halves.paired
+        self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
+        self._own_step, self.state_bytes = (
+            0,
+            _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES,
+        )
+        self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
+        self.shards = self._shared_shards + 1
+        self.elastic, self._shift = learner.batches.elastic, learner.shift
+        self._keepsake: bytes | None = None
+        self._order_kept: object = None
+        self._hear_early: Callable[[Contribution], None] | None = None
+        # For a restart before the first checkpoint.
+        self._start: snapshots.Spilled | None = None
+        self.soundness = Soundness(learner.gradients.parameters)
+        # The step after which the generation began.
+        self.opened_at = 0
+
+    @property
+    def gradient(self) -> Floats:
+        return self._learner.gradients.local
+
+    @property
+    def result(self) -> Floats:
+        return self._learner.gradients.summed
+
+    @property
+    def resizable(self) -> int:
+        return self._learner.resizer.resizable
+
+    @property
+    def is_interrupted(self) -> bool:
+        return self._learner.state.is_interrupted
+
+    def note_start(self) -> snapshots.Spilled:
+        if not self._start:
+            self._start = snapshots.Spilled(self._learner.state.pack())
+            self.soundness.trust()
+        return self._start
+
+    def assign(self, shift: Shift) -> None:
+        self._shift = shift
+
+    def foretell(self, hear: Callable[[Contribution], None]) -> None:
+        self._hear_early = hear
+
+    async def accumulate(
+        self, step: int, configuration: Configuration, ready: Callable[[int], None]
+    ) -> Contribution:
+        hear, self._hear_early = self._hear_early, None
+        request = Compute(configuration.setting, self._shift, ready, Future(), hear)
+        self.requests.put(request)
+        return await request.answer
+
+    async def apply(self, commit: Commit) -> Applied:
+        applied = await self._in_commit(partial(apply_sum, self._learner, commit))
+        self._learner.gradients.alternate()
+        return applied
+
+    async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        return await self._in_commit(lambda at: (None, self.streamed.update(commit, at, sending)))
+
+    async def land(self, arrivals: Arrivals) -> Applied:
+        return await self._in_commit(partial(self.streamed.land, arrivals))
+
+    async def send_rest(self, sending: Sending) -> list[Piece]:
+        return await self._call(lambda: self.streamed.send_rest(sending))
+
+    async def settle(self, arrivals: Arrivals) -> int:
+        return await self._call(lambda: self.streamed.settle(arrivals))
+
+    async def snapshot(self, shard: int) -> bytes:
+        pack = self._learner.state.shared_shard
+        return await self._of_pod(lambda: pack(shard, self._shared_shards))
+
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
+        lend, stream = self._learner.state.lend, self.streamed.state if apart else lambda: None
+        return await self._call(lambda: lend(shard, self._shared_shards, stream()))
+
+    async def pod_digest(self) -> int:
+        return await self._of_pod(self._learner.state.digest)
+
+    async def own_part(self) -> bytes:
+        self._own_step, part = await self._call(self._own_part)
+        return part
+
+    def _own_part(self) -> tuple[int, bytes]:
+        learner, state = self._learner, self._learner.state
+        # A stop that has ended the job is only a pause.
+        is_unheard = learner.stop_requested and not learner.has_ended
+        word: Word = ("reached" if learner.claims_target else "stopped") if is_unheard else ""
+        return state.progress.step, state.own_part(word)
+
+    def keepsake(self) -> bytes | None:
+        keepsake, self._keepsake = self._keepsake, None
+        return keepsake
+
+    def note_order(self, anew: bool = False) -> None:
+        """On the user's thread, before the step loop asks for a keepsake."""
+        batches = self._learner.batches
+        if not self.elastic and (anew or batches.order_drawn != self._order_kept):
+            data = {"bookmark": batches.bookmark().freeze()()}
+            self._order_kept = batches.order_drawn
+            self._keepsake = snapshots.pack({"own": {"data": data}})
+
+    def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
+        """A checkpoint counts updates, and `step` counts rounds."""
+        return snapshots.bundle(step if step == ANY_STEP else self._own_step, parts)
+
+    def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
+        state, ranks = self._learner.state, range(self._learner.workers)
+        if state.extra.objects and not state.progress.parted:
+            own_state.check_alike(parts.values())
+        fresh = {(self._own_step, rank): part for rank, part in parts.items()}
+        state.note_saved(fresh)
+        newest = {(at, rank): it for rank, (at, it) in state.saved_parts.items() if rank in ranks}
+        return snapshots.bundle_of_steps(fresh | newest)
+
+    def wants_saved_part(self, is_of_same_step: bool) -> bool:
+        return is_of_same_step or bool(self._learner.state.extra.objects)
+
+    def part_in(self, last_shard: bytes) -> bytes | None:
+        parts = snapshots.own_parts_in(last_shard).items()
+        mine = {
+            at: it for at, it in parts if at[1] == self._learner.rank and own_state.is_whole(it)
+        }
+        return snapshots.bundle_of_steps(mine) if mine else None
+
+    async def vouch(self) -> None:
+        if objection := await self._of_pod(self.soundness.objection):
+            raise Unsavable(objection)
+
+    def layout_of(self, shard: bytes) -> str:
+        return snapshots.layout_of(shard) or ""
+
+    def check_loadable(self, shards: Sequence[bytes]) -> None:
+        own_state.check_loadable(shards, self._learner.rank)
+
+    async def resume(self) -> int:
+        await self._call(self._resume)
+        return await self._call(self._learner.state.digest)
+
+    def _resume(self) -> None:
+        self.streamed.drop_step()
+        self._learner.resume()
+        self.opened_at = self._learner.state.progress.step
+
+    def _load(self, shards: Sequence[Blob]) -> None:
+        self.streamed.reset()
+        self.streamed.load(self._learner.restore(shards))
+        self.opened_at = self._learner.state.progress.step
+        self.soundness.trust()
+
+    async def restore(self, fetch: Fetch | None, shards: int) -> int:
+        packed: Sequence[Blob]
+        if fetch is None:
+            packed = await asyncio.to_thread((await self._call(self.note_start)).read)
+        else:
+            packed = await asyncio.gather(*map(fetch, range(shards)))
+        await self._call(lambda: self._load(packed))
+        return await self._call(self._learner.state.digest)
+
+    async def offer_weights(self) -> None:
+        await self._call(self._learner.offer_weights)
+
+    async def adopt_weights(self) -> None:
+        await self._call(self._learner.gradients.adopt_weights)
+        await self._call(self.soundness.trust)
+
+    async def offer_start(self) -> bytes | None:
+        return await self._call(self._learner.offer_start)
+
+    async def adopt_start(self, offer: bytes) -> int:
+        await self._call(lambda: self._learner.adopt_start(offer))
+        await self._call(lambda: self.note_order(anew=True))
+        return await self._call(self._learner.state.digest)
+
+    async def _in_commit(self, work: Callable[[Setting], tuple[StepResult | None, T]]) -> T:
+        answer: Future[T] = Future()
+        self.requests.put(Apply(work, answer))
+        return await answer
+
+    async def _of_pod(self, work: Callable[[], T]) -> T:
+        def with_its_weights() -> T:
+            with self.streamed.pod_weights():
+                return work()
+
+        return await self._call(with_its_weights)
+
+    async def _call(self, work: Callable[[], T]) -> T:
+        answer: Future[T] = Future()
+        self.requests.put(Call(work, self._shift, answer))
+        return await answer

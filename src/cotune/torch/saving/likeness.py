@@ -1,0 +1,38 @@
+"""Which of the script's objects are the same on all ranks, by their hashes after some steps.
+
+A rank whose own copy is out of date needs to know. If the object is the same everywhere, as a
+moving average is, another rank's copy is the right one. If not, it is the wrong one.
+"""
+
+from collections.abc import Mapping
+
+Digests = Mapping[str, int]
+# By step, and then by rank.
+Samples = dict[int, dict[int, Digests]]
+
+# One more than a comparison needs, as a replacement begins with another rank's samples.
+_RANKS_KEPT = 3
+_STEPS_KEPT = 96
+
+
+class Likeness:
+    def __init__(self) -> None:
+        self.samples: Samples = {}
+
+    def add(self, samples: Samples) -> None:
+        for step, by_rank in samples.items():
+            known = self.samples.get(step, {}) | by_rank
+            self.samples[step] = dict(list(known.items())[:_RANKS_KEPT])
+        self.samples = dict(sorted(self.samples.items())[-_STEPS_KEPT:])
+
+    def forget_after(self, step: int) -> None:
+        self.samples = {at: its for at, its in self.samples.items() if at <= step}
+
+    def history(self, name: str) -> list[int] | None:
+        """Its hashes in order, if all ranks that can be compared have had the same. Else None."""
+        seen = (
+            [digests[name] for digests in by_rank.values() if name in digests]
+            for _, by_rank in sorted(self.samples.items())
+        )
+        compared = [each for each in seen if len(each) > 1]
+        return None if any(len(set(each)) > 1 for each in compared) else [it[0] for it in compared]

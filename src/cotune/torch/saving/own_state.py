@@ -1,0 +1,176 @@
+"""The script's `state`, which may differ by rank: what a rank saves of it, and gets back."""
+
+import logging
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, Protocol
+
+from cotune.core.errors import InputError
+from cotune.torch.saving import snapshots
+from cotune.torch.saving.likeness import Likeness
+from cotune.torch.saving.trees import fingerprint
+from cotune.worker.trainer import ANY_STEP, Blob
+
+# Every rank sends its own part to the lead, in one message.
+OWN_EXTRA_BYTES = 256 * 1024
+
+# Ranks' own parts, by step and rank.
+Parts = Mapping[tuple[int, int], bytes]
+
+_log = logging.getLogger(__name__)
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Mapping[str, Any]: ...
+
+    def load_state_dict(self, state: Any, /) -> object: ...
+
+
+class OwnState:
+    """Objects that do not fit a rank's own part are saved once, with the shared state."""
+
+    def __init__(self, objects: Mapping[str, Stateful], rank: int) -> None:
+        self.objects, self._rank = objects, rank
+        self._likeness = Likeness()
+
+    def sample(self, step: int) -> None:
+        """All ranks must call it after the same steps."""
+        if self.objects:
+            self._likeness.add({step: {self._rank: self.digests()}})
+
+    def digests(self) -> dict[str, int]:
+        return self._survey(0)[0]
+
+    def too_large(self) -> dict[str, int]:
+        """The hashes of the objects that are saved only once, and so must not differ."""
+        digests, fitting = self._survey(OWN_EXTRA_BYTES)
+        return _left_out({"digests": digests, "copies": fitting})
+
+    def saved(self, room: float) -> dict[str, Any]:
+        """All objects by their hash, and as many as fit in full."""
+        digests, fitting = self._survey(room)
+        copies = {name: snapshots.pack({"copy": state}) for name, state in fitting.items()}
+        return {"digests": digests, "copies": copies, "samples": self._likeness.samples}
+
+    def _survey(self, room: float) -> tuple[dict[str, int], dict[str, Any]]:
+        digests, fitting = {}, {}
+        for name in sorted(self.objects):
+            state = self.objects[name].state_dict()
+            digests[name], size = fingerprint(state, f"state {name}")
+            if size <= room:
+                fitting[name], room = state, room - size
+        return digests, fitting
+
+    def choose(self, tree: Any, parts: Parts, left_at: int) -> tuple[dict[str, Any], Any]:
+        """The states to load, without those that stay as they are; and the rest of the own part.
+
+        `tree` is the shared state. `left_at` is the step that this process had come to, or 0.
+        """
+        step, rank = tree["progress"]["step"], self._rank
+        shared = {name: tree["parts"][name] for name in self.objects}
+        mine = _tree_of(parts.get((step, rank)) or parts.get((ANY_STEP, rank)))
+        if "digests" in mine:
+            check_fit(tree, mine)
+            self._likeness.forget_after(0)
+            self._likeness.add(mine.get("samples", {}))
+            states = shared | _copies(mine)
+            if mine.get("interrupted"):
+                states |= self._updates_missed(_donor(parts, step))
+            return states, mine
+        # A keepsake holds a rank's data alone, so the rest comes from another.
+        donor = _donor(parts, step)
+        earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
+        older = _tree_of(parts[earlier, rank]) if earlier is not None else {}
+        is_in_memory = left_at > 0 and (left_at <= step or "digests" not in older)
+        kept = dict.fromkeys(self.objects) if is_in_memory else _copies(older)
+        self._likeness.forget_after(step)
+        for part in older, donor:
+            self._likeness.add(part.get("samples", {}))
+        own = {name for name in kept.keys() & shared.keys() if not self._is_outdone(name, donor)}
+        if foreign := [name for name in shared if name not in kept and not self._is_alike(name)]:
+            names = ", ".join(foreign)
+            _log.warning("rank %d takes another's %s: its own was not saved", rank, names)
+        if own:
+            words = "rank %d goes on after step %d with its own %s of step %d"
+            age = left_at if is_in_memory else earlier
+            _log.warning(words, rank, step, ", ".join(sorted(own)), age)
+        states = {name: its for name, its in (shared | _copies(donor)).items() if name not in own}
+        states |= {} if is_in_memory else {name: kept[name] for name in own}
+        return states, donor | {"own": donor.get("own", {}) | mine.get("own", {})}
+
+    def _is_alike(self, name: str) -> bool:
+        return bool(self._likeness.history(name))
+
+    def _is_outdone(self, name: str, donor: Any) -> bool:
+        """Whether the donor has a later form of an object that no two ranks have held apart."""
+        history = self._likeness.history(name)
+        return history is not None and history[-1:] != [donor.get("digests", {}).get(name)]
+
+    def _updates_missed(self, donor: Any) -> dict[str, Any]:
+        """Of objects that all ranks keep changing alike, from one that was not interrupted."""
+        if donor.get("interrupted"):
+            return {}
+        self._likeness.add(donor.get("samples", {}))
+        histories = {name: self._likeness.history(name) or [] for name in self.objects}
+        return {
+            n: it for n, it in _copies(donor).items() if len(set(histories.get(n, [])[-2:])) > 1
+        }
+
+
+def check_fit(tree: Any, part: Any) -> None:
+    """Refuses a shared state that has not the objects which this own part has left to it."""
+    may_lag = tree.get("interrupted") or part.get("interrupted") or tree["progress"].get("parted")
+    # Earlier releases noted no hashes there, and made those in own parts differently.
+    if may_lag or "digests" not in tree or "samples" not in part:
+        return
+    if names := {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}:
+        raise refuse_differing_state(names)
+
+
+def check_loadable(shards: Sequence[Blob], rank: int) -> None:
+    """As far as can be told without loading, and so whatever script is launched."""
+    tree, parts = snapshots.unpack(shards)
+    if mine := parts.get((tree["progress"]["step"], rank)):
+        check_fit(tree, _tree_of(mine))
+
+
+def check_alike(parts: Iterable[bytes]) -> None:
+    """Refuses own parts that leave different objects to the one shared state."""
+    trees = (tree for tree in map(_tree_of, parts) if "digests" in tree)
+    each = [_left_out(tree).items() for tree in trees if not tree.get("interrupted")]
+    if names := {name for other in each[1:] for name, _ in other ^ each[0]}:
+        raise refuse_differing_state(names)
+
+
+def refuse_differing_state(names: Iterable[str]) -> InputError:
+    return InputError(
+        f"state {' or '.join(map(repr, sorted(names)))} differs by rank, but a checkpoint holds at "
+        f"most {OWN_EXTRA_BYTES:,} bytes for each; pass it in `shared` if one rank's copy will do, "
+        "or save it yourself"
+    )
+
+
+def is_whole(part: bytes) -> bool:
+    """False for a keepsake."""
+    return "digests" in _tree_of(part)
+
+
+def _tree_of(part: bytes | None) -> Any:
+    return snapshots.unpack([part])[0] if part else {}
+
+
+def _donor(parts: Parts, step: int) -> Any:
+    """The lowest rank's part, unless its script was interrupted and another's was not."""
+
+    def whole() -> Iterator[Any]:
+        trees = (_tree_of(part) for (at, _), part in sorted(parts.items()) if at == step)
+        return (tree for tree in trees if "digests" in tree)
+
+    return next((it for it in whole() if not it.get("interrupted")), None) or next(whole(), {})
+
+
+def _copies(part: Any) -> dict[str, Any]:
+    return {name: _tree_of(packed)["copy"] for name, packed in part.get("copies", {}).items()}
+
+
+def _left_out(part: Any) -> dict[str, int]:
+    return {name: its for name, its in part["digests"].items() if name not in part["copies"]}

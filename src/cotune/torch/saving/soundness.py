@@ -1,0 +1,57 @@
+"""Whether weights are fit to be saved, where no later step has tried them."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+# No training that works makes its largest weight this much larger between two surveys.
+_RUINOUS_GROWTH = 1e6
+
+
+class _Survey(NamedTuple):
+    nans: int
+    infinities: int
+    largest: float
+
+
+class Soundness:
+    """A model may hold infinities by design, so weights are held against some that have worked."""
+
+    def __init__(self, weights: Sequence[Tensor]) -> None:
+        self._weights = weights
+        self._trusted = self._untried = _Survey(0, 0, 0.0)
+
+    def trust(self) -> None:
+        """The job starts from these weights."""
+        self._trusted = self._untried = self._survey()
+
+    def note(self) -> None:
+        """A step is about to try them."""
+        self._untried = self._survey()._replace(nans=self._trusted.nans)
+
+    def confirm(self) -> None:
+        """That step was applied."""
+        self._trusted = self._untried
+
+    def objection(self) -> str | None:
+        now, then = self._survey(), self._trusted
+        if now.nans > then.nans or now.infinities > then.infinities:
+            return f"{now.nans + now.infinities:,} of its weights are not finite"
+        if now.largest > _RUINOUS_GROWTH * max(then.largest, 1.0):
+            return f"its largest weight has leapt from {then.largest:.3g} to {now.largest:.3g}"
+        return None
+
+    @torch.no_grad()
+    def _survey(self) -> _Survey:
+        nans, infinities, largest = 0, 0, 0.0
+        for weight in filter(Tensor.numel, self._weights):
+            low, high = map(float, weight.aminmax())
+            if not math.isfinite(high - low):
+                nans += int(weight.isnan().sum())
+                infinities += int(weight.isinf().sum())
+                low, high = map(float, weight.nan_to_num(0, 0, 0).aminmax())
+            largest = max(largest, -low, high)
+        return _Survey(nans, infinities, largest)
