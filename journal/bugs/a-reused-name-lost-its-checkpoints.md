@@ -17,8 +17,10 @@ finds. A later life replaces an earlier one in the ledger.
 Names that 0.3.0 reused have no lives. There the store's record wins if it is the later in time, its checkpoint is there, and the
 ledger's cannot be its past. A deletion that 0.3.0 left pending is dropped if the job is still whole, since it may be another's.
 
-It costs optional fields, one more read of the store for each checkpoint, and one more command in a fork. One gap is left: a
-leader that is paused between listing a bucket and deleting from it, for as long as it takes to fork the same bytes into that name
-again, deletes them when it wakes.
+A lead says which life it is of, so one that slept through its job's deletion is stopped, and the old job's cancel stops no later
+one. A fork's shards get new names each time, so a deletion that arrives late cannot take them.
 
-Tests: `test_a_restore_keeps_the_later_job_of_a_name` and the five after it, in tests/controller/test_lives.py.
+It costs optional fields, one more read of the store for each checkpoint, and one more command in a fork. A launch of a deleted or
+cancelled job is refused only once the store answers.
+
+Tests: `test_a_restore_keeps_the_later_job_of_a_name` and the eight after it, in tests/controller/test_lives.py.

@@ -117,13 +117,53 @@ async def test_a_fork_is_not_confirmed_without_every_shard(make):
 async def test_a_fork_that_was_cut_short_is_not_launched_and_can_be_repeated(make):
     world = make()
     await world.order(Reserve("fork"), surveys=True)
-    left = await world.upload("fork", 0, 9)
+    left = [await world.upload("fork", 0, step) for step in (5, 9)]
     await world.fail_over()
     assert world.status("fork").state == "forking"
     assert await world.resumes_from("fork") == "refused"
     await world.fork("fork", 5)
     assert (await world.resumes_from("fork")).step == 5
-    assert not world.holds(left)
+    assert not any(map(world.holds, left))
+
+
+@with_store
+async def test_a_late_deletion_of_one_copy_leaves_the_next(make):
+    world = make()
+    source, target = await world.train("source"), world.store("fork")
+    first, second = [await target.copy_from(world.store("source"), source, 0) for _ in range(2)]
+    await target.delete(shard.key for shard in first.shards)
+    found = await target.describe(second.position, [shard.key for shard in second.shards])
+    assert found.shards == second.shards
+
+
+@with_store
+async def test_a_lead_that_slept_through_its_jobs_deletion_cannot_touch_the_next(make):
+    world = make()
+    await world.checkpoint(sleeper := await world.launch("run"), 100)
+    world.runners.remove(sleeper)
+    await world.order(Cancel("run"))
+    await world.delete("run")
+    await world.fork("run")
+    world.runners.append(sleeper)
+    await world.rest()
+    assert (sleeper.stopped, world.status("run").state) == ("refused", "forked")
+
+
+@pytest.mark.parametrize("trains", [False, True])
+@with_store
+async def test_the_cancel_of_an_earlier_job_of_its_name_stops_no_job(make, trains):
+    world = make()
+    await world.fork("run")
+    await world.order(Cancel("run"))
+    backup = dict(world.ledger)
+    await world.delete("run")
+    await world.fork("run")
+    job = await world.launch("run") if trains else None
+    world.ledger = backup
+    world.elect()
+    job = job or world.submit("run")
+    await world.rest()
+    assert job.configuration and not job.stopped
 
 
 @pytest.mark.parametrize("kept", [None, 1])

@@ -8,7 +8,7 @@ import aiohttp
 import pytest
 
 from cotune.cluster.metrics import NodeMetrics
-from cotune.controller import leader, switchboard
+from cotune.controller import leader, suspects, switchboard
 from cotune.controller.client import NoLeader
 from cotune.controller.core import records
 from cotune.controller.core.findings import Findings, Located
@@ -25,7 +25,7 @@ from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
 from cotune.tuning.fixed import FixedPolicy
 from tests.controller.core.world import FAST, SAFE
-from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
+from tests.controller.rig import PATIENCE_S, SECRET, LiveJob, Rig, synchronous, until
 
 VIEWER = {"Authorization": authorization(viewer_password(SECRET))}
 
@@ -194,6 +194,24 @@ async def test_jobs_start_and_obey_pins_under_a_policy_that_raises(monkeypatch):
         await rig.operator.command(Pin("job", FAST))
         await job.reaches(FAST)
         assert await metric(rig, 'cotune_errors_total{where="policy"}') > 0
+
+
+@synchronous
+async def test_a_job_whose_reports_make_the_controller_raise_keeps_no_other_from_it(monkeypatch):
+    def report(controller, now, name, report, real=leader.Controller.report):
+        if name == "odd":
+            raise OverflowError
+        return real(controller, now, name, report)
+
+    monkeypatch.setattr(leader.Controller, "report", report)
+    monkeypatch.setattr(suspects, "_FIRST_S", 10 * PATIENCE_S)
+    async with Rig() as rig:
+        rig.spawn(LiveJob(rig.ticket("odd")).run())
+        await until(rig.term.over.is_set)
+        term = rig.ledger.elect(0)
+        await (job := await rig.start()).reaches(SAFE)
+        await until(lambda: job.step > 20)
+        assert not term.over.is_set()
 
 
 @synchronous

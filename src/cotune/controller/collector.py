@@ -189,6 +189,12 @@ class Collector:
             return self._filed(job)
         kept = {each.position for each in record.checkpoints}
         doomed = [key for position, key in contents.spared.items() if position in kept]
+        for seed in (each for each in record.checkpoints if each.generation == 0):
+            named = {
+                shard.key for shard in seed.shards
+            }  # The rest is of a fork that was cut short.
+            keys = contents.snapshots.get(seed.position, [])
+            doomed += (key for key in keys if key.removesuffix(SYNCED) not in named)
         for position, keys in contents.snapshots.items():
             if record.has_left(position) and position not in contents.spared:
                 doomed += keys
@@ -202,7 +208,7 @@ class Collector:
                 if other.edition >= record.edition and _rank(other) < _rank(record):
                     doomed += key, key + SYNCED
         finally:  # A full store needs this most.
-            await store.delete(doomed)
+            await store.delete(dict.fromkeys(doomed))
 
     def _filed(self, job: str) -> None:
         if job not in self._due:

@@ -19,6 +19,7 @@ from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
 from cotune.controller.requests import Explain, FindCheckpoint, NeedsStore, Request, Status
+from cotune.controller.suspects import Suspects
 from cotune.core.entries import Entry
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
@@ -58,8 +59,9 @@ class Leader:
         send: Callable[[Send], None],
         stores: Stores | None,
         record: Callable[[Event], None],
+        suspects: Suspects,
     ) -> None:
-        self.term = term
+        self.term, self._suspects = term, suspects
         self._metrics, self._send, self._record = metrics, send, record
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
@@ -92,7 +94,8 @@ class Leader:
                 saved.set_result(False)
 
     def report(self, job: str, report: Report) -> None:
-        self._step(partial(self.controller.report, now(), job, report))
+        if not self._suspects.is_unheard(now(), job):
+            self._step(partial(self.controller.report, now(), job, report), job)
 
     def hung_up(self, job: str, last: Report) -> None:
         self.controller.hung_up(now(), job, last)
@@ -209,7 +212,7 @@ class Leader:
             # Plans missed in a stall are not made up: the policy counts on their pace.
             due = max(due + interval, now() + interval / 2)
 
-    def _step(self, event: Callable[[], list[Work]]) -> None:
+    def _step(self, event: Callable[[], list[Work]], cause: str | None = None) -> None:
         if self._over:
             return
         try:
@@ -218,12 +221,14 @@ class Leader:
         except InputError:
             raise
         except Exception:
-            self._fail()
+            if cause is not None:
+                self._suspects.blame(now(), cause)
+            self._fail(cause)
 
-    def _fail(self) -> None:
+    def _fail(self, job: str | None = None) -> None:
         """The controller's state is now in doubt, but the ledger's is not."""
         self._metrics.errors.labels("controller").inc()
-        _log.exception("controller_failed")
+        _log.exception("controller_failed", job=job)
         self._resign()
 
     def _perform(self, work: Work) -> None:

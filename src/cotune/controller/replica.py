@@ -16,6 +16,7 @@ from cotune.controller.core.status import FleetStatus, fleet_status
 from cotune.controller.heap import keep_trimmed
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
+from cotune.controller.suspects import Suspects
 from cotune.controller.switchboard import Switchboard
 from cotune.controller.web import serve_web, viewer_password
 from cotune.core.jobs import FleetSpec
@@ -69,7 +70,7 @@ class _Replica:
     def __init__(self, plan: ReplicaPlan) -> None:
         # A wrong name should fail now, and its imports should not slow a failover.
         make_policy(plan.fleet.policy, plan.fleet)
-        self._plan = plan
+        self._plan, self._suspects = plan, Suspects()
         self._server: Server | None = None
         self._metrics = Metrics(self._status, lambda: self._server.refused if self._server else 0)
         if plan.more_metrics:
@@ -107,7 +108,13 @@ class _Replica:
         plan, switchboard = self._plan, self._switchboard
         try:
             leader = Leader(
-                term, plan.fleet, self._metrics, switchboard.send, plan.stores, self._record
+                term,
+                plan.fleet,
+                self._metrics,
+                switchboard.send,
+                plan.stores,
+                self._record,
+                self._suspects,
             )
             switchboard.lead(leader)
             self._note_election(leader)

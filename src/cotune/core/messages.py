@@ -68,6 +68,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
 
     # The number of the newest entry that the lead has seen.
     witnessed: int = 0
+    # That entry's.
+    life: int | None = None
     # The generation that it runs or last ran, and the newest step that it has announced there.
     generation: int = 0
     announced: int = 0
@@ -129,6 +131,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     share: float = 1.0
     # The capacity of the job's links. No two launches can pass a ceiling as high as that.
     capacity: float = inf
+    # Of the job that has the name, if any has.
+    life: int | None = None
     # The token of the request that waits, or that is refused.
     asker: int | None = None
     # It waits for the lead that `holds` this to go on from there, or to save it.

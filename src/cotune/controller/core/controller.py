@@ -108,8 +108,13 @@ class Controller:
             update = replace(known.update(), doors=known.saved.doors) if known else Update()
             return [Send(name, update, inquirers=True)]
         job = self.find(now, name) or self._add(now, name)
-        work = self._hear(now, job, report)
-        is_waiting = report.request or job.behind or report.witnessed > job.number
+        is_stranger = job.latest.has_begun and report.life not in (None, job.latest.life)
+        # After a restore, the cancel may be of an earlier job of this name.
+        is_early = job.cancelled and report.request and self._is_unsurveyed(job)
+        work: list[Work] = [self._send(job)] if is_stranger else []
+        if not (is_stranger or is_early):
+            work = self._hear(now, job, report)
+        is_waiting = is_stranger or report.request or job.behind or report.witnessed > job.number
         if is_waiting and self._is_unsurveyed(job) and not self.is_emptying(name):
             work.append(Collect(name, job.with_account(job.saved)))
         return work
@@ -262,7 +267,8 @@ class Controller:
 
     def _send(self, job: Job, resend: bool = False, refusal: Reason | None = None) -> Send:
         capacity = self.links.capacity(spec) if (spec := job.saved.spec) else inf
-        return Send(job.name, replace(job.update(resend, refusal), capacity=capacity))
+        life = job.saved.life if job.saved.has_begun else None
+        return Send(job.name, replace(job.update(resend, refusal), capacity=capacity, life=life))
 
     def _delete(self, now: float, name: str) -> None:
         job = self.find(now, name)

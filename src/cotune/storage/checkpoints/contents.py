@@ -1,6 +1,7 @@
 """The names of a job's objects, and what a list of them shows.
 
 checkpoints-v1/GENERATION/STEP/HASH        a shard
+checkpoints-v1/0/STEP/TAG-HASH             a shard that a fork has copied
 checkpoints-v1/GENERATION/STEP/spared      collection leaves this snapshot alone
 checkpoints-v1/records/STEP/ENTRY/HASH     the ledger's record of the job, as of that checkpoint
 """
@@ -39,4 +40,4 @@ class Contents:
 
 def hashed(keys: Iterable[str]) -> dict[str, str]:
     """Of those that hold data, each with its hash."""
-    return {key: key.rpartition("/")[2] for key in keys if not key.endswith((SYNCED, SPARED))}
+    return {key: re.split("[/-]", key)[-1] for key in keys if not key.endswith((SYNCED, SPARED))}

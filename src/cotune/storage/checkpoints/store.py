@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import random
+import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -95,9 +96,9 @@ class Store:
         key = "/".join(map(str, (self._folder, *position, SPARED)))
         await self._anywhere(f"save {key}", lambda bucket: bucket.put(key, b""))
 
-    async def _put(self, folder: str, data: bytes) -> Shard:
+    async def _put(self, folder: str, data: bytes, tag: str = "") -> Shard:
         digest = await _digest(data)
-        shard = Shard(f"{self._folder}/{folder}/{digest}", len(data), digest)
+        shard = Shard(f"{self._folder}/{folder}/{tag}{digest}", len(data), digest)
         naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
 
         async def put_durably(bucket: Bucket) -> None:
@@ -195,11 +196,12 @@ class Store:
             await self.delete(contents.snapshots.get(failed, ()), patient=False)
 
     async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
-        """Copy another job's checkpoint into this job's bucket, one shard at a time."""
-        shards = [
-            await self.put(generation, manifest.step, await source.get(shard))
-            for shard in manifest.shards
-        ]
+        """Copy another job's checkpoint into this job's bucket, one shard at a time.
+
+        The names are new, so a late deletion of an earlier copy cannot take this one.
+        """
+        folder, tag = f"{generation}/{manifest.step}", f"{secrets.token_hex(4)}-"
+        shards = [await self._put(folder, await source.get(each), tag) for each in manifest.shards]
         return Manifest(generation, manifest.step, tuple(shards))
 
     async def _anywhere(

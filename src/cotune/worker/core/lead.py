@@ -332,6 +332,9 @@ class Lead:
     def receive(self, now: float, update: Update) -> list[Work]:
         if self._stopped:
             return []
+        if self._entry and update.life is not None and update.life != self._entry.life:
+            deleted = Reason("refused", "the job was deleted, and another has its name")
+            return self._stop(deleted) if update.life > self._entry.life else []
         if words := contradiction(self._entry, update):
             testimony = Report(
                 self._witnessed, entry=self._entry, spec=self._spec, doors=self._doors
@@ -501,6 +504,7 @@ class Lead:
             reports.append(
                 Report(
                     witnessed=self._witnessed,
+                    life=self._entry.life if self._entry else None,
                     generation=self._generation,
                     announced=self._announced,
                     phase=self._phase,
