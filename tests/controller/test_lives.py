@@ -212,6 +212,16 @@ async def test_a_deleted_job_that_a_restore_brings_back_takes_no_place_among_the
     assert world.holds(first)
 
 
+@with_store
+async def test_jobs_that_have_lost_their_checkpoints_do_not_pile_up(make):
+    world = make(kept=2)
+    for name in "abcd":
+        await world.checkpoint(job := await world.launch(name), 1)
+        world.objects.clear()
+        await world.end(job)
+    assert world.names == {"c", "d"}
+
+
 @pytest.mark.parametrize("whole", [1, 50])
 @pytest.mark.parametrize("touch", ["cancel", "explain", "wait", "slow clock"])
 @with_store

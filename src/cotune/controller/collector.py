@@ -185,7 +185,8 @@ class Collector:
         contents, findings = look.contents, await self._survey(job, record, look)
         self._tell.surveyed(job, findings)
         # A record whose checkpoint is not there, as another cluster's, supersedes nothing that is.
-        if findings.record or record.is_blank or not findings.holds(record):
+        is_in_doubt = not findings.holds(record) and (contents.snapshots or record.era != self._era)
+        if findings.record or record.is_blank or is_in_doubt:
             return self._filed(job)
         kept = {each.position for each in record.checkpoints}
         doomed = [key for position, key in contents.spared.items() if position in kept]

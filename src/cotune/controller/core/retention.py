@@ -158,14 +158,17 @@ class Retention:
                 del self.archive[name], self._ages[name]
 
     def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:
-        """The surveyed jobs that `count` with a checkpoint to show have outlasted, oldest first."""
-        older = []
+        """The surveyed jobs that `count` others have outlasted, oldest first.
+
+        One that has lost its checkpoint outlasts only its like.
+        """
+        older, whole, seen = [], 0, 0
         for name in sorted(ages, key=ages.__getitem__, reverse=True):
             holding = self._holdings.get(name, self._unsurveyed)
-            if count:
-                count -= holding == "newest"
-            elif holding in ("newest", "none"):
-                older.append(name)
+            if holding in ("newest", "none"):
+                if (whole if holding == "newest" else seen) >= count:
+                    older.append(name)
+                whole, seen = whole + (holding == "newest"), seen + 1
         return older[::-1]
 
     def retries(self, now: float) -> list[Collect]:
