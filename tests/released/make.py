@@ -2,6 +2,7 @@
 
 python make.py format-1.tar.xz    # 0.1.0
 python make.py format-2.tar.xz    # 0.2.0
+python make.py release-0.3.0.tar.xz
 """
 
 import json
@@ -30,8 +31,8 @@ def cotune(*arguments):
     subprocess.run(command, env=ENVIRONMENT, check=True)
 
 
-def launch(job, *arguments):
-    """Two workers in two pods. Returns what rank 0 printed."""
+def start(job, *arguments):
+    """Two workers in two pods."""
     ticket = FOLDER / "tickets" / job
     ticket.parent.mkdir(exist_ok=True)
     cotune("ticket", job, "--out", ticket)
@@ -43,12 +44,18 @@ def launch(job, *arguments):
         "COTUNE_PORT": str(port),
         "COTUNE_TICKET": str(ticket),
         "COTUNE_HISTORY": str(FOLDER / "live-history"),
+        "COTUNE_STASH": str(FOLDER / "stash"),
     }
     command = [sys.executable, TRAIN, json.dumps(arguments)]
-    lead, other = (
+    return [
         subprocess.Popen(command, env=shared | {"RANK": r, "COTUNE_POD": r}, stdout=subprocess.PIPE)
         for r in "01"
-    )
+    ]
+
+
+def launch(job, *arguments):
+    """Returns what rank 0 printed."""
+    lead, other = start(job, *arguments)
     printed = lead.communicate()[0]
     other.kill()
     other.wait()
@@ -76,8 +83,39 @@ def more_of_format_2():
     (FOLDER / "long.json").write_bytes(launch("long", often | {"pin": [32, 1]}, None, backup))
 
 
+def release_0_3():
+    """A stopped job; a name that is used twice, with backups of its first job; and a stash."""
+    from cotune.cluster.files import lock_holder
+
+    often = {"epochs": 3, "pin": [32, 1], "checkpoint_every": 0.5}
+    cotune("up", "--detach")
+    try:
+        launch("stopped", often, 13)
+        cotune("export", "stopped", FOLDER / "export")
+        launch("reused", {"epochs": 4, "pin": [32, 1]})
+        cotune("backup", FOLDER / "before.backup")
+        cotune("delete", "reused")
+        cotune("backup", FOLDER / "deleting.backup")
+        time.sleep(5)  # The store is emptied in the background.
+        cotune("fork", "stopped", "--name", "reused", "--out", FOLDER / "tickets" / "reused")
+        (FOLDER / "reused.json").write_bytes(launch("reused", {"epochs": 3, "pin": [32, 1]}))
+        workers = start("stashed", often | {"checkpoint_every": 600}, None, [[7, "down"]])
+        while lock_holder(FOLDER / "cluster" / "up.pid"):
+            time.sleep(0.1)
+        for worker in workers:
+            worker.terminate()
+        for worker in workers:
+            worker.wait()
+    finally:
+        cotune("down")
+    shutil.rmtree(FOLDER / "live-history")
+
+
 def main(pack):
     FOLDER.mkdir()
+    if Path(pack).name == "release-0.3.0.tar.xz":
+        release_0_3()
+        return write(pack)
     cotune("up", "--detach")
     try:
         tuned = {"epochs": 3, "family": "toys", "checkpoint_every": 600}
@@ -92,12 +130,12 @@ def main(pack):
     cotune("simulate", "scenarios/small.toml", "--out", FOLDER / "simulated-history")
     grid = ["--bits", 32, "--bits", 2, "--accumulation", 1, "--max-batches", 40]
     cotune("record", "tiny-lm", "--out", FOLDER / "recording.csv", *grid)
+    history = FOLDER / "simulated-history" / "simulator.jsonl"
+    history.write_text("".join(history.read_text().splitlines(True)[:SIMULATED_EVENTS]))
     write(pack)
 
 
 def write(pack):
-    history = FOLDER / "simulated-history" / "simulator.jsonl"
-    history.write_text("".join(history.read_text().splitlines(True)[:SIMULATED_EVENTS]))
     with tarfile.open(pack, "w:xz", preset=9) as archive:
         for path in sorted(FOLDER.iterdir()):
             archive.add(path, path.name, filter=anonymous)
