@@ -11,6 +11,9 @@ A backup now ends with a page that names its cluster, by a key that outlasts `ro
 still an etcd snapshot. Older backups have no such page, so the collector also files and deletes nothing for a record whose newest
 checkpoint is not in the store, and `ended_jobs_kept` leaves such a job alone.
 
+A later tester lost a checkpoint in the same way to one flipped bit in a record's step. So the checkpoint must be there under the
+step that the record gives, and no shard that a record names is ever collected.
+
 A backup is 4 kB longer.
 
 Tests: `test_the_ledger_of_another_cluster_deletes_nothing` in tests/controller/test_lives.py, and

@@ -185,6 +185,20 @@ async def test_the_ledger_of_another_cluster_deletes_nothing(make, kept):
     assert await world.resumes_from("run") == last
 
 
+@pytest.mark.parametrize("which", [0, 1])
+@with_store
+async def test_a_record_with_a_damaged_step_deletes_none_of_its_checkpoints(make, which):
+    world = make()
+    job = await world.launch("run")
+    kept = [await world.checkpoint(job, 10) for _ in range(2)]
+    await world.end(job)
+    damaged = [replace(each, step=each.step + (at == which)) for at, each in enumerate(kept)]
+    record = replace(world.controller.record(world.now, "run"), checkpoints=tuple(damaged))
+    await world.collector.file("run", record)
+    assert all(map(world.holds, kept))
+    assert (await world.collector.survey("run", JobRecord())).record.checkpoints == tuple(kept)
+
+
 @with_store
 async def test_after_a_restore_no_job_is_forgotten_by_its_age_in_the_backup(make):
     world = make(kept=2)

@@ -71,7 +71,9 @@ async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: 
         others = [each.ledger for each in reports if isinstance(each, NodeReport) and each.ledger]
         if not discard:
             await _require_no_ledger(cluster, local, reports)
-        epochs = [copies.promised, *(report.epoch for report in others), int(time.time())]
+        here = (Copies(cluster.disk(each)).promised for each in local if each.kind == node.kind)
+        # The clock stands for the epochs of replicas that are neither here nor running.
+        epochs = [*here, *(report.epoch for report in others), int(time.time())]
         copies.adopt(path, max(epochs) + 1)
 
 

@@ -53,6 +53,9 @@ def find_or_create_cluster(given: Path | None) -> Cluster:
         return create_cluster(folder)
     file = check_file(folder / FILE_NAME)
     new = not (folder / SECRET_NAME).exists() and is_loopback(file.controllers[0].host)
+    unopened = Cluster(folder, file, b"", b"")
+    # Data that was stored under a lost secret would be out of reach under a new one.
+    new &= not any(unopened.disk(node).exists() for node in unopened.nodes)
     if new:
         new_secret(folder)
     cluster = find_cluster(folder)
@@ -117,7 +120,7 @@ def create_cluster(
         "pods": [_given(_pod_keys(link)) for link in fleet.links],
     }
     heading = "# `cotune up` reads this file when it starts.\n"
-    (folder / FILE_NAME).write_text(heading + tomlkit.dumps(_given(file)), "utf-8")
+    write_private(folder / FILE_NAME, (heading + tomlkit.dumps(_given(file))).encode())
     cluster = find_cluster(folder)
     found_ledger(cluster, cluster.nodes)
     return cluster

@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.cluster.admin import check_job_name, issue_ticket
-from cotune.cluster.files import drafting
+from cotune.cluster.files import drafting, sync
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
@@ -147,13 +147,14 @@ async def fork(
 
 
 async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> Located:
-    """The folder appears whole, or not at all."""
+    """The folder appears whole, or not at all. It is on the disk when this returns."""
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
         manifest = await _find(cluster, job, step)
         store = Store(cluster.store_access(job))
         destination = destination.resolve()
+        found = next(folder for folder in destination.parents if folder.exists())
         destination.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=destination.parent, prefix=".export-") as scratch:
             whole = Path(scratch, "checkpoint")
@@ -162,7 +163,12 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
                 (whole / f"{index}.shard").write_bytes(await store.get(shard))
             if model := model_file(path.read_bytes() for path in whole.iterdir()):
                 (whole / MODEL_FILE).write_bytes(model)
+            for path in (*whole.iterdir(), whole):
+                sync(path)
             whole.rename(destination)
+        for folder in destination.parents:
+            if folder.is_relative_to(found):
+                sync(folder)
     except ConnectionError:
         raise
     except OSError as error:

@@ -188,17 +188,7 @@ class Collector:
         is_in_doubt = not findings.holds(record) and (contents.snapshots or record.era != self._era)
         if findings.record or record.is_blank or is_in_doubt:
             return self._filed(job)
-        kept = {each.position for each in record.checkpoints}
-        doomed = [key for position, key in contents.spared.items() if position in kept]
-        for seed in (each for each in record.checkpoints if each.generation == 0):
-            named = {
-                shard.key for shard in seed.shards
-            }  # The rest is of a fork that was cut short.
-            keys = contents.snapshots.get(seed.position, [])
-            doomed += (key for key in keys if key.removesuffix(SYNCED) not in named)
-        for position, keys in contents.snapshots.items():
-            if record.has_left(position) and position not in contents.spared:
-                doomed += keys
+        doomed = _superseded(record, contents)
         try:
             if not look.has(record):
                 await store.put_record(record.edition, self._stores.sealed(job, record))
@@ -281,6 +271,19 @@ class Collector:
 
         await asyncio.gather(*map(read, record.checkpoints))
         return found
+
+
+def _superseded(record: JobRecord, contents: Contents) -> list[str]:
+    """The objects of snapshots that are of no more use. A shard that the record names never is."""
+    kept = {each.position for each in record.checkpoints}
+    named = {shard.key for each in record.checkpoints for shard in each.shards}
+    doomed = [key for position, key in contents.spared.items() if position in kept]
+    for position, keys in contents.snapshots.items():
+        # Beside a fork's seed may lie the copies of tries that were cut short.
+        is_seed = position in kept and position[0] == 0
+        if is_seed or (record.has_left(position) and position not in contents.spared):
+            doomed += (key for key in keys if key.removesuffix(SYNCED) not in named)
+    return doomed
 
 
 def _rank(record: JobRecord) -> tuple[int, Edition, bool]:

@@ -39,7 +39,11 @@ class Findings(Struct, frozen=True):
 
     def holds(self, record: JobRecord) -> bool:
         """Whether every shard of its newest checkpoint, if it has any, is in the store."""
-        return all(s.key in self.keys for each in record.checkpoints[-1:] for s in each.shards)
+        return all(
+            shard.key in self.keys and newest.position in self.positions
+            for newest in record.checkpoints[-1:]
+            for shard in newest.shards
+        )
 
     def replaces(self, ours: JobRecord) -> bool:
         """Whether `ours` is of a job that has been deleted, and the store's of its successor."""
