@@ -262,13 +262,15 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     ended_at = inf if first_return is None else first_return
     is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
     may_not_know = worker.ended_at < ended_at + LEARNING_S and not worker.model.has_joined
-    waits = unsaved or (is_stranded and may_not_know)
+    begun = (event.at for event in world.of(Regrouped) if event.cause == "first")
+    is_relaunch = any(worker.born_at < at and ended_at - 1 < at for at in begun)
+    waits = unsaved or (is_stranded and (may_not_know or is_relaunch))
     fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
     # Another launch has every rank, and a process that never trained may yet belong to it.
     others = (it for it in world.workers if it is not worker and it.born_at <= worker.ended_at)
     rivals = [it for it in others if it.rank == worker.rank and it.ended_at > worker.born_at]
-    fair += (FENCED,) if rivals and worker.model.has_joined else ()
+    fair += (FENCED,) if (rivals or world.launch) and worker.model.has_joined else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
 
 

@@ -172,7 +172,8 @@ class Generation:
             settles = self.finished or verdict.orders.settle
             if settles and (spread := self._holdings.live.spread):
                 self._digest = await self._streaming.settle(spread)
-            if self._streaming.heads and (settles or verdict.snapshot or verdict.orders.copy):
+            # Any worker may turn out to be the only one that has settled.
+            if settles or (self._streaming.heads and (verdict.snapshot or verdict.orders.copy)):
                 await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
             if self.finished and not verdict.orders.last:
