@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from cotune.cli import check, cluster, operate, record, report, run, simulate
+from cotune.cli.output import printable
 from cotune.core.errors import CotuneError
 
 app = typer.Typer(
@@ -44,10 +45,6 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="cotune")
-    except (CotuneError, PermissionError) as error:
-        # It may quote a file, and a terminal would obey that file's escape codes.
-        shown = (
-            each if each.isprintable() or each == "\n" else repr(each)[1:-1] for each in str(error)
-        )
-        print("cotune:", "".join(shown), file=sys.stderr)
+    except (CotuneError, OSError) as error:
+        print("cotune:", printable(str(error)), file=sys.stderr)
         sys.exit(2)

@@ -6,7 +6,7 @@ from rich.table import Table
 from rich.text import Text
 
 from cotune.cli import diagnosis
-from cotune.cli.output import console
+from cotune.cli.output import console, printable
 from cotune.cluster.jobs import Overview
 from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
 from cotune.history.report import savings
@@ -70,7 +70,7 @@ def show_explanation(explanation: Explanation, is_range: bool = False) -> None:
     restarts = f", after {count(job.generation - 1, 'restart')}" * (job.generation > 1)
     _say(f"{job.name}: {job.state} at step {job.step}{restarts}{target}")
     if notes := _notes(job):
-        _say(notes)
+        _say(printable(notes, but=""))
     _say(f"Kept checkpoints: {', '.join(map(str, job.checkpoints)) or 'none'}")
     if lines := list(diagnosis.lines(explanation)):
         _say("\n".join(["", *lines]))
@@ -191,7 +191,7 @@ def _table(columns: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
     for column in columns:
         table.add_column(column, overflow="fold")
     for row in rows:
-        table.add_row(*map(Text, row))
+        table.add_row(*(Text(printable(cell, but="")) for cell in row))
     if not console.is_terminal:
         console.width = _UNBOUNDED_WIDTH
     with console.capture() as drawn:
@@ -200,4 +200,4 @@ def _table(columns: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
 
 
 def _say(text: str) -> None:
-    console.print(text, soft_wrap=True, emoji=False)
+    console.print(text, soft_wrap=True)

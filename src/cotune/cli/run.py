@@ -85,6 +85,8 @@ def play(
     make_policy(policy, scenario.fleet(policy))
     if scale is not None and not 1 <= scale < float("inf"):
         raise InputError(f"--scale must be at least 1, not {scale:g}")
+    if out.exists() and not out.is_dir():
+        raise InputError(f"{out} is not a folder")
     if any(out.glob("*.jsonl")):
         raise InputError(f"{out} already holds a history; give --out another folder")
     prepare(scenario)

@@ -1,8 +1,10 @@
 """Commands that run a scenario in virtual time, compare policies on one, or make one up."""
 
+import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -18,8 +20,12 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_ENDING_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
+
 ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file.")]
-PolicyName = Annotated[str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION[:H].")]
+PolicyName = Annotated[
+    str, typer.Option(help="joint, a rival, or fixed:BITS:ACCUMULATION[:LANDING].")
+]
 Seed = Annotated[int | None, typer.Option(min=0, help="Replaces the scenario's seed.")]
 
 
@@ -73,9 +79,11 @@ def compare(
     folder = out or Path("runs", f"{path.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
     if live:
         options = [f"--seed={scenario.seed}", *([f"--scale={scale}"] if scale else [])]
-        results = {each: _run_live(path, each, folder, options) for each in policies}
+        runs = {each: _run_live(path, each, folder, options) for each in policies}
+        results = {each: outcome for each, (outcome, _) in runs.items()}
+        failed = [each for each, (_, status) in runs.items() if status]
     else:
-        results = comparison.compare(scenario, policies, out)
+        results, failed = comparison.compare(scenario, policies, out), []
     limit_s = compute_only_s(scenario)
     if as_json:
         print_json({"policies": results, "compute_only_s": limit_s})
@@ -84,21 +92,43 @@ def compare(
     if out or live or not as_json:
         plot = plot_comparison(results, limit_s, folder / "comparison.png")
         (progress_console if as_json else console).print(f"Plot: {plot}", soft_wrap=True)
-    raise typer.Exit(1 if any(each.violations for each in results.values()) else 0)
+    for each in failed:
+        progress_console.print(" ".join([f"The run of {each} failed.", *results[each].notes]))
+    raise typer.Exit(1 if failed or any(each.violations for each in results.values()) else 0)
 
 
-def _run_live(path: Path, policy: str, folder: Path, options: list[str]) -> "Results":
+def _run_live(path: Path, policy: str, folder: Path, options: list[str]) -> "tuple[Results, int]":
     """In a process of its own, since a live run moves its process into a sandbox for good."""
     from cotune.history.results import Results
 
     progress_console.print(f"Running {policy} live.", style="bold")
     command = ["run", f"--policy={policy}", f"--out={folder / policy}", "--json", *options]
-    run = subprocess.run(
-        [sys.executable, "-m", "cotune", *command, "--", path], stdout=subprocess.PIPE
-    )
-    if not run.stdout:
-        raise CotuneError(f"the live run of {policy} failed with status {run.returncode}")
-    return msgspec.json.decode(run.stdout, type=Results)
+    printed, status = run_to_its_end([sys.executable, "-m", "cotune", *command, "--", str(path)])
+    if not printed:
+        raise CotuneError(f"the live run of {policy} failed with status {status}")
+    return msgspec.json.decode(printed, type=Results), status
+
+
+def run_to_its_end(command: list[str]) -> tuple[bytes, int]:
+    """A signal is passed on, once, and ends this process only when the other has cleaned up."""
+    heard: list[int] = []
+    heeded = (it for it in _ENDING_SIGNALS if signal.getsignal(it) != signal.SIG_IGN)
+    before = {it: signal.signal(it, lambda number, _: heard.append(number)) for it in heeded}
+    try:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as child:
+            printed, passed_on = None, 0
+            while printed is None:
+                for number in heard[passed_on:]:
+                    child.send_signal(signal.SIGTERM if number == signal.SIGHUP else number)
+                    passed_on += 1
+                with suppress(subprocess.TimeoutExpired):
+                    printed, _ = child.communicate(timeout=0.2)
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)
+    if heard:
+        raise typer.Exit(128 + heard[0])
+    return printed, child.returncode
 
 
 @app.command()

@@ -62,6 +62,21 @@ def test_a_job_with_a_larger_batch_shows_its_scripts_steps_everywhere():
     assert status_of(world, "fork").checkpoints == (218,)
 
 
+def test_a_range_of_steps_shows_the_decision_in_force_and_its_own_checkpoints():
+    world = World()
+    job = world.submit()
+    world.settle()
+    for _ in range(3):
+        train(job, 10)
+        job.upload()
+        train(job, 10)
+    entries = explain(world.controller, world.now, "job", 25, 35, world.log()).entries
+    assert [(it.kind, it.checkpoint_step) for it in entries] == [
+        ("generation", None),
+        ("checkpoint", 30),
+    ]
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_the_count_is_exact_for_recent_rounds_and_checkpoints_in_bounded_room(seed):
     draw, odometer, truth, kept, pace = random.Random(seed), Odometer(), [0.0], [], 1

@@ -98,6 +98,17 @@ def test_scaling_leaves_times_as_they_are_and_a_seed_decides_all(tmp_path):
     assert time_to_loss(scenario.scaled(128)) == pytest.approx(time_to_loss(scenario), rel=1e-3)
 
 
+@pytest.mark.parametrize(("apart", "is_lost"), [(0, True), (5, False)])
+def test_a_checkpoint_is_lost_with_all_disks_at_once_but_not_one_by_one(tmp_path, apart, is_lost):
+    wipes = "".join(fault(60 + apart * node, "wipe", f"store:{node}", 3) for node in range(3))
+    rest = wipes + all_workers(60.5 + 2 * apart, "kill", 3)
+    outcome = run_policy(
+        sample(tmp_path, job='checkpoint = { every = "40 s" }', rest=rest), "untuned"
+    )
+    assert any("no store node holds" in note for note in outcome.notes) == is_lost
+    assert outcome.jobs[0].reached != is_lost
+
+
 def test_checkpoints_cross_the_spine_only_to_a_store_in_one_pod(tmp_path):
     often = 'checkpoint = { every = "20 s" }'
 

@@ -192,9 +192,7 @@ def explain(
         )
         for entry in log
     ]
-    entries = [entry for entry in entries if entry.configuration.effective_step <= last]
-    # The last entry before the range is the one in force as the range begins.
-    earlier = [entry for entry in entries if entry.configuration.effective_step < first]
+    entries = _in_range(entries, first, last)
     steps = (_steps(span, odometer) for span in job.trace.spans())
     spec, account, recent = job.admitted, job.books.account, job.books.recent
     assessments = tuple(controller.tuner.policy.assess(name)) if spec else ()
@@ -212,7 +210,7 @@ def explain(
     return Explanation(
         job=job_status(job, now),
         steps=tuple(each for each in steps if each.last >= first and each.first <= last),
-        entries=tuple(entry for entry in entries if entry not in earlier[:-1]),
+        entries=tuple(entries),
         assessments=assessments,
         passed_over=tuple(passed_over),
         advice=advice,
@@ -221,6 +219,21 @@ def explain(
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,
     )
+
+
+def _in_range(entries: list[Choice], first: int, last: int) -> list[Choice]:
+    """With the decision that is in force as the range begins, and any deferral of it."""
+
+    def step(entry: Choice) -> int:
+        if entry.kind in ("checkpoint", "finish") and entry.checkpoint_step is not None:
+            return entry.checkpoint_step
+        return entry.configuration.effective_step
+
+    earlier = [entry for entry in entries if step(entry) < first]
+    decided = [entry.number for entry in earlier if entry.kind in ("generation", "change")]
+    deferred = [entry.number for entry in earlier if entry.kind == "deferral"]
+    in_force = decided[-1:] + [number for number in deferred[-1:] if [number] > decided[-1:]]
+    return [entry for entry in entries if first <= step(entry) <= last or entry.number in in_force]
 
 
 def _given_up(entry: Entry, odometer: Odometer) -> str | None:

@@ -67,6 +67,9 @@ class Faults:
         if fault.target.kind == "controller":
             self._control.fail(node, {} if fault.do == "wipe" else self._old_disks.get(fault))
             return partial(self._control.heal, node)
+        if fault.target.kind == "store" and fault.loses_disk:
+            now = self._world.clock.now
+            self._world.store.lose(node, 0.0 if fault.do == "wipe" else now - ROLLBACK_AGE, now)
         nodes = self._world.store if fault.target.kind == "store" else self._world.monitors
         nodes.fail(node)
         return partial(nodes.heal, node)

@@ -215,7 +215,8 @@ class JobActor:
             regrouped = self.job.name, self._generation, *self._why, self._crew.absent
             self._record(ev.Regrouped(self._clock.now, *regrouped))
         if begin.carried is None:
-            self._storage.download(begin.checkpoint, partial(self._enter_generation, None))
+            lost = partial(self.give_up, "no store node holds its checkpoint")
+            self._storage.download(begin.checkpoint, partial(self._enter_generation, None), lost)
             return
         goes_on = begin.carried == self._live
         state = self._state() if goes_on or not self._copy else self._copy[1]

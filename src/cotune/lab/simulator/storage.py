@@ -31,7 +31,8 @@ class Storage:
         self._gateways = gateways
         store_pod = world.scenario.network.store_pod
         self.cost = checkpoint_cost(job.stand_in, job.checkpoint_bytes, job.pod_sizes, store_pod)
-        self._held: dict[Manifest, Snapshot] = {}
+        # Each with the time at which it was stored.
+        self._held: dict[Manifest, tuple[Snapshot, float]] = {}
         self._timer: Timer | None = None
 
     def upload(
@@ -41,13 +42,17 @@ class Storage:
         shard = Shard(key, self._job.checkpoint_bytes, f"{state.digest:x}")
         self._move(True, partial(self._stored, Manifest(generation, step, (shard,)), state, done))
 
-    def download(self, manifest: Manifest | None, done: Callable[[Snapshot], None]) -> None:
+    def download(
+        self, manifest: Manifest | None, done: Callable[[Snapshot], None], lost: Callable[[], None]
+    ) -> None:
         if manifest is None:
             done(Snapshot())
+        elif manifest in self._held and self._world.store.has_lost(self._held[manifest][1]):
+            self._timer = self._world.clock.after(STORE_S, lost)
         elif self._world.store.majority_up and manifest in self._held:
-            self._move(False, partial(done, self._held[manifest]))
+            self._move(False, partial(done, self._held[manifest][0]))
         else:
-            self._timer = self._world.clock.after(STORE_S, self.download, manifest, done)
+            self._timer = self._world.clock.after(STORE_S, self.download, manifest, done, lost)
 
     def abandon(self) -> None:
         self._world.clock.cancel(self._timer)
@@ -67,5 +72,5 @@ class Storage:
         self, manifest: Manifest, state: Snapshot, done: Callable[[Manifest | None], None]
     ) -> None:
         if self._world.store.majority_up:
-            self._held[manifest] = state
+            self._held[manifest] = state, self._world.clock.now
         done(manifest if manifest in self._held else None)

@@ -110,7 +110,7 @@ def _tempting(runs: Runs, draws: random.Random) -> Callable[[Setting], bool]:
     few = draws.choice(bits[: len(bits) // 2 + 1])
     large = draws.choice(accumulations[len(accumulations) // 2 :])
     most_bits, least_accumulation = draws.choice(
-        [(few, 1), (few, 1), (FULL_BITS, large), (few, accumulations[1])]
+        [(few, 1), (few, 1), (FULL_BITS, large), (few, accumulations[:2][-1])]
     )
     return lambda setting: setting.bits <= most_bits and setting.accumulation >= least_accumulation
 
