@@ -340,6 +340,9 @@ class Folder:
     def is_claimed(self) -> bool:
         return any(process.alive for process in self._claims)
 
+    async def move_to(self, other: Folder) -> None:
+        """A disk here has only one folder."""
+
     async def labels(self) -> list[Label]:
         return list(self._files)
 

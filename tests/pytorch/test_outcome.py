@@ -34,7 +34,7 @@ def test_a_target_may_be_claimed_after_the_last_step_and_stays_so(issue_ticket, 
 
 def judged(**options):
     model = classifier()
-    options |= {"target_loss": 0.01, "stop_at_target": False}
+    options = {"target_loss": 0.01, "stop_at_target": False} | options
     return Job(model, torch.optim.SGD(model.parameters()), points(), **options), model
 
 
@@ -49,7 +49,7 @@ def test_a_claim_is_not_of_a_model_that_has_trained_on_since(tmp_path):
     job, model = judged()
     train(job, model, lambda _: job.stop(reached_target=True))
     job.export(tmp_path / "export")
-    later, model = judged(resume=tmp_path / "export", max_steps=5)
+    later, model = judged(resume=tmp_path / "export", max_steps=5, target_loss=0.001)
     assert len(train(later, model)) == 3 and later.outcome == "missed"
 
 

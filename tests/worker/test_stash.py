@@ -1,26 +1,28 @@
 """The stash's files."""
 
 import asyncio
+from unittest import mock
 
 import pytest
+import xxhash
 
+from cotune.core.errors import InputError
 from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.worker.core.round_messages import Stashed
 from cotune.worker.placement import Placement
 from cotune.worker.saving.stash import Stash
 
 HERE = Address("127.0.0.1", 1)
-STORE = StoreAccess(endpoints=(), bucket="", region="")
 
 
-def stash(folder, rank=0, key=b"key"):
-    ticket = Ticket(job="../a job", key=key, controllers=(HERE,), store=STORE)
-    return Stash(
-        Placement(ticket=ticket, rank=rank, workers=4, pod=0, lead=HERE, host="", stash=folder)
-    )
+def stash(folder, rank=0, bucket="bucket", key=b"key", checks=None):
+    store = StoreAccess(endpoints=(), bucket=bucket, region="")
+    ticket = Ticket(job="../a job", key=key, controllers=(HERE,), store=store)
+    place = Placement(ticket=ticket, rank=rank, workers=4, pod=0, lead=HERE, host="", stash=folder)
+    return Stash(place, checks)
 
 
-def keep(folder, step, ranks=(0,)):
+def keep(folder, step, ranks=(0,), life=0):
     made = []
 
     async def one(rank):
@@ -29,7 +31,9 @@ def keep(folder, step, ranks=(0,)):
             await asyncio.sleep(0.01)
             return f"{step} {index} {rank if index == 5 else ''}".encode()
 
-        assert await stash(folder, rank).keep(Stashed((1, step), (1, step), 6), True, make)
+        assert await stash(folder, rank).keep(
+            Stashed((1, step), (1, step), 6, life=life), True, make
+        )
 
     async def together():
         await asyncio.gather(*map(one, ranks))
@@ -38,8 +42,8 @@ def keep(folder, step, ranks=(0,)):
     return sorted(made)
 
 
-def loaded(*where):
-    asyncio.run((found := stash(*where)).load())
+def loaded(*where, **options):
+    asyncio.run((found := stash(*where, **options)).load())
     return found
 
 
@@ -50,7 +54,7 @@ def test_workers_of_one_machine_write_each_shard_once_and_only_the_newest_stays(
     own, other = loaded(tmp_path, 1), loaded(tmp_path, 3)
     assert own.shards == [b"9 0 ", b"9 1 ", b"9 2 ", b"9 3 ", b"9 4 ", b"9 5 1"]
     assert (own.has_own_part, other.has_own_part, other.found) == (True, False, own.found)
-    assert loaded(tmp_path, 1, b"another cluster's").found is None
+    assert loaded(tmp_path, 1, "another cluster's").found is None
 
 
 @pytest.mark.parametrize("spoil", [lambda it: it[:-1], lambda it: it[5:], lambda _: b""])
@@ -85,3 +89,31 @@ def test_a_new_process_waits_for_one_that_may_yet_leave_a_step(tmp_path):
 
     assert asyncio.run(main()).position == (1, 7)
     assert not any(tmp_path.iterdir())
+
+
+def test_a_stash_outlasts_a_new_secret(tmp_path):
+    keep(tmp_path, 7)
+    assert loaded(tmp_path, key=b"rotated").found.position == (1, 7)
+
+
+def test_one_that_an_earlier_release_left_under_the_tickets_key_is_found(tmp_path):
+    label = b'{"state":{"position":[1,7],"progress":[1,7],"shards":1,"revised":0,"updated":0,'
+    label += b'"pod":null},"index":0,"rank":-1}'
+    header = b'{"format":1,"label":%s,"digest":%d}' % (label, xxhash.xxh3_64_intdigest(b"shard"))
+    (folder := tmp_path / f"..%2Fa%20job-{xxhash.xxh3_64_hexdigest(b'key')}").mkdir()
+    (folder / f"step-7-{xxhash.xxh3_64_hexdigest(label)}.stash").write_bytes(header + b"\nshard")
+    assert loaded(tmp_path).shards == loaded(tmp_path, key=b"rotated").shards == [b"shard"]
+
+
+def test_a_later_step_of_a_deleted_job_of_the_same_name_gives_way(tmp_path):
+    keep(tmp_path, 103)
+    keep(tmp_path, 7, life=5)
+    assert (found := loaded(tmp_path).found).life == 5 and found.position == (1, 7)
+    assert len(list(tmp_path.glob("*/*"))) == found.shards
+
+
+def test_one_that_could_not_be_restored_is_not_offered(tmp_path, caplog):
+    keep(tmp_path, 7)
+    checks = mock.Mock(**{"check_loadable.side_effect": InputError("it is torn")})
+    assert loaded(tmp_path, checks=checks).found is None
+    assert "it is torn" in caplog.text

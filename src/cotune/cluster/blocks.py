@@ -6,7 +6,7 @@ from pathlib import Path
 
 import structlog
 
-from cotune.cluster.files import sync
+from cotune.core.disk import sync
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES, Copy, block_name
 
 _NAME = re.compile("[0-9a-f]{64}")

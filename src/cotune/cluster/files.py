@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from cotune.core.disk import sync
 from cotune.core.errors import CotuneError
 
 PRIVATE_FOLDER = 0o700
@@ -42,14 +43,6 @@ def make_folder(path: Path) -> None:
         make_folder(path.parent)
         path.mkdir(PRIVATE_FOLDER, exist_ok=True)
         sync(path.parent)
-
-
-def sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @contextlib.contextmanager

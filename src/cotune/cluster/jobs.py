@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.cluster.admin import check_job_name, issue_ticket
-from cotune.cluster.files import drafting, sync
+from cotune.cluster.files import drafting
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.status import Health, health
@@ -23,6 +23,7 @@ from cotune.controller.core.status import Explanation, FleetStatus
 from cotune.controller.core.work import Adopt, Cancel, Pin, Reserve, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
 from cotune.core.configuration import Landing, Setting
+from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket

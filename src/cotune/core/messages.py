@@ -61,6 +61,8 @@ class GenerationRequest(Struct, frozen=True):
     stashed: Position | None = None
     # The latest step that any of them has, even if they cannot go on from it.
     holds: Position | None = None
+    # The `Entry.life` of the job that left `stashed`.
+    stashed_life: int = 0
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

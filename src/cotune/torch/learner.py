@@ -111,6 +111,10 @@ class Learner(Generic[Batch]):
         return self.state.progress.target_claimed or self.goal.reached_target(self.state.progress)
 
     @property
+    def _target(self) -> float:
+        return math.inf if self.goal.target_loss is None else self.goal.target_loss
+
+    @property
     def has_ended(self) -> bool:
         return self.state.progress.finished and not self._awaits_word
 
@@ -124,14 +128,20 @@ class Learner(Generic[Batch]):
         progress = self.state.progress
         max_steps = self._budget.in_batches_of(progress.schedule_batch)
         self.goal = replace(self.goal, max_steps=max_steps)
-        progress.finished = self.goal.met(progress)
+        stays_reached = False
+        if progress.claimed_loss is not None:  # It trains on only towards a lower target.
+            stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
+            progress.target_claimed = stays_reached
+        progress.finished = stays_reached or self.goal.met(progress)
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
         # The script will not say it again, so its word lapses only with the steps that it rests on.
-        if progress.stopping or progress.step < left_at:
-            self.stop_requested = bool(progress.stopping)
-            self.claims_target, progress.stopping = progress.stopping == "reached", ""
+        if progress.step < left_at:
+            self.stop_requested = self.claims_target = False
+        self.stop_requested |= bool(progress.stopping)
+        self.claims_target |= progress.stopping == "reached"
+        progress.stopping = ""
         self._step_is_open = self._awaits_word = False
         self.forget()
         return stream
@@ -278,7 +288,9 @@ class Learner(Generic[Batch]):
             progress.pass_data(self.batches.span(accumulation), epoch_ends=not tally.more)
         was_finished = progress.finished
         progress.target_claimed = bool(tally.reached) or (was_finished and progress.target_claimed)
-        progress.finished = bool(tally.stop) or self.goal.met(progress)
+        if tally.reached:
+            progress.claimed_loss = self._target
+        progress.finished = bool(tally.stop) or progress.target_claimed or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)

@@ -265,6 +265,9 @@ class SharesWeights(Protocol):
 class HasOwnPart(Protocol):
     """A trainer with state that differs by rank. Its last shard is a bundle of the ranks' parts."""
 
+    # Of the last `own_part`, as the script counts.
+    own_step: int
+
     async def own_part(self) -> bytes:
         """This rank's, after the last applied step. It must fit in one message."""
 

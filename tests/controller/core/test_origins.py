@@ -1,11 +1,13 @@
 """Which state a generation starts from, and what it waits for."""
 
 import pytest
+from msgspec.structs import replace
 
-from cotune.controller.core.origins import descends
+from cotune.controller.core.origins import descends, origin_of
 from cotune.controller.core.status import explain
 from cotune.controller.core.work import Adopt
 from cotune.core.entries import Manifest
+from cotune.core.messages import GenerationRequest
 from cotune.core.tickets import Address
 from cotune.worker.core.lead_work import Evicted
 from tests.controller.core.world import FAST, World
@@ -30,6 +32,21 @@ def world():
 def test_a_state_goes_on_from_a_checkpoint_only_if_its_line_passes_it(held, carried, goes_on):
     """Generation 9 has saved step 20 of generation 3."""
     assert descends(held, Manifest(9, 20, (), since=3), carried) == goes_on
+
+
+@pytest.mark.parametrize(
+    ("life", "outcome", "is_taken"),
+    [(7, "failed", True), (0, "failed", False), (7, "missed", False)],
+)
+def test_a_stash_is_taken_only_if_this_job_can_have_left_it(world, life, outcome, is_taken):
+    first = world.start()
+    first.checkpoint()
+    first.finish(outcome)
+    world.settle()
+    job = world.controller.jobs["job"]
+    job.latest = replace(job.latest, life=7)
+    request = GenerationRequest(1, 1, job.latest.spec, "first", stashed=(1, 103), stashed_life=life)
+    assert (origin_of(job, request).step == 103) == is_taken
 
 
 def test_a_second_launch_waits_for_a_first_whose_entries_were_adopted(world):

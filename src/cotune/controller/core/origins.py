@@ -28,7 +28,7 @@ class Origin(NamedTuple):
 def origin_of(job: Job, request: GenerationRequest) -> Origin:
     cause, checkpoint = _cause(job, request), job.checkpoint
     stashed, saved_step = request.stashed, checkpoint.step if checkpoint else 0
-    if stashed and not (stashed[0] <= job.generation and stashed[1] > saved_step):
+    if stashed and not (_may_have_left(job, request) and stashed[1] > saved_step):
         stashed = None
     stashed, live, copy = (
         held if held and descends(held, checkpoint, dict(job.latest.carried)) else None
@@ -37,6 +37,16 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
     return Origin(cause, carried, carried[1] if carried else saved_step)
+
+
+def _may_have_left(job: Job, request: GenerationRequest) -> bool:
+    """Whether the stash can be this job's, and not that of a deleted one of its name."""
+    assert request.stashed
+    ending = job.latest.entry.ending if job.latest.entry else None
+    # Earlier releases told no lives apart. But a job that has ended well has saved its last step.
+    is_saved = ending is not None and ending.outcome not in ("failed", "cancelled")
+    is_ours = request.stashed_life == job.latest.life and request.stashed[0] <= job.generation
+    return is_ours and not is_saved
 
 
 def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | None:

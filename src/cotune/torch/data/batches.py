@@ -312,6 +312,8 @@ class Batches(Generic[Batch]):
         apart = set()
         if mark.layout.rank != self._rank:
             apart = mark.lend(self._generators, self._origins, self._rank)
+            own = self._generators.capture() if has_run else {}  # A process that lives keeps these.
+            mark.generators |= {name: own[name] for name in apart & own.keys()}
         if self._sharded and not mark.layout.same_place(self._layout):
             mark.keep_counts_only()
         attributes = mark.attributes_at_opening if position else mark.attributes

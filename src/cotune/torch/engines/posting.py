@@ -84,10 +84,8 @@ class PostingTrainer:
         self.alternates = learner.gradients.alternates
         self.paired = learner.gradients.halves.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
-        self._own_step, self.state_bytes = (
-            0,
-            _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES,
-        )
+        self._part_step = self.own_step = 0
+        self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
         self.elastic, self._shift = learner.batches.elastic, learner.shift
@@ -165,15 +163,15 @@ class PostingTrainer:
         return await self._of_pod(self._learner.state.digest)
 
     async def own_part(self) -> bytes:
-        self._own_step, part = await self._call(self._own_part)
+        self._part_step, self.own_step, part = await self._call(self._own_part)
         return part
 
-    def _own_part(self) -> tuple[int, bytes]:
+    def _own_part(self) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
         # A stop that has ended the job is only a pause.
         is_unheard = learner.stop_requested and not learner.has_ended
         word: Word = ("reached" if learner.claims_target else "stopped") if is_unheard else ""
-        return state.progress.step, state.own_part(word)
+        return state.progress.step, state.progress.own_steps, state.own_part(word)
 
     def keepsake(self) -> bytes | None:
         keepsake, self._keepsake = self._keepsake, None
@@ -189,13 +187,13 @@ class PostingTrainer:
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
-        return snapshots.bundle(step if step == ANY_STEP else self._own_step, parts)
+        return snapshots.bundle(step if step == ANY_STEP else self._part_step, parts)
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
         state, ranks = self._learner.state, range(self._learner.workers)
         if state.extra.objects and not state.progress.parted:
             own_state.check_alike(parts.values())
-        fresh = {(self._own_step, rank): part for rank, part in parts.items()}
+        fresh = {(self._part_step, rank): part for rank, part in parts.items()}
         state.note_saved(fresh)
         newest = {(at, rank): it for rank, (at, it) in state.saved_parts.items() if rank in ranks}
         return snapshots.bundle_of_steps(fresh | newest)
@@ -221,10 +219,10 @@ class PostingTrainer:
         own_state.check_loadable(shards, self._learner.rank)
 
     async def resume(self) -> int:
-        await self._call(self._resume)
+        await self._call(self.stand_by)
         return await self._call(self._learner.state.digest)
 
-    def _resume(self) -> None:
+    def stand_by(self) -> None:
         self.streamed.drop_step()
         self._learner.resume()
         self.opened_at = self._learner.state.progress.step

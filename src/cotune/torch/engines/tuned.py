@@ -27,6 +27,7 @@ from cotune.torch.engines.posting import (
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.learner import Learner, Offer
+from cotune.torch.saving.hashed import glimpse
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
@@ -59,8 +60,9 @@ class Tuned:
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: Request | None = None
         self._computing: Compute | None = None
-        # Of the weights that the script was given last. None while a streaming pod's are in use.
+        # Of the weights that the script was given last. A streamed step takes only a glimpse.
         self._digest: int | None = None
+        self._glimpse: int | None = None
         # The script changes them between steps, as by clamping.
         self._writes_weights = False
         # It has been told of a step, and has not come back for the next.
@@ -127,12 +129,15 @@ class Tuned:
             self._digest = None
 
     def _holds_its_weights(self) -> bool:
-        return self._digest in (None, self._learner.state.digest())
+        if self._digest is None:
+            return self._glimpse in (None, glimpse(self._learner.gradients.parameters))
+        return self._digest == self._learner.state.digest()
 
     def begin(self, setting: Setting) -> None:
         if setting.streams:
             self._digest = None
             self._streamed.begin()
+            self._glimpse = glimpse(self._learner.gradients.parameters)
 
     def backward(self, loss: Tensor, last: bool) -> None:
         assert self._computing is not None
@@ -164,7 +169,8 @@ class Tuned:
                 self._streamed.drop_step()
             # A script that saves its model after the last step must get the mean of the pods'.
             while self._streamed.owes_settling and not self._unserved:
-                if isinstance(request := self._next_request(), Call):
+                request = self._next_request()
+                if isinstance(request, Call) and not (result and self._hands_on(request)):
                     self._serve(request)
                 else:
                     self._unserved = request
@@ -174,6 +180,10 @@ class Tuned:
             if result and result.applied:
                 self._trainer.soundness.confirm()
             return result
+
+    def _hands_on(self, call: Call) -> bool:
+        """A new generation may pass on the script's objects, which must first count the step."""
+        return call.work == self._trainer.stand_by and self._learner.state.has_scripts_objects
 
     def _end(self, ended: Ended) -> None:
         self._over = True
@@ -219,7 +229,7 @@ class Tuned:
 
     @contextlib.contextmanager
     def _serving(self) -> Iterator[None]:
-        self.inside = True
+        self.inside, self._glimpse = True, None
         try:
             with self._preemption.deaf_to_children():
                 yield

@@ -3,9 +3,20 @@
 from collections.abc import Sequence
 
 from torch import Tensor
+from xxhash import xxh3_64
 
 from cotune.collective import cores
 from cotune.torch.contents import is_flat, raw
+
+_GLIMPSED_TENSORS, _GLIMPSED_BYTES = 8, 4096
+
+
+def glimpse(tensors: Sequence[Tensor]) -> int:
+    """A hash of a little of a few, which shows a swap or a perturbation of the whole."""
+    seen = xxh3_64()
+    for tensor in filter(is_flat, tensors[:: max(1, len(tensors) // _GLIMPSED_TENSORS)]):
+        seen.update(raw(tensor)[:_GLIMPSED_BYTES])
+    return seen.intdigest()
 
 
 class Hashed:

@@ -22,6 +22,7 @@ from safetensors import SafetensorError
 from torch import Tensor
 from xxhash import xxh3_64_hexdigest
 
+from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import (
     HEADER,
@@ -203,7 +204,8 @@ def _has_name(dtype: torch.dtype) -> bool:
 
 
 def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) -> None:
-    """A kill at any moment leaves the folder's old checkpoint or the new one, whole."""
+    """A kill or a power cut leaves the folder's old checkpoint or the new one, whole."""
+    missing = [each for each in (folder, *folder.parents) if not each.exists()]
     folder.mkdir(parents=True, exist_ok=True)
     if (folder / "1.shard").exists():
         raise InputError(f"{folder} holds a checkpoint in several shards; choose another folder")
@@ -220,8 +222,16 @@ def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) 
             file.flush()
             os.fsync(file.fileno())
         partial.replace(path)
+        _sync(folder)  # Or a power cut could keep a later file without an earlier one.
+    for made in missing:
+        _sync(made.parent)
     for outdated in set(folder.glob(f"rank-{rank}-step-*.shard")) - {own_file}:
         outdated.unlink()
+
+
+def _sync(folder: Path) -> None:
+    with contextlib.suppress(OSError):  # Not every file system can.
+        sync(folder)
 
 
 def read_folder(folder: Path) -> list[bytes]:

@@ -48,6 +48,8 @@ class Progress(msgspec.Struct):
     finished: bool = False
     # A script has said that the target is reached.
     target_claimed: bool = False
+    # Which target that was: infinity if the job had none. Releases up to 0.3.0 did not note it.
+    claimed_loss: float | None = None
     # Only 0.2.0 set this, under local steps: what its script kept may differ by pod.
     parted: bool = False
     # Only just after a load: the script had called `stop`, and no step had carried that yet.

@@ -47,15 +47,20 @@ class Inventory:
             self._live = {}
         if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):
             self._copy = {}
+        self._stashes = {rank: its.stashed for rank, its in answers.items() if its.stashed}
         self.stashed = self._best_stash(everyone if personal else set())
 
     def _best_stash(self, needed: set[int]) -> Stashed | None:
-        stashes = {rank: its.stashed for rank, its in self._answers.items() if its.stashed}
-        best = max(stashes.values(), key=lambda each: each.merit, default=None)
+        best = max(self._stashes.values(), key=lambda each: each.merit, default=None)
         if not best or (self.live and self.live.progress >= best.progress):
             return None
-        level = (rank for rank, its in stashes.items() if its.progress == best.progress)
-        return best if needed <= {r for r in level if self._answers[r].has_own_part} else None
+        with_own_part = {rank for rank in self._level(best) if self._answers[rank].has_own_part}
+        return best if needed <= with_own_part else None
+
+    def _level(self, best: Stashed) -> set[int]:
+        """The ranks whose stash is of that step, if perhaps of another pod."""
+        alike = best.life, best.progress
+        return {rank for rank, its in self._stashes.items() if (its.life, its.progress) == alike}
 
     def _is_stashed(self, position: Position) -> bool:
         return self.stashed is not None and self.stashed.position == position
@@ -84,9 +89,8 @@ class Inventory:
     def holders(self, position: Position, stay_apart: bool) -> list[set[int]]:
         """By shard. Unless streaming pods `stay_apart`, all is taken from one of them."""
         if (best := self.stashed) and self._is_stashed(position):
-            stashes = {rank: its.stashed for rank, its in self._answers.items() if its.stashed}
-            same = {rank for rank, its in stashes.items() if its == best}
-            level = {rank for rank, its in stashes.items() if its.progress == best.progress}
+            same = {rank for rank, its in self._stashes.items() if its == best}
+            level = self._level(best)
             return [same] * (best.shards - self._own_shard) + [level] * self._own_shard
         if not self.is_live(position):
             return self._holders(self._copy)

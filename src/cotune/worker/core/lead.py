@@ -154,6 +154,7 @@ class Lead:
         whole: bool = True,
         doors: tuple[Address, ...] = (),
         stashed: Position | None = None,
+        stashed_life: int = 0,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -168,7 +169,7 @@ class Lead:
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
         self._request = GenerationRequest(
-            after, token, spec, cause, *held, doors, stashed, self._holds or held[0]
+            after, token, spec, cause, *held, doors, stashed, self._holds or held[0], stashed_life
         )
         return self._follow_ledger(now) or self._report(now)
 
@@ -477,7 +478,7 @@ class Lead:
             now, step, HEALTHY_STEPS, wait, step - checkpoint_step_of(entry)
         )
         self.announce(self._announced)
-        return Begin(configuration, entry.checkpoint, entry.carried, entry.given_up)
+        return Begin(configuration, entry.checkpoint, entry.carried, entry.given_up, entry.life)
 
     def _leave_generation(self) -> None:
         self._phase, self._left = "between", max(self._left, self._generation)

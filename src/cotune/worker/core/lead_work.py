@@ -18,6 +18,7 @@ class Begin(Struct, frozen=True):
     checkpoint: Manifest | None
     carried: Position | None = None
     given_up: GivenUp | None = None
+    life: int = 0
 
 
 class Regroup(Struct, frozen=True):

@@ -68,6 +68,10 @@ class Muster:
         return moved or (new[:1] if self.crew[0] in new else new)
 
     @property
+    def stashed_life(self) -> int:
+        return self._inventory.stashed.life if self._inventory.stashed else 0
+
+    @property
     def _would_save_in_doubt(self) -> bool:
         return self.saving and bool(self.setbacks or self._inventory.is_in_doubt)
 
@@ -120,6 +124,7 @@ class Muster:
                 self.saving,
                 rank in landing,
                 self._source(pieces.get(rank), rank),
+                begin.life,
             )
 
         return {rank: start(rank) for rank in self.crew}

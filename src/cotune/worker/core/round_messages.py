@@ -247,10 +247,12 @@ class Stashed(Struct, frozen=True, order=True):
     revised: int = 0
     updated: int = 0
     pod: int | None = None
+    # As in `Entry`: a fork may take the name of a deleted job.
+    life: int = 0
 
     @property
     def merit(self) -> tuple[object, ...]:
-        return self.progress, self.position, self.revised, not self.updated
+        return self.life, self.progress, self.position, self.revised, not self.updated
 
 
 class Present(Message, frozen=True):
@@ -293,6 +295,8 @@ class Uploaded(Message, frozen=True):
     error: str = ""
     # As in `ChecksState.layout_of`.
     layout: str = ""
+    # With the last shard: as in `Manifest`.
+    own_step: int | None = None
 
 
 class Finished(Message, frozen=True):
@@ -382,6 +386,8 @@ class Start(Message, frozen=True):
     # The receiver must first land the last step; and where it gets the pieces, if it is asked.
     lands: bool = False
     landing: Source | None = None
+    # As in `Entry`.
+    life: int = 0
 
 
 class Released(Message, frozen=True):

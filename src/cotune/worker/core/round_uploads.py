@@ -36,4 +36,6 @@ class Uploads:
         if not refused and len({report.layout for report in reports} - {""}) > 1:
             why = "the ranks' models or optimizers hold different tensors, so its shards do not fit"
             refused = Uploaded(self._generation, step, 0, None, why)
-        return refused or Manifest(self._generation, step, shards, self._since)
+        return refused or Manifest(
+            self._generation, step, shards, self._since, reports[-1].own_step
+        )

@@ -25,6 +25,7 @@ class SoloLead(Lead):
         whole: bool = True,
         doors: tuple[Address, ...] = (),
         stashed: Position | None = None,
+        stashed_life: int = 0,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

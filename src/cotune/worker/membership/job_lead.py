@@ -324,6 +324,7 @@ class JobLead:
             whole,
             landmarks(place, answers),
             muster.stashed,
+            muster.stashed_life,
         )
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
@@ -341,6 +342,10 @@ class JobLead:
         self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
         if muster.saving:
             self._lead.hurry()
+        elif (
+            carried and carried.finished and carried.in_doubt and self._placement.keeps_checkpoints
+        ):
+            return self._way_out.end_job(Stop(self._unsaved(step, "its loss was not finite")))
         elif carried and carried.finished:
             self._trained, self._reached = True, carried.reached
             self._last_step = step * self._placement.keeps_checkpoints

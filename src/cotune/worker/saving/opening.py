@@ -38,6 +38,7 @@ class Opening:
         catch_up: Callable[[Arrivals | None], Awaitable[None]],
     ) -> int:
         """Returns the digest. `catch_up` is called first, with any landing that is owed."""
+        self._holdings.stash.life = start.life
         carried, checkpoint, landed = start.carried, start.checkpoint, self._holdings.landed
         stored = checkpoint.shards if checkpoint and not carried else ()
         resumed, pieces = asyncio.Event(), len(start.sources)
@@ -141,7 +142,7 @@ class Opening:
         if live.apart:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
-        variant = live.revised, live.updated, pod if live.apart else None
+        variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
 

@@ -124,7 +124,9 @@ class Shards:
         is_news, parts[part.rank] = part.rank not in parts, part.content
         if is_news and len(parts) == len(self._crew):
             last = {self._trainer.shards - 1: self._trainer.bundle_all(parts | self._absent)}
-            self._uploading.append(self._tasks.start(self._upload(*newest, last)))
+            self._uploading.append(
+                self._tasks.start(self._upload(*newest, last, self._trainer.own_step))
+            )
 
     def insist(self) -> None:
         """No snapshot follows the next, so that one waits for room in a full store."""
@@ -145,7 +147,9 @@ class Shards:
                 _log.warning("the last step is not saved yet: %s", error)
             await asyncio.sleep(next(waits))
 
-    async def _upload(self, generation: int, step: int, shards: dict[int, bytes]) -> None:
+    async def _upload(
+        self, generation: int, step: int, shards: dict[int, bytes], own_step: int | None = None
+    ) -> None:
         if failed := self._failed:  # Other ranks may have added to it since it failed.
             self._failed = None
             await self._store.discard(failed)
@@ -160,4 +164,4 @@ class Shards:
                 await self._store.discard(failed)
                 self._report(Uploaded(generation, step, index, None, str(error)))
                 return
-            self._report(Uploaded(generation, step, index, shard, layout=layout))
+            self._report(Uploaded(generation, step, index, shard, "", layout, own_step))

@@ -103,6 +103,16 @@ class Folder:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(remove)
 
+    async def move_to(self, other: "Folder") -> None:
+        def move() -> None:
+            for _, path in list(self._files()):
+                with contextlib.suppress(OSError):  # Other workers of this machine do the same.
+                    other._path.mkdir(0o700, exist_ok=True)
+                    path.replace(other._path / path.name)
+            self._tidy()
+
+        await asyncio.to_thread(move)
+
     @contextlib.contextmanager
     def claimed(self) -> Iterator[None]:
         """A lock, so that it ends with its process. A disk that cannot take one goes without."""
@@ -130,7 +140,8 @@ class Folder:
             self._path.rmdir()
 
     def _file(self, label: Label) -> Path:
-        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label))
+        # Earlier releases noted no life, and their files must keep their names.
+        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label).replace(b',"life":0', b""))
         return self._path / f"step-{label.state.position[1]}-{name}.stash"
 
     def _files(self) -> Iterator[tuple[Label, Path]]:
@@ -145,10 +156,14 @@ class Stash:
     def __init__(self, placement: Placement, checks: ChecksState | None = None) -> None:
         self._checks = checks
         ticket, self._rank, self._grace = placement.ticket, placement.rank, placement.grace
-        # Another cluster may have a job of this name, but not with this key.
-        name = f"{quote(ticket.job, safe='')[:100]}-{xxhash.xxh3_64_hexdigest(ticket.key)}"
-        self.path = placement.stash / name if placement.stash else None
-        self._folder = Folder(self.path) if self.path and placement.keeps_checkpoints else None
+        self.path = self._folder = self._former = None
+        if placement.stash and placement.keeps_checkpoints and (store := ticket.store):
+            # Another cluster may have a job of this name, but keeps it elsewhere in its store.
+            self.path = _path(placement, f"{store.bucket}/{store.prefix}".encode())
+            # Releases up to 0.3.0 went by the ticket's key, which `cotune rotate` changes.
+            self._folder, self._former = Folder(self.path), Folder(_path(placement, ticket.key))
+        # As in `Entry`, once a generation has begun.
+        self.life = 0
         # What an earlier launch has left, until a generation has begun.
         self.found: Stashed | None = None
         self.has_own_part = False
@@ -161,12 +176,13 @@ class Stash:
 
     async def load(self) -> None:
         """Takes the newest state that is whole and sound, once no process is about to leave one."""
-        if not (folder := self._folder):
+        if not ((folder := self._folder) and (former := self._former)):
             return
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._grace):
-                while folder.is_claimed():
+                while folder.is_claimed() or former.is_claimed():
                     await asyncio.sleep(_POLL_S)
+        await former.move_to(folder)
         by_state: dict[Stashed, dict[int, Label]] = defaultdict(dict)
         for label in sorted(await folder.labels(), key=lambda label: label.rank == self._rank):
             by_state[label.state][label.index] = label
@@ -213,9 +229,19 @@ class Stash:
             if not (wanted := [label for label in wanted if label not in held]):
                 break
             await asyncio.sleep(_POLL_S)
-        await folder.remove(lambda other: other.progress < state.progress)
+        await folder.remove(
+            lambda other: (other.life, other.progress) < (state.life, state.progress)
+        )
         return True
 
     async def drop(self, up_to_step: float = float("inf")) -> None:
         if self._folder:
-            await self._folder.remove(lambda state: state.position[1] <= up_to_step)
+            await self._folder.remove(
+                lambda it: (it.life, it.position[1]) <= (self.life, up_to_step)
+            )
+
+
+def _path(placement: Placement, identity: bytes) -> Path:
+    assert placement.stash
+    job = quote(placement.ticket.job, safe="")[:100]
+    return placement.stash / f"{job}-{xxhash.xxh3_64_hexdigest(identity)}"

@@ -1,0 +1,82 @@
+"""Whose copy of the script's `state` a rank goes on with."""
+
+import pytest
+import torch
+
+from cotune.core.errors import InputError
+from cotune.torch.saving import own_state, snapshots
+from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
+from cotune.worker.trainer import ANY_STEP
+from tests.pytorch.test_round_trips import Held
+
+
+class Rank:
+    """After step N, `own` holds its rank and N, and the others N. `best` is rank 0's alone."""
+
+    def __init__(self, rank, step):
+        self.objects = {name: Held() for name in ("own", "alike", "large", "best")}
+        self.rank, self.state, self.step = rank, OwnState(self.objects, rank), 0
+        for self.step in range(1, step + 1):
+            self.update()
+            if self.step in (1, 2, 4):
+                self.state.sample(self.step)
+
+    def update(self):
+        large = torch.full([OWN_EXTRA_BYTES], self.step)
+        values = (self.rank, self.step), self.step, large, self.rank == 0 and self.step > 4
+        for held, value in zip(self.objects.values(), values, strict=True):
+            held.value = value
+
+    def part(self, interrupted=False):
+        facts = {"own": {"data": self.rank}, "interrupted": interrupted}
+        return snapshots.pack(facts | self.state.saved(OWN_EXTRA_BYTES))
+
+    def shared(self, step, interrupted=False):
+        parts = {name: held.state_dict() for name, held in self.objects.items()}
+        facts = {"digests": self.state.digests(), "interrupted": interrupted}
+        return {"progress": {"step": step}, "parts": parts, **facts}
+
+    def load(self, tree, parts):
+        states, self.rest = self.state.choose(tree, parts, self.step)
+        for name, state in states.items():
+            self.objects[name].load_state_dict(state)
+        own, alike, large, best = (held.value for held in self.objects.values())
+        return own, alike, int(large[0]), best
+
+
+def test_a_rank_that_fell_behind_keeps_what_is_its_own_and_catches_up_on_the_rest():
+    donor = Rank(1, 9)
+    assert Rank(0, 6).load(donor.shared(9), {(9, 1): donor.part()}) == ((0, 6), 9, 9, True)
+
+
+def test_a_new_process_takes_its_own_from_an_earlier_checkpoint():
+    donor = Rank(1, 9)
+    parts = {(9, 1): donor.part(), (6, 0): Rank(0, 6).part()}
+    assert Rank(0, 0).load(donor.shared(9), parts) == ((0, 6), 9, 9, True)
+
+
+def test_its_part_of_the_same_step_outranks_a_keepsake_and_a_keepsake_a_donor(caplog):
+    donor, keepsake = Rank(0, 9), snapshots.pack({"own": {"data": "kept"}})
+    parts = {(9, 0): donor.part(), (ANY_STEP, 1): keepsake}
+    assert (new := Rank(1, 0)).load(donor.shared(9), parts)[0] == (0, 9)
+    assert new.rest["own"] == {"data": "kept"} and "takes another's" in caplog.text
+    parts[9, 1] = Rank(1, 9).part()
+    assert (new := Rank(1, 0)).load(donor.shared(9), parts) == ((1, 9), 9, 9, False)
+    assert new.rest["own"] == {"data": 1}
+
+
+def test_an_interrupted_rank_takes_the_update_that_it_missed_from_one_that_made_it():
+    late, done = Rank(0, 8), Rank(1, 9)
+    parts = {(9, 0): late.part(interrupted=True), (9, 1): done.part()}
+    own_state.check_alike(parts.values())
+    assert Rank(0, 0).load(done.shared(9), parts) == ((0, 8), 9, 9, True)
+    assert Rank(1, 0).load(late.shared(9, interrupted=True), parts) == ((1, 9), 9, 8, False)
+
+
+def test_large_state_that_differs_for_no_such_reason_is_refused():
+    late, done = Rank(0, 8), Rank(1, 9)
+    with pytest.raises(InputError, match="'large' differs by rank"):
+        own_state.check_alike([late.part(), done.part()])
+    stash = snapshots.pack(done.shared(9)), snapshots.bundle(9, {0: late.part()})
+    with pytest.raises(InputError, match="'large' differs by rank"):
+        own_state.check_loadable(stash, rank=0)

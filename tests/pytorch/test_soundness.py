@@ -1,0 +1,31 @@
+"""Weights that have gone bad are not saved."""
+
+import math
+
+import pytest
+import torch
+
+from cotune.torch.saving.soundness import Soundness
+
+
+@pytest.mark.parametrize(
+    ("value", "words"), [(math.nan, "not finite"), (-math.inf, "not finite"), (1e16, "has leapt")]
+)
+def test_weights_that_an_update_has_ruined_are_refused(value, words):
+    soundness = Soundness(weights := [torch.zeros(3), torch.tensor([-math.inf]), torch.empty(0)])
+    soundness.trust()
+    weights[0][0] = 300
+    assert soundness.objection() is None
+    weights[0][1] = value
+    assert words in soundness.objection()
+
+
+@pytest.mark.parametrize(("value", "is_sound"), [(-math.inf, True), (1e9, True), (math.nan, False)])
+def test_extremes_that_a_step_has_tried_are_the_scripts_design(value, is_sound):
+    soundness = Soundness(weights := [torch.zeros(3)])
+    soundness.trust()
+    weights[0][0] = value
+    soundness.note()
+    assert soundness.objection()
+    soundness.confirm()
+    assert (soundness.objection() is None) == is_sound

@@ -1,0 +1,254 @@
+"""However a script leaves its loop, what is saved is its last step, and all of one instant."""
+
+import math
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+import torch
+
+from cotune.history.events import CheckpointAcknowledged
+from cotune.history.files import read_history
+from cotune.torch import Job
+from cotune.torch.methods.streamed import Streamed
+from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
+from tests.pytorch.launching import Launcher
+from tests.pytorch.test_losses import once
+from tests.pytorch.test_resume import Holder
+from tests.pytorch.toys import Line, classifier, points, train
+
+STEPS = 12
+
+
+@pytest.fixture
+def launch(issue_ticket, tmp_path, request):
+    launch = Launcher(tmp_path, "cotune")
+    launch.environment["COTUNE_GRACE"] = 12
+    name = "".join(filter(str.isalnum, request.node.name))[-40:].lower()
+    issue_ticket(name, launch.environment["COTUNE_TICKET"])
+    return launch
+
+
+def saved_steps(folder):
+    history = read_history(folder / "history")
+    return [event.step for event in history if isinstance(event, CheckpointAcknowledged)]
+
+
+def run_out(launch, *arguments):
+    """For a launch whose processes do not return."""
+    workers = [launch.start(rank, *arguments) for rank in range(launch.workers)]
+    for worker in workers:
+        worker.process.join(60)
+    codes = [worker.process.exitcode for worker in workers]
+    for worker in workers:
+        worker.kill()
+    return codes
+
+
+def script(after_commit=None, options=None):
+    """Returns its first step, its outcome, and what its objects hold."""
+    model, held = classifier(), {"own": Holder(1), "small": Holder(1)}
+    held["large"] = Holder(OWN_EXTRA_BYTES)
+    options = {"max_steps": STEPS, "pin": (32, 1), "state": held} | (options or {})
+    job = Job(model, torch.optim.SGD(model.parameters()), points(200), **options)
+
+    def after_step(result):
+        if result.applied:
+            if after_commit:
+                after_commit(job, model, result.step)
+            for name, each in held.items():
+                each.values += 1 + job.rank * (name == "own")
+
+    applied = [result.step for result in train(job, model, after_step) if result.applied]
+    return applied[:1], job.outcome, [int(each.values[0]) for each in held.values()]
+
+
+def fail(job, model, step):
+    if step == 5:
+        raise ValueError("the script's own")
+
+
+def test_an_exception_in_the_loop_saves_the_last_step(launch):
+    with pytest.raises(RuntimeError, match="the script's own"):
+        launch.run(script, fail)
+    assert launch.run(script)[0][0] == [6]
+
+
+NAMED_STEPS = """
+from tests.pytorch.toys import line_job
+model, job = line_job([[1]] * 9)
+steps = job.steps()
+for step in steps:
+    for batch in step:
+        step.backward(model(batch), count=1)
+    if step.commit().step == 5:
+        raise SystemExit(3)
+"""
+
+
+def test_the_interpreters_exit_saves_though_the_steps_have_a_name(launch, tmp_path):
+    variables = {**launch.environment, "RANK": 0, "WORLD_SIZE": 1, "COTUNE_POD": 0}
+    environment = os.environ | {name: str(value) for name, value in variables.items()}
+    ended = subprocess.run([sys.executable, "-c", NAMED_STEPS], env=environment, timeout=90)
+    assert (ended.returncode, saved_steps(tmp_path)) == (3, [5])
+
+
+def fail_with_other_weights(job, model, step):
+    if step == 5:
+        for weight in model.parameters():
+            weight.data.zero_()
+        signal.raise_signal(signal.SIGTERM)
+        raise ValueError("as when the signal has ended a loader's process")
+
+
+def test_weights_that_were_swapped_in_are_not_saved(launch, tmp_path):
+    assert run_out(launch, script, fail_with_other_weights) == [-signal.SIGTERM] * 2
+    assert saved_steps(tmp_path) == []
+
+
+def evaluate_at_the_top(pin, after_steps):
+    """With other weights, when the job has just served a call, or in a streamed step."""
+    model = Line()
+    job = Job(model, torch.optim.SGD(model.parameters(), 1), [1] * 20, pin=pin, sharded=True)
+    for number, step in enumerate(job.steps()):
+        for value in step:
+            if number == after_steps:
+                model.weight.data += 100
+                engine = job._running
+                saves = engine._save()
+                model.weight.data -= 100
+                return saves
+            step.backward(model(value), count=1)
+        step.commit()
+
+
+@pytest.mark.parametrize(("pin", "after_steps"), [((32, 1), 0), ((2, 1, "split"), 3)])
+def test_a_swap_is_seen_wherever_in_the_loop_it_is(tmp_path, pin, after_steps):
+    assert Launcher(tmp_path, "cotune").run(evaluate_at_the_top, pin, after_steps) == [False] * 2
+
+
+def evaluate_on_rank_0(job, model, step):
+    if step == 5:
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(600 * (job.rank == 0))
+
+
+def test_a_signal_in_one_ranks_evaluation_saves_objects_that_have_seen_the_step(launch):
+    assert run_out(launch, script, evaluate_on_rank_0) == [-signal.SIGTERM] * 2
+    # Only what was rank 0's alone can lack that step.
+    assert launch.run(script) == [([6], "finished", [own, STEPS, STEPS]) for own in (11, 24)]
+
+
+def signal_rank_1(job, model, step):
+    if (step, job.rank) == (5, 1):
+        signal.raise_signal(signal.SIGTERM)
+
+
+def kill_rank_1(job, model, step):
+    if (step, job.rank) == (5, 1):
+        signal.raise_signal(signal.SIGKILL)
+
+
+@pytest.mark.parametrize("leave", [signal_rank_1, kill_rank_1])
+def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved(
+    launch, leave
+):
+    options = {"sharded": True}
+    workers = [launch.start(rank, script, leave, options) for rank in (0, 1)]
+    try:
+        workers[1].process.join(60)
+        workers[1] = launch.start(1, script, None, options)
+        (_, _, first), ([began], _, second) = (worker.result() for worker in workers)
+    finally:
+        for worker in workers:
+            worker.kill()
+    own = 2 * STEPS if leave is signal_rank_1 else 2 * STEPS - (began - 1)
+    assert (first, second) == ([STEPS] * 3, [own, STEPS, STEPS])
+
+
+def report_as_a_signal_comes(job, model, step):
+    if step == STEPS:
+        if job.rank == 1:
+            job.report(0.5)
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.5)
+
+
+def test_a_signal_does_not_forget_a_report_of_the_target(launch):
+    options = {"held_out_target": 1.0}
+    run_out(launch, script, report_as_a_signal_comes, options)
+    assert [end[:2] for end in launch.run(script, None, options)] == [([], "reached")] * 2
+
+
+def report(job, model, step):
+    if step == 3:
+        job.report(0.5)
+
+
+def test_a_reached_target_stays_reached_unless_it_is_lowered(launch):
+    targets = [{"held_out_target": target} for target in (1.0, 1.0, 0.1)]
+    ends = [launch.run(script, report, options)[0][:2] for options in targets]
+    assert ends == [([1], "reached"), ([], "reached"), ([6], "missed")]  # Round 5 was empty.
+
+
+class Ruin:
+    """The rate of one step."""
+
+    def __init__(self, step, rate):
+        self.samples, self.rate = 8 * (step - 1), rate
+
+    def __call__(self, samples):
+        return self.rate if samples == self.samples else 0.01
+
+
+@pytest.mark.parametrize(
+    ("step", "rate", "words"),
+    [(23, math.inf, "loss was not"), (25, math.inf, "weights are not"), (25, 1e12, "leapt")],
+)
+def test_weights_that_go_bad_at_the_end_are_not_saved(launch, tmp_path, step, rate, words):
+    options = {"max_steps": None, "epochs": 1, "held_out_target": 1e-9, "lr": Ruin(step, rate)}
+    with pytest.raises(RuntimeError, match=f"is not saved.*{words}"):
+        launch.run(script, None, options)
+    assert saved_steps(tmp_path) == []
+
+
+class Projected(torch.optim.SGD):
+    def step(self):
+        self.state[self.param_groups[0]["params"][0]]["projector"] = object()
+
+
+def project():
+    model = classifier()
+    job = Job(model, Projected(model.parameters()), points(), epochs=1)
+    with pytest.raises(Exception, match="projector is a object"):
+        train(job, model)
+    return job.progress.step
+
+
+def test_an_optimizers_state_that_cannot_be_stored_is_refused_after_one_step(launch):
+    assert launch.run(project) == [1, 1]
+
+
+def die_in_the_last_settling(folder):
+    def die(*arguments, send=Streamed.send_rest):
+        if os.environ["RANK"] == "1" and once(folder, "died"):
+            signal.raise_signal(signal.SIGKILL)
+        return send(*arguments)
+
+    Streamed.send_rest = die
+    return script(None, {"pin": (2, 1, "split"), "quorum": 1})[2][1:]
+
+
+def test_a_replacement_in_the_last_settling_gets_objects_that_have_seen_the_last_step(tmp_path):
+    launch = Launcher(tmp_path, "cotune")
+    workers = [launch.start(rank, die_in_the_last_settling, tmp_path) for rank in (0, 1)]
+    try:
+        workers[1].process.join(60)
+        workers[1] = launch.start(1, die_in_the_last_settling, tmp_path)
+        assert [worker.result() for worker in workers] == [[STEPS, STEPS]] * 2
+    finally:
+        for worker in workers:
+            worker.kill()

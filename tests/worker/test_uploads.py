@@ -1,0 +1,33 @@
+"""When the shards that ranks have uploaded make a checkpoint."""
+
+import math
+
+import pytest
+
+from cotune.collective.core.plan import Plan
+from cotune.core.entries import Manifest, Shard
+from cotune.core.measurements import Signals
+from cotune.worker.core.handover import uploaders
+from cotune.worker.core.round_messages import Uploaded
+from cotune.worker.core.round_uploads import Uploads
+from cotune.worker.core.snapshots import is_in_doubt
+
+
+@pytest.mark.parametrize(("layouts", "kind"), [("aa", Manifest), ("ab", Uploaded)])
+def test_shards_must_agree_on_where_each_tensor_is(layouts, kind):
+    (uploads := Uploads(1, 3)).expect(5)
+    for index, layout in enumerate([*layouts, ""]):
+        own_step = 10 if index == 2 else None
+        uploads.add(Uploaded(1, 5, index, Shard("", 1, ""), "", layout, own_step))
+    assert type(outcome := uploads.conclude()) is kind
+    assert outcome.own_step == 10 if kind is Manifest else "do not fit" in outcome.error
+
+
+@pytest.mark.parametrize(("apart", "ranks"), [(False, [3, 0, 1, 2]), (True, [3, 2])])
+def test_the_rank_that_is_chosen_makes_the_first_shard(apart, ranks):
+    assert uploaders(Plan([0, 0, 1, 1], 1000), None, apart, first=3) == ranks
+
+
+@pytest.mark.parametrize(("loss", "stays"), [(None, True), (math.nan, True), (1.0, False)])
+def test_only_a_finite_loss_clears_weights_of_doubt(loss, stays):
+    assert is_in_doubt(Signals(loss), skipped=False, was_in_doubt=True) == stays
