@@ -23,4 +23,4 @@ one. A fork's shards get new names each time, so a deletion that arrives late ca
 It costs optional fields, one more read of the store for each checkpoint, and one more command in a fork. A launch of a deleted or
 cancelled job is refused only once the store answers.
 
-Tests: `test_a_restore_keeps_the_later_job_of_a_name` and the eight after it, in tests/controller/test_lives.py.
+Tests: `test_a_restore_keeps_the_later_job_of_a_name` and the nine after it, in tests/controller/test_lives.py.

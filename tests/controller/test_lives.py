@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.status import explain
 from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints import Store
+from cotune.storage.checkpoints import Store, StoreError
 from tests.controller.core.world import FAST
 from tests.controller.stored_world import with_store
 
@@ -89,6 +90,27 @@ async def test_a_deletion_that_a_failover_cut_short_is_finished(make):
     await world.fail_over()
     assert not world.objects and not world.names
     assert await world.resumes_from("run") == "refused"
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+@with_store
+async def test_an_unreadable_record_holds_things_up_only_if_it_is_news(make, is_later, monkeypatch):
+    world = make()
+    last = await world.train("run")
+    backup = dict(world.ledger)
+    if is_later:
+        last = await world.train("run")
+    monkeypatch.setattr(Store, "get_record", mock.AsyncMock(side_effect=StoreError("no block")))
+    world.ledger = backup
+    world.elect()
+    job = await world.launch("run")
+    assert bool(job.configuration) != is_later
+    if is_later:
+        world.kill(job)
+    else:
+        await world.end(job)
+    await world.delete("run")
+    assert world.holds(last) == is_later
 
 
 @with_store

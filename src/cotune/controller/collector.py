@@ -172,8 +172,9 @@ class Collector:
             _log.warning("collection_failed", job=job, why=str(error))
 
     async def _empty(self, job: str) -> None:
-        look = await self._look(job, blank := JobRecord())
+        look = await self._look(job, None)
         if self._tell.spares(job, look.findings):
+            look = await self._look(job, blank := JobRecord())
             return self._tell.surveyed(job, await self._survey(job, blank, look))
         await self._store(job).empty(look.contents)
         # Nothing that was queued meanwhile may outlive the job.
@@ -205,12 +206,27 @@ class Collector:
         if job not in self._due:
             self._tell.filed(job)
 
-    async def _look(self, job: str, ours: JobRecord) -> _Look:
-        """It writes nothing, so a full store can be emptied."""
-        contents = await self._store(job).contents()
+    async def _look(self, job: str, ours: JobRecord | None) -> _Look:
+        """It writes nothing, so a full store can be emptied.
+
+        A power cut can leave a record that cannot be read. Only one beyond `ours` is an error.
+        """
+        store, filed, unread = self._store(job), dict[str, JobRecord](), (0, 0)
+        contents = await store.contents()
+        named = [(its, key) for its, keys in contents.records.items() for key in hashed(keys)]
+        for edition, key in sorted(named, reverse=True)[:_MAX_RECORDS_READ]:
+            try:
+                record = self._stores.opened(job, await store.get_record([key]))
+            except StoreError as error:
+                if ours and edition > ours.edition:
+                    raise
+                # If every copy is unlike its name, it never was a record.
+                unread = unread if ours or isinstance(error, StoreRefused) else max(unread, edition)
+            else:
+                filed |= {key: record} if record and record.edition == edition else {}
         keys = frozenset(key for each in contents.snapshots.values() for key in hashed(each))
-        findings = Findings(positions=frozenset(contents.snapshots), keys=keys, era=self._era)
-        filed = await self._read_records(job, contents, ours)
+        positions, ours = frozenset(contents.snapshots), ours or JobRecord()
+        findings = Findings(positions=positions, keys=keys, unread=unread, era=self._era)
         if theirs := max(filed.values(), key=_rank, default=None):
             # Archiving keeps only the last, and files no new edition.
             kept = theirs.checkpoints
@@ -218,22 +234,6 @@ class Collector:
             news = replace(findings, record=replace(theirs, checkpoints=kept[gone:]))
             findings = findings if news.current(ours) is ours else news
         return _Look(contents, filed, findings)
-
-    async def _read_records(
-        self, job: str, contents: Contents, ours: JobRecord
-    ) -> dict[str, JobRecord]:
-        named = [(its, key) for its, keys in contents.records.items() for key in hashed(keys)]
-        filed = {}
-        for edition, key in sorted(named, reverse=True)[:_MAX_RECORDS_READ]:
-            try:
-                record = self._stores.opened(job, await self._store(job).get_record([key]))
-            except StoreRefused:
-                if edition > ours.edition:
-                    raise
-                continue  # The ledger's takes the place of a damaged one.
-            if record and record.edition == edition:
-                filed[key] = record
-        return filed
 
     async def _survey(
         self, job: str, ours: JobRecord, look: _Look, thorough: bool = False

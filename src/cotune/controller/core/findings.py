@@ -34,6 +34,8 @@ class Findings(Struct, frozen=True):
     keys: frozenset[str] = frozenset()
     # By round, from the headers of checkpoints whose record does not say.
     own_steps: dict[int, int] = {}
+    # The highest edition of any record that could not be read.
+    unread: tuple[int, int] = (0, 0)
     # The ledger's.
     era: str = ""
 

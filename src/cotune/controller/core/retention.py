@@ -68,8 +68,10 @@ class Retention:
         return xxh3_64_intdigest(name.encode()) in self.forgotten
 
     def spares(self, name: str, findings: Findings) -> bool:
-        """Whether what the store has under a forgotten name is not the job that was forgotten."""
+        """Whether what the store has under a forgotten name may not be the forgotten job's."""
         theirs, doom = findings.record, self.uncollected.get(name)
+        if findings.unread > (doom.edition if doom else (0, 0)):
+            return True
         if theirs is None or not findings.holds(theirs) or name in self._unwritten:
             return False
         return doom is None or theirs.life != doom.life or theirs.edition > doom.edition
