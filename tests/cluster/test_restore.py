@@ -51,6 +51,7 @@ def restored(tmp_path_factory):
         for job in ("exported", "relaunched"):
             launch(job, 4)
         cluster("fork", "known", "--name", "unlaunched", "--out", folder / "fork")
+        cluster("fork", "known", "--name", "unwanted", "--out", folder / "unwanted")
         ends["unlaunched"] = ends["known"]
         (folder / "era").write_bytes(era_of(cluster))
         cluster.restore(folder / "backup")
@@ -103,6 +104,12 @@ def test_a_job_that_trains_through_a_restore_is_adopted_and_saved_again(restored
         adopted = json.loads(cluster("adopt", "running", "--json"))["checkpoint"]
         assert adopted >= lost
         assert saves_past(adopted)["generation"] == 1
+
+
+def test_a_job_that_only_the_store_knows_can_be_cancelled(restored):
+    cluster, _ = restored
+    cluster("cancel", "unwanted")
+    assert cluster.job("unwanted")["state"] == "cancelled"
 
 
 def test_a_name_that_never_had_a_ticket_is_unknown(restored, tmp_path):

@@ -14,7 +14,17 @@ from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.findings import Findings
-from cotune.controller.core.work import Cancel, Collect, Done, Reserve, Seed, Send, StepDown, Work
+from cotune.controller.core.work import (
+    Cancel,
+    Collect,
+    Delete,
+    Done,
+    Reserve,
+    Seed,
+    Send,
+    StepDown,
+    Work,
+)
 from cotune.controller.guard import GuardedPolicy
 from cotune.controller.live import Recent
 from cotune.controller.metrics import Metrics
@@ -125,6 +135,9 @@ class Leader:
                 raise StoreError(f"an old job named {request.job!r} is still being deleted")
         if isinstance(request, NeedsStore):
             findings = await self._survey(request.job)
+        elif isinstance(request, Cancel | Delete):  # After a restore, the ledger may not know it.
+            with contextlib.suppress(StoreError, TimeoutError):
+                await asyncio.wait_for(self._survey(request.job), _FILING_S)
         await self.confirm()
         match request:
             case Status():
