@@ -174,7 +174,7 @@ def part_after(step, folder):
     return job.progress.step
 
 
-@pytest.mark.parametrize(("parts_after", "refused_after"), [(1, 1), (5, 8)])
+@pytest.mark.parametrize(("parts_after", "refused_after"), [(1, 1), (3, 4), (5, 8)])
 def test_large_state_that_differs_by_rank_is_refused_by_the_first_save_but_can_be_exported(
     issue_ticket, tmp_path, parts_after, refused_after
 ):
@@ -184,6 +184,18 @@ def test_large_state_that_differs_by_rank_is_refused_by_the_first_save_but_can_b
     if refused_after == 8:
         resumed = Launcher(tmp_path, "ddp").run(hold, OWN_EXTRA_BYTES, True, 1, None, (), folder, 8)
         assert resumed == [0, 1]
+
+
+def test_state_that_was_refused_can_be_passed_in_shared_at_the_next_launch(tmp_path):
+    def job(**options):
+        model = classifier()
+        return Job(model, optim.SGD(model.parameters()), points(), **options)
+
+    before, after = Holder(3), Holder(3)
+    before.values += 7
+    job(state={"held": before}).export(tmp_path)
+    job(shared={"held": after}, resume=tmp_path)
+    assert after.values.tolist() == [7] * 3
 
 
 def recipe(kind=optim.AdamW, lr=0.01, decay=0.1, period=9, floor=0, samples=40, shift=0, **options):

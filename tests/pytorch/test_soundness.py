@@ -29,3 +29,11 @@ def test_extremes_that_a_step_has_tried_are_the_scripts_design(value, is_sound):
     assert soundness.objection()
     soundness.confirm()
     assert (soundness.objection() is None) == is_sound
+
+
+@pytest.mark.xfail(strict=True, reason="only later steps can show that such weights diverge")
+def test_weights_of_a_usual_size_that_give_no_finite_loss_are_refused():
+    soundness = Soundness([weight := torch.ones(1)])
+    soundness.trust()
+    weight *= 100
+    assert not weight.exp().isfinite() and soundness.objection()

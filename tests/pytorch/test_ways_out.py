@@ -1,5 +1,6 @@
 """However a script leaves its loop, what is saved is its last step, and all of one instant."""
 
+import asyncio
 import math
 import os
 import signal
@@ -12,6 +13,7 @@ import torch
 
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
+from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
@@ -167,6 +169,29 @@ def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_
             worker.kill()
     own = 2 * STEPS if leave is signal_rank_1 else 2 * STEPS - (began - 1)
     assert (first, second) == ([STEPS] * 3, [own, STEPS, STEPS])
+
+
+def signal_with_the_store_away(job, model, step):
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    Store.put = never
+    if step == 5:
+        signal.raise_signal(signal.SIGTERM if job.rank == 0 else signal.SIGKILL)
+
+
+def test_one_ranks_stash_will_do_for_ranks_that_split_the_data_themselves(launch):
+    launch.environment["COTUNE_GRACE"] = 8
+    run_out(launch, script, signal_with_the_store_away, {"sharded": True, "state": {}})
+    assert [end[0] for end in launch.run(script, None, {"sharded": True, "state": {}})] == [[6]] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="only a launch on its machine sees a stash")
+def test_a_launch_on_other_machines_goes_on_from_a_stashed_step(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 4
+    run_out(launch, script, signal_with_the_store_away, {"state": {}})
+    launch.environment["COTUNE_STASH"] = tmp_path / "another machine"
+    assert launch.run(script, None, {"state": {}})[0][0] == [6]
 
 
 def report_as_a_signal_comes(job, model, step):

@@ -33,8 +33,6 @@ from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Blob, Commit, Contribution, Shift
 
 NO_BATCH = "the loader gave no batch"
-# After these steps, ranks compare the `state` that is too large to differ.
-_STATE_CHECKS = (1, 16)
 
 _log = logging.getLogger(__name__)
 
@@ -176,7 +174,7 @@ class Learner(Generic[Batch]):
         self.gradients.begin(halved=setting.streams and self.shift.has_company(self.rank))
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
-        is_due = self.workers > 1 and self.state.progress.step in _STATE_CHECKS
+        is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
         return shift.quota(self.rank, accumulation) + extra

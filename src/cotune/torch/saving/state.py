@@ -157,6 +157,10 @@ class TrainingState:
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
         progress = msgspec.convert(tree["progress"], Progress)
+        # The remedy for large `state` that differs by rank is to pass it in `shared`.
+        tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
+            "parts"
+        ]
         if missing := {*self._parts, *self.extra.objects} - tree["parts"].keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
         schedule = self._recipe.schedule

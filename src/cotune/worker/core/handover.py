@@ -54,8 +54,10 @@ class Inventory:
         best = max(self._stashes.values(), key=lambda each: each.merit, default=None)
         if not best or (self.live and self.live.progress >= best.progress):
             return None
-        with_own_part = {rank for rank in self._level(best) if self._answers[rank].has_own_part}
-        return best if needed <= with_own_part else None
+        level = self._level(best)
+        with_own_part = {rank for rank in level if self._answers[rank].has_own_part}
+        has_keepsakes = all(self._stashes[rank].has_keepsakes for rank in level)
+        return best if has_keepsakes or needed <= with_own_part else None
 
     def _level(self, best: Stashed) -> set[int]:
         """The ranks whose stash is of that step, if perhaps of another pod."""

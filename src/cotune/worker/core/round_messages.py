@@ -249,6 +249,8 @@ class Stashed(Struct, frozen=True, order=True):
     pod: int | None = None
     # As in `Entry`: a fork may take the name of a deleted job.
     life: int = 0
+    # Each own part in it comes with all other ranks' keepsakes.
+    has_keepsakes: bool = False
 
     @property
     def merit(self) -> tuple[object, ...]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
@@ -131,8 +131,12 @@ class Opening:
         if not (live := steady()):
             return None
 
+        # With these, one machine's stash will do for ranks that split the data themselves.
+        kept = {rank: part.content for rank, part in self._holdings.keepsakes.items()}
+        has_keepsakes = len(kept) == self._placement.workers
+
         async def make(index: int) -> bytes | None:
-            shard = await self._make(index, live.position) if steady() is live else None
+            shard = await self._make(index, live.position, kept) if steady() is live else None
             return shard if steady() is live else None
 
         self._holdings.unlanded = None
@@ -143,7 +147,7 @@ class Opening:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
         variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
-        state = Stashed(live.position, live.progress, self._trainer.shards, *variant)
+        state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_keepsakes)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
 
     async def record_pod_weights(self, position: Position) -> None:
@@ -153,10 +157,13 @@ class Opening:
             digest = await self._trainer.pod_digest()
             self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
 
-    async def _make(self, index: int, position: Position) -> bytes:
+    async def _make(
+        self, index: int, position: Position, keepsakes: Mapping[int, bytes] = {}
+    ) -> bytes:
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
-            return trainer.bundle(position[1], {self._placement.rank: await trainer.own_part()})
+            own = await trainer.own_part()
+            return trainer.bundle(position[1], {**keepsakes, self._placement.rank: own})
         return await trainer.snapshot(index)
 
     async def _lend(self, index: int, position: Position, apart: bool) -> Sequence[Blob]:

@@ -29,6 +29,8 @@ FORMAT = 1
 # In place of the rank whose own part a shard is.
 SHARED = -1
 _POLL_S, _STALE_S = 0.1, 1.0
+# The labels of earlier releases lack these, and their files must keep their names.
+_NEW_DEFAULTS = b',"life":0,"has_keepsakes":false'
 
 _log = logging.getLogger(__name__)
 
@@ -140,8 +142,7 @@ class Folder:
             self._path.rmdir()
 
     def _file(self, label: Label) -> Path:
-        # Earlier releases noted no life, and their files must keep their names.
-        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label).replace(b',"life":0', b""))
+        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label).replace(_NEW_DEFAULTS, b""))
         return self._path / f"step-{label.state.position[1]}-{name}.stash"
 
     def _files(self) -> Iterator[tuple[Label, Path]]:
