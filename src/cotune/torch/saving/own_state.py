@@ -69,10 +69,11 @@ class OwnState:
         shared = {name: tree["parts"][name] for name in self.objects}
         mine = _tree_of(parts.get((step, rank)) or parts.get((ANY_STEP, rank)))
         if "digests" in mine:
-            check_fit(tree, mine)
+            if misfits := _misfits(tree, mine) & self.objects.keys():
+                raise refuse_differing_state(misfits)
             self._likeness.forget_after(0)
             self._likeness.add(mine.get("samples", {}))
-            states = shared | _copies(mine)
+            states = shared | self._copies(mine)
             if mine.get("interrupted"):
                 states |= self._updates_missed(_donor(parts, step))
             return states, mine
@@ -81,7 +82,7 @@ class OwnState:
         earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
         older = _tree_of(parts[earlier, rank]) if earlier is not None else {}
         is_in_memory = left_at > 0 and (left_at <= step or "digests" not in older)
-        kept = dict.fromkeys(self.objects) if is_in_memory else _copies(older)
+        kept = dict.fromkeys(self.objects) if is_in_memory else self._copies(older)
         self._likeness.forget_after(step)
         for part in older, donor:
             self._likeness.add(part.get("samples", {}))
@@ -93,9 +94,15 @@ class OwnState:
             words = "rank %d goes on after step %d with its own %s of step %d"
             age = left_at if is_in_memory else earlier
             _log.warning(words, rank, step, ", ".join(sorted(own)), age)
-        states = {name: its for name, its in (shared | _copies(donor)).items() if name not in own}
+        states = {
+            name: its for name, its in (shared | self._copies(donor)).items() if name not in own
+        }
         states |= {} if is_in_memory else {name: kept[name] for name in own}
         return states, donor | {"own": donor.get("own", {}) | mine.get("own", {})}
+
+    def _copies(self, part: Any) -> dict[str, Any]:
+        copies = part.get("copies", {}).items()
+        return {name: _tree_of(packed)["copy"] for name, packed in copies if name in self.objects}
 
     def _is_alike(self, name: str) -> bool:
         return bool(self._likeness.history(name))
@@ -112,25 +119,26 @@ class OwnState:
         self._likeness.add(donor.get("samples", {}))
         histories = {name: self._likeness.history(name) or [] for name in self.objects}
         return {
-            n: it for n, it in _copies(donor).items() if len(set(histories.get(n, [])[-2:])) > 1
+            n: it
+            for n, it in self._copies(donor).items()
+            if len(set(histories.get(n, [])[-2:])) > 1
         }
 
 
-def check_fit(tree: Any, part: Any) -> None:
-    """Refuses a shared state that has not the objects which this own part has left to it."""
+def _misfits(tree: Any, part: Any) -> set[str]:
+    """The objects that an own part has left to the shared state, though that has others."""
     may_lag = tree.get("interrupted") or part.get("interrupted") or tree["progress"].get("parted")
     # Earlier releases noted no hashes there, and made those in own parts differently.
     if may_lag or "digests" not in tree or "samples" not in part:
-        return
-    if names := {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}:
-        raise refuse_differing_state(names)
+        return set()
+    return {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}
 
 
 def check_loadable(shards: Sequence[Blob], rank: int) -> None:
     """As far as can be told without loading, and so whatever script is launched."""
     tree, parts = snapshots.unpack(shards)
-    if mine := parts.get((tree["progress"]["step"], rank)):
-        check_fit(tree, _tree_of(mine))
+    if misfits := _misfits(tree, _tree_of(parts.get((tree["progress"]["step"], rank)))):
+        raise refuse_differing_state(misfits)
 
 
 def check_alike(parts: Iterable[bytes]) -> None:
@@ -166,10 +174,6 @@ def _donor(parts: Parts, step: int) -> Any:
         return (tree for tree in trees if "digests" in tree)
 
     return next((it for it in whole() if not it.get("interrupted")), None) or next(whole(), {})
-
-
-def _copies(part: Any) -> dict[str, Any]:
-    return {name: _tree_of(packed)["copy"] for name, packed in part.get("copies", {}).items()}
 
 
 def _left_out(part: Any) -> dict[str, int]:
