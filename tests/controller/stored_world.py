@@ -49,6 +49,7 @@ class StoredWorld(World):
         )
         stores = Stores(lambda job: self.store(job)._buckets[0]._access, b"key")
         self.collector = Collector(stores, listeners, controller.era)
+        self.collector.add = self.collected.append
 
     async def rest(self):
         """Until nothing is owed to the ledger or the store."""
@@ -70,7 +71,8 @@ class StoredWorld(World):
         await self.rest()
 
     async def restore(self, backup):
-        self.ledger = backup | {records.ERA: b"%d" % next(self.tokens)}
+        # As etcd gives it, in the order of its keys.
+        self.ledger = dict(sorted(backup.items())) | {records.ERA: b"%d" % next(self.tokens)}
         await self.fail_over()
 
     async def survey(self, name):
