@@ -88,7 +88,7 @@ def weights_of(model) -> np.ndarray:
 def feed(step, model, tell, poisoned: bool) -> list[int]:
     """Each loss has a random part, so a round's mean loss tells which contributions it summed.
 
-    A contribution is logged before its last backward pass, which a vote may precede.
+    A contribution is logged before its last backward pass.
     """
     samples, losses = [], 0.0
     half_s = (POISONED_COMPUTE_S if poisoned else COMPUTE_S) / 2
@@ -97,7 +97,7 @@ def feed(step, model, tell, poisoned: bool) -> list[int]:
         numbers = batch.tolist()
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
         product = (model.weight * torch.from_numpy(gradient_of(numbers))).sum()
-        # The backward pass takes time too, so that faults fall between an early vote and its step.
+        # The backward pass takes time too, so that faults fall inside it.
         product.register_hook(lambda _: time.sleep(half_s))
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))
         samples += numbers

@@ -59,7 +59,6 @@ JOBS = (
     ),
     JobPlan("three", (0, 0, 1, 2), {"pin": (8, 1, "split")}, outcome="finished"),
     JobPlan("thin", (1, 1, 2, 2), {"pin": (0.5, 1, "split")}, outcome="finished"),
-    # Pods of one worker with nothing to land on time, as in "late", vote before the backward pass.
     JobPlan("hasty", (1, 2, 0), {"pin": (1, 1, "late")}, outcome="finished"),
     # It goes into streaming and out of it, and waits for all its ranks.
     JobPlan("varied", (2, 0), TUNED | {"quorum": 1}),

@@ -112,7 +112,6 @@ class StreamingModel(Model):
         super().__init__(world, rank)
         # What the late pieces in flight must say.
         self._flying = ""
-        self._hear: Callable[[Contribution], None] | None = None
         # The steps for which its pod's optimizer stepped twice.
         self.twice: list[int] = []
         # Those that were redone with another batch than its pod had updated with.
@@ -120,18 +119,6 @@ class StreamingModel(Model):
         self._updated_for, self._may_land, self.needs_one_model = 0, False, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
-
-    def foretell(self, hear: Callable[[Contribution], None]) -> None:
-        self._hear = hear
-
-    async def compute(self, step: int) -> None:
-        """Most steps that may vote early do so, before a part that is never long."""
-        hear, self._hear, world = self._hear, None, self._world
-        await super().compute(step)
-        if hear and self.is_finite(step) and not self.state.updated and world.random.random() < 0.8:
-            hear(Contribution(np.array([1, step], np.float32), True, 0.0))
-            world.early_votes += 1
-            await asyncio.sleep(world.step_s * world.random.random())
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())

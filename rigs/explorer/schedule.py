@@ -341,7 +341,6 @@ def _seen(world: World) -> Counter[str]:
         for why in it.model.taken_whole
     )
     seen["landed after their generation"] = len(late_landings(world))
-    seen["early votes"] = world.early_votes
     seen["generations: from a stash"] = sum(
         e.carried in world.cluster.from_stashes for e in world.cluster.entries
     )

@@ -191,7 +191,6 @@ class World:
         self.first_weights: Callable[[int], int] = lambda rank: 0
         # The newest (generation, step) that any worker has begun.
         self.front = (0, 0)
-        self.early_votes = 0
         self.bad_batches: set[tuple[int, int]] = set()
         self.poison: dict[tuple[int, int], int] = {}
         self.long_steps: dict[tuple[int, int], float] = {}

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic
 
@@ -78,8 +78,6 @@ class Learner(Generic[Batch]):
     counts_skipped: bool = False
     # The script decides which data a pod gets, and has not vouched for streaming on it.
     doubts_split: bool = False
-    # Is told before a step's last backward pass how to get its `account`.
-    foretell: Callable[[Callable[[], tuple[Tally, Offer]]], None] | None = None
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     # Of the step that began last.

@@ -4,7 +4,6 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from functools import partial
 from typing import Generic
 
 from torch import Tensor
@@ -87,10 +86,7 @@ class Step(Generic[Batch]):
         self._loss += loss.item()
         if self._taken - len(self._loaded) - 1 in self._spent:
             return
-        if (last := not self.has_more) and (foretell := self._learner.foretell):
-            counts = self._count, self._loss, self._taken, self._samples
-            foretell(partial(self._learner.account, *counts))
-        self._engine.backward(self._learner.loss_scale.scale(loss), last)
+        self._engine.backward(self._learner.loss_scale.scale(loss), not self.has_more)
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""

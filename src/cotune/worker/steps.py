@@ -131,8 +131,6 @@ class Generation:
     async def _finish_step(self, committed: Position) -> None:
         live, rounds, generation = self._holdings.live, self._rounds, self._rounds.stamp.generation
         if rounds.configuration.setting.streams:
-            assert self._streaming
-            await self._streaming.kept_its_word.wait()
             # Every pod has taken the step, so another may have landed it.
             is_due = rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         else:

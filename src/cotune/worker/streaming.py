@@ -36,15 +36,11 @@ from cotune.worker.trainer import (
     Arrivals,
     Commit,
     Contribution,
-    Foretells,
     HalvesGradient,
     Sending,
     Shift,
     Streams,
 )
-
-# A longer step gains little by voting early, and the end of a generation could not wait for it.
-_LONGEST_EARLY_STEP_S = 0.25
 
 
 class Streaming:
@@ -74,10 +70,6 @@ class Streaming:
         self._own_s, self._committed_at = 0.0, rounds.clock()
         # Of the last step. Only the pod's head has it.
         self._pod_vote = Ready(Stamp(0, 0, 0, 0), 0)
-        self._voted_early: Stamp | None = None
-        # Unless it has voted for a step that it has yet to take.
-        self.kept_its_word = asyncio.Event()
-        self.kept_its_word.set()
 
     def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         pod, self._start, self._plan, self._decide = plan.pod(self._rank), start, plan, decide
@@ -89,8 +81,6 @@ class Streaming:
         stamp, setting = rounds.stamp, rounds.configuration.setting
         # No step is applied unless the whole pod takes it under this version, from equal weights.
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
-        if self._may_vote_early(orders) and isinstance(self._trainer, Foretells):
-            self._trainer.foretell(partial(self._vote_early, stamp, digest))
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
 
         bits = self._choose_bits(stamp)
@@ -101,11 +91,9 @@ class Streaming:
         spread = Spread(shift.by_pod(), max(SETTLING_BITS, setting.step_bits))
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
-        self.kept_its_word.set()
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
-        if self._voted_early != stamp:
-            parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not bits[0]]
-            parts += self._ballot(stamp, digest, news, commit)
+        parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not bits[0]]
+        parts += self._ballot(stamp, digest, news, commit)
         posted = clock()
         rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))
 
@@ -166,20 +154,6 @@ class Streaming:
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
 
-    def _may_vote_early(self, orders: Orders) -> bool:
-        """Its times will be the last step's, which must therefore have been of the same kind."""
-        stamp, last = self._rounds.stamp, self._pod_vote.stamp
-        is_alike = (last.step + 1, last.version) == (stamp.step, stamp.version)
-        setting = self._rounds.configuration.setting
-        on_time_bits, _ = setting.parts(None, stamp.step, self._rate_share)
-        is_short = self._own_s < _LONGEST_EARLY_STEP_S and not orders.timed
-        return len(self._ranks) == 1 and is_alike and is_short and not on_time_bits
-
-    def _vote_early(self, stamp: Stamp, digest: int, news: Contribution) -> None:
-        self._voted_early = stamp
-        self.kept_its_word.clear()
-        self._rounds.parcels.post(stamp, self._ballot(stamp, digest, news))
-
     def _choose_bits(self, stamp: Stamp) -> tuple[float, float]:
         """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""
         configuration, setting = self._rounds.configuration, self._rounds.configuration.setting
@@ -202,22 +176,21 @@ class Streaming:
         return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits)
 
     def _ballot(
-        self, stamp: Stamp, digest: int, news: Contribution, commit: Commit | None = None
+        self, stamp: Stamp, digest: int, news: Contribution, commit: Commit
     ) -> list[tuple[Kind, int, bytes]]:
-        """The pod's, if this worker gives it. It is early if the pod's sum has no `commit` yet."""
+        """The pod's, if this worker gives it."""
         if not self.heads:
             return []
-        to_blame = commit.non_finite_ranks if commit else ()
         vote = replace(
             self._pod_vote,
             stamp=stamp,
             digest=digest,
             tally=news.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-            non_finite_ranks=to_blame or (() if news.finite else self._ranks),
+            non_finite_ranks=commit.non_finite_ranks or (() if news.finite else self._ranks),
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
-        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain, is_early=not commit)
+        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
         return [(Kind.BALLOT, 0, packed)] if (packed := pack(ballot, self._decide)) else []
 
     async def _gather(
@@ -231,8 +204,7 @@ class Streaming:
         self._rate.hear({pod: it.sent_at for pod, it in others.items()}, self._rounds.clock())
         self._elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
         due = await self._pieces(self._late, Kind.LATE, pods)
-        on_time = (pod for pod, ballot in ballots.items() if not ballot.is_early)
-        due += await self._pieces(stamp, Kind.ON_TIME, on_time)
+        due += await self._pieces(stamp, Kind.ON_TIME, pods)
         leaving = await self._pieces(late, Kind.LATE, [self._pod])
         self._late = late
         return ballots, due, leaving

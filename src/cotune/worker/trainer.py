@@ -177,8 +177,8 @@ class Streams(Protocol):
     """A trainer that can run a streaming setting, whose step is `accumulate`, `update` and `land`.
 
     From its first `update` on, the pods are *apart*: each has its own weights and optimizer.
-    Digests are then of the agreed weights, and snapshots of the pod's own. Restoring one ends that,
-    and any update that it holds of an aborted step stands for that whole step.
+    Digests are then of the agreed weights. A snapshot adds the pod's distance to those, at its
+    share and without the update of an aborted step. Restoring one ends that.
     """
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
@@ -195,7 +195,7 @@ class Streams(Protocol):
     async def settle(self, arrivals: Arrivals) -> int:
         """Land those, and take the agreed weights for the pod's own; return the digest.
 
-        They then hold any update of an aborted step, whose micro-batches must not count again.
+        Any update of an aborted step is taken back, and that step is done anew.
         """
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
@@ -219,17 +219,6 @@ class Resizes(Protocol):
     @property
     def resizable(self) -> int:
         """The samples in a micro-batch, while a `Shift` may have other `sizes`; else 0."""
-
-
-@runtime_checkable
-class Foretells(Protocol):
-    """A streaming trainer that knows a step's counts and loss before its backward pass."""
-
-    def foretell(self, hear: Callable[[Contribution], None]) -> None:
-        """During the next `accumulate`, `hear` may be given what stands for `update`'s news.
-
-        Only a worker that is alone in its pod is asked, and only if it sends nothing on time.
-        """
 
 
 @runtime_checkable

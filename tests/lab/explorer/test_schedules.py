@@ -18,7 +18,6 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(
         seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "streamed steps")
     )
-    assert seen["early votes"] >= 10
     ways = "in one trip", "in two trips", "redone by one pod"
     assert all(seen[f"attempts: {way}"] >= 10 for way in ways)
     causes = "lost-worker", "rejoined", "pre-empted", "undone", "short of workers", "from a copy"

@@ -44,7 +44,6 @@ class Compute:
     shift: Shift
     ready: Callable[[int], None]
     answer: Future[Contribution]
-    hear_early: Callable[[Contribution], None] | None
 
 
 @dataclass(frozen=True)
@@ -91,7 +90,6 @@ class PostingTrainer:
         self.elastic, self._shift = learner.batches.elastic, learner.shift
         self._keepsake: bytes | None = None
         self._order_kept: object = None
-        self._hear_early: Callable[[Contribution], None] | None = None
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
         self.soundness = Soundness(learner.gradients.parameters)
@@ -123,14 +121,10 @@ class PostingTrainer:
     def assign(self, shift: Shift) -> None:
         self._shift = shift
 
-    def foretell(self, hear: Callable[[Contribution], None]) -> None:
-        self._hear_early = hear
-
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
-        hear, self._hear_early = self._hear_early, None
-        request = Compute(configuration.setting, self._shift, ready, Future(), hear)
+        request = Compute(configuration.setting, self._shift, ready, Future())
         self.requests.put(request)
         return await request.answer
 

@@ -26,9 +26,8 @@ from cotune.torch.engines.posting import (
 )
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
-from cotune.torch.learner import Learner, Offer
+from cotune.torch.learner import Learner
 from cotune.torch.saving.hashed import glimpse
-from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
@@ -56,7 +55,6 @@ class Tuned:
         self._learner = learner
         self._trainer = trainer = PostingTrainer(learner, placement.pod)
         learner.batches.keeps_marks = True
-        learner.foretell = self._foretell
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: Request | None = None
         self._computing: Compute | None = None
@@ -144,13 +142,6 @@ class Tuned:
         # A scaled gradient is final only once it has been unscaled.
         streams = last and not self._learner.loss_scale.scaler
         self._learner.gradients.backward(loss, self._computing.ready if streams else None, last)
-
-    def _foretell(self, account: Callable[[], tuple[Tally, Offer]]) -> None:
-        request = self._computing
-        assert request
-        if (hear := request.hear_early) and (news := self._streamed.foretell(*account())):
-            # The loop's own thread sends it, as the backward pass leaves the interpreter free.
-            self._loop.tell(lambda: None if request.answer.done() else hear(news))
 
     def end_backward(self) -> None:
         pass

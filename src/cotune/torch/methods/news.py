@@ -34,7 +34,7 @@ class Update(NamedTuple):
 
 
 class Readings(NamedTuple):
-    """Of a step's gradient. They are told with the next step, whose news may leave early."""
+    """Of a step's gradient. They are told with the next step."""
 
     sketch: Floats = _NO_SKETCH
     sample: Floats = _NO_SKETCH[:0]

@@ -23,10 +23,8 @@ from cotune.torch.methods import drifts, moments, news
 from cotune.torch.methods.absences import Absence, Debt, Landing, Posted, Remains
 from cotune.torch.methods.counts import Counts
 from cotune.torch.methods.disparity import Disparity
-from cotune.torch.methods.forecast import Forecasts
 from cotune.torch.methods.news import Heard, Readings, Update
 from cotune.torch.methods.weights import PodWeights
-from cotune.torch.update.buffers import Offered
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.ballots import NO_DIGEST
@@ -78,8 +76,7 @@ class Streamed:
         self._posted: Posted = Posted()
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
-        self._forecasts, self._disparity = Forecasts(), Disparity()
-        self._untold: Offered = {}
+        self._disparity = Disparity()
         self._needs_one_model = self._has_dropped = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
@@ -89,16 +86,6 @@ class Streamed:
         weights = self._started()
         self._glance = weights.glance()
         weights.use_own()
-
-    def foretell(self, tally: Tally, offer: Offer) -> Contribution | None:
-        """Before the last backward pass of a worker that is alone in its pod."""
-        learner = self._learner
-        # A scaler's next scale depends on whether this gradient overflows.
-        if self._update or self._needs_one_model or learner.loss_scale.scaler:
-            return None
-        if not (update := self._forecasts.make(tally, offer)):
-            return None
-        return self._news(update, tally, offer)
 
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
@@ -111,7 +98,6 @@ class Streamed:
         is_redone, step = self._update is not None, self._step + 1
         self._update = update = self._update or self._step_optimizer(commit, tally, setting)
         self._started().keep_writes()
-        self._untold = self._forecasts.check(update, tally, offer)
         if not update.applied:
             offer.buffers = {}
         has_gradient = update.applied and not is_redone
@@ -143,7 +129,6 @@ class Streamed:
         if len(tally.sketch) and tally.count and not arrivals.non_finite_ranks:
             learner.estimate_noise(tally)
         result, signals = learner.conclude(result, tally, offer)
-        learner.buffers.keep(self._untold)
         self._last_readings, self._readings = self._readings, Readings()
         last = self._books.last = Landing(self._step, self._digest, learner.state.digest())
         self._books.shares, self._digest = dict(arrivals.shares), last.after

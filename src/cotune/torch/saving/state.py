@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -60,7 +60,7 @@ class Progress(msgspec.Struct):
     # The part of `samples_seen` that made up for harm, which the schedule does not count.
     extra_seen: int = 0
     # Spans of this epoch's order, past `position`, whose gradients the weights hold already: a
-    # streaming pod had updated for a step that was then aborted.
+    # streaming pod had updated for a step that was then aborted. Only 0.3.0 set them.
     spent: tuple[tuple[int, int], ...] = ()
     # The optimizer's step writes its own rate, which is therefore not scaled for another batch.
     writes_own_rate: bool = False
@@ -71,9 +71,6 @@ class Progress(msgspec.Struct):
     def own_steps(self) -> int:
         """The updates that the owner's own loop would have made on the same data."""
         return int(round(self.batches_seen, 4))
-
-    def spend(self, spans: Iterable[tuple[int, int]]) -> None:
-        self.spent = tuple(sorted({*self.spent, *spans}))
 
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:

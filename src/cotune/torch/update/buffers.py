@@ -137,10 +137,6 @@ class Buffers:
         self._write(kept | values)
         self._agreed |= values
 
-    def keep(self, own: Offered) -> None:
-        """Changes that came too late for the offer. As under DDP, the next step shares them."""
-        self._write(self._in_full(own))
-
     def running_averages(self, offered: Offered) -> dict[str, dict[int, bytes]]:
         """By attribute and place: those in fp32 that only this step's normalisation has moved."""
         found: dict[str, dict[int, bytes]] = {}

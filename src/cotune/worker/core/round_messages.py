@@ -91,8 +91,6 @@ class Ballot(Struct, frozen=True, array_like=True):
     strain: float = 0.0
     # From the lead's pod: the commit, but for what the other pods' votes add to it.
     sequel: Committed | None = None
-    # It left before the backward pass, so the pod has no piece on time.
-    is_early: bool = False
 
 
 class Aborted(Message, frozen=True):
