@@ -138,7 +138,7 @@ def restarts_from_newest(job: JobRecord):
             yield unless(holds, f"{new} goes back from {old}")
 
 
-def _is_whole(job: JobRecord, event: dict, *also: str) -> bool:
+def _is_whole(job: JobRecord, event: dict) -> bool:
     """Its weights are those after its step: the workers' very own, or the streaming pods' mean."""
     state = event["step"], event["weights"], corner_in(event, "weights"), event["at"]
     if not any(each.streams for each in job.rounds_at[event["step"]]):
@@ -146,14 +146,14 @@ def _is_whole(job: JobRecord, event: dict, *also: str) -> bool:
     # A job ends on its last run of the step. An earlier one may have been saved.
     runs = job.rounds_at[event["step"]][-1 if event["kind"] == "finish" else 0 :]
     ways = (how for each, how in streams.origins_of(job, *state) if each in runs)
-    return any(how.startswith(("summed", "settled", *also)) for how in ways)
+    return any(how.startswith(("summed", "settled")) for how in ways)
 
 
 def checkpoints_can_be_read(job: JobRecord):
     """An export or a fork holds a whole model after that step. The agreed weights lag behind."""
     for export in job.of("export"):
         newest = export["step"] >= job.acknowledged_by(export["began"]) or not export["newest"]
-        real = _is_whole(job, export, "one pod's")
+        real = _is_whole(job, export)
         yield unless(real and newest, f"a wrong or old checkpoint: {export}")
     for command in job.record.of("command"):
         if command.get("must") and command["words"][1].startswith(job.name) and command["error"]:

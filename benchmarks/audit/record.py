@@ -8,12 +8,10 @@ from functools import cache, cached_property, partial
 from itertools import pairwise, product
 
 from benchmarks.audit.plan import PODS, JobPlan
-from benchmarks.audit.samples import MICRO_BATCH
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
 CLOCKS_AGREE_S = 0.1
-LARGEST_ACCUMULATION = 4
 
 
 @dataclass
@@ -119,8 +117,6 @@ class JobRecord:
     def __init__(self, record: Record, plan: JobPlan):
         self.record, self.plan, self.name = record, plan, plan.name
         self.of = cache(partial(record.of, job=plan.name))
-        # The later samples that each round's first weights may hold. `spent_in` works them out.
-        self.held_ahead: dict[Round, set[frozenset[int]]] = {}
 
     def pod_of(self, event: dict) -> int:
         return self.plan.pods[event["rank"]]
@@ -220,27 +216,6 @@ class JobRecord:
         sends = self.streamed_at[step]
         return [sent for sent in sends if sent["before"] == before and self.pod_of(sent) == pod]
 
-    def batch_of(self, sent: dict) -> int:
-        return len(self.plan.pods) * sent["setting"][1] * MICRO_BATCH
-
-    def may_be_spent(self, each: Round) -> set[frozenset[int]]:
-        """Which of a round's samples its first weights may already hold, and so add no gradient.
-
-        They are those of pods that streamed the step before it was aborted. If one pod's weights
-        were taken for all, they are the whole step's.
-        """
-        began, by_pod, found = each.sends[0]["before"], defaultdict(list), set()
-        # A smaller batch takes several steps to get through them.
-        for step in range(each.step - LARGEST_ACCUMULATION + 1, each.step + 1):
-            for sent in self.streamed_at[step]:
-                if sent["at"] < each.began and (step, sent["before"]) != (each.step, began):
-                    ends = (it.samples[0] + self.batch_of(sent) for it in self.rounds_at[step])
-                    found |= {frozenset(n for n in each.samples if n < end) for end in ends}
-                    if sent["samples"][-1] >= each.samples[0]:
-                        by_pod[self.pod_of(sent)].append(sent)
-        choices = product(*({(), *batches_of(sends)} for sends in by_pod.values()))
-        return found | {frozenset(sum(each_pod, ())) & {*each.samples} for each_pod in choices}
-
     @cached_property
     def streamed_at(self) -> dict[int, list[dict]]:
         found = defaultdict(list)
@@ -295,13 +270,6 @@ class JobRecord:
     @cached_property
     def weights_after(self) -> set[tuple[int, str]]:
         return {(got["step"], got["after"]) for life in self.lives for _, got in life.done}
-
-
-def batches_of(sends: list[dict]) -> set[tuple[int, ...]]:
-    """All that one pod may have summed from these contributions."""
-    ranks = {sent["rank"] for sent in sends}
-    choices = [{(), *(tuple(s["samples"]) for s in sends if s["rank"] == r)} for r in ranks]
-    return {sum(choice, ()) for choice in product(*choices)} - {()}
 
 
 def in_force(versions: list[Entry], step: int) -> Entry:

@@ -6,16 +6,13 @@ pods send each other, and however late, the mean of their own must move as one m
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import product
 
 import numpy as np
 
 from benchmarks.audit.record import (
     CLOCKS_AGREE_S,
-    LARGEST_ACCUMULATION,
     JobRecord,
     Round,
-    batches_of,
     process_of,
     unless,
 )
@@ -27,8 +24,8 @@ EXACT = 1e-3
 SETTLED = 0.25
 # Of a setting's bits, the fewest that a job may send unless it is pinned.
 LEAST_SHARE = 0.25
-NOTHING = frozenset()
 IN_PART = "settled in part, with a gateway lost"
+REPAID = "settled, with a pod that is back"
 
 
 def one_model_between_steps(job: JobRecord):
@@ -54,33 +51,15 @@ def pods_count_each_sample_once(job: JobRecord):
         }
         if all(sent and not _holds_agreed(sent) for sent in ends.values()):
             mean = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in ends.items())
-            error = min(abs(mean - right).max() for right in right_means(job, each))
+            error = abs(mean - right_mean(job, each)).max()
             yield unless(error < EXACT, f"after {each} the pods' mean is off by {error:.3g}")
 
 
-def right_means(job: JobRecord, each: Round) -> Iterator[np.ndarray]:
-    """What the mean of the pods' own weights may be after a step.
-
-    If a pod is lost in it, the others may keep the updates that they had made. Its samples are then
-    dropped with the rest of what it had not landed, but none may count twice.
-    """
-    tries = {pod: _attempts_in(job, each, pod) for pod in each.by_pod}
-    start = sum(each.shares[pod] * corner_in(sends[0], "own") for pod, sends in tries.items())
-    for spent in spent_in(job, each):
-        rest = sorted(set(each.samples) - spent)
-        yield start - (mean_corner(rest) * len(rest) / len(each.samples) if rest else 0)
-    absent = set(job.plan.pods) - set(each.by_pod)
-    before = each.sends[0]["before"]
-    # It may have been lost before it began the step, though after the others had.
-    earlier = (it for it in job.rounds_at[each.step - 1] if it.got["after"] == before)
-    was_there = any(absent & it.by_pod.keys() for it in earlier)
-    was_aborted = any(len(sends) > len(each.by_pod[pod]) for pod, sends in tries.items())
-    if was_aborted and (was_there or any(job.attempts(each.step, before, p) for p in absent)):
-        for counted in product(*(batches_of(sends) for sends in tries.values())):
-            samples = [sample for batch in counted for sample in batch]
-            if len(set(samples)) == len(samples) and set(samples) <= set(each.samples):
-                pairs = zip(tries, counted, strict=True)
-                yield start - sum(each.shares[pod] * mean_corner(batch) for pod, batch in pairs)
+def right_mean(job: JobRecord, each: Round) -> np.ndarray:
+    """What the mean of the pods' own weights must be after a step."""
+    firsts = {pod: _attempts_in(job, each, pod)[0] for pod in each.by_pod}
+    start = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in firsts.items())
+    return start - mean_corner(each.samples)
 
 
 def _attempts_in(job: JobRecord, each: Round, pod: int) -> list[dict]:
@@ -121,7 +100,7 @@ def pods_stay_close(job: JobRecord):
 
 
 def pods_keep_their_work(job: JobRecord):
-    """Only a lost gateway or pod, or a return to a saved state, drops what has not landed."""
+    """Only a lost gateway or pod drops what has not landed."""
     for verdict, text in _transitions(job):
         yield unless(verdict, text)
 
@@ -143,22 +122,10 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
         lost = "with a gateway" if _lost_a_gateway(job, last, each.got["at"]) else None
         if how == "agreed":
             pods = set(last.by_pod) & set(each.by_pod)
-            pods = {pod for pod in pods if not _may_have_added_nothing(job, last, pod)}
             if not each.streams or any(_holds_agreed(_attempts_in(job, each, p)[0]) for p in pods):
                 yield lost and f"dropped {lost}", f"{each} dropped what a pod had not landed"
-        elif how == "one pod's":
-            saved = any(entry.resumes == last.step and entry.undoes for entry in job.entries)
-            saved |= any(entry.checkpoint == last.step for entry in job.entries)
-            why = "from a saved state" if saved else lost
-            yield why and f"one pod's, {why}", f"{each} began from one pod's weights alone"
         elif how != "summed":
             yield how, ""
-
-
-def _may_have_added_nothing(job: JobRecord, each: Round, pod: int) -> bool:
-    sends = each.by_pod[pod]
-    samples = {sample for sent in sends for sample in sent["samples"]}
-    return _holds_agreed(sends[0]) and any(samples <= spent for spent in spent_in(job, each))
 
 
 def origins_of(
@@ -167,78 +134,39 @@ def origins_of(
     """The rounds that may have left a model with these weights after this step, and how."""
     for each in job.rounds_at[step]:
         is_before = each.began <= at + CLOCKS_AGREE_S
-        if is_before and (how := _how_it_follows(job, each, digest, corner, at)[0]):
+        if is_before and (how := _how_it_follows(job, each, digest, corner, at)):
             yield each, how
-
-
-def spent_in(job: JobRecord, each: Round) -> set[frozenset[int]]:
-    """The samples of a round that its first weights hold already, as read off those weights."""
-    if not job.held_ahead:
-        for it in job.explained_rounds:  # In order, as each rests on those before it.
-            job.held_ahead[it] = _held_ahead(job, it)
-    return {held & {*each.samples} for held in job.held_ahead.get(each, {NOTHING})}
-
-
-def _held_ahead(job: JobRecord, each: Round) -> set[frozenset[int]]:
-    if (possible := job.may_be_spent(each)) == {NOTHING}:
-        return possible
-    first = min(each.sends, key=lambda sent: sent["at"])
-    state = first["before"], corner_in(first, "shown"), first["at"]
-    origins = dict(origins_of(job, each.step - 1, *state))
-    # A step that was done again has a twin, with the same samples and nearly the same weights.
-    lasts = [last for last in origins if last.got["after"] == first["before"]] or origins
-    known = {first["before"], *(last.got["after"] for last in job.rounds_at[each.step - 1])}
-    tries = (sent for sent in job.streamed_at[each.step] if sent["at"] < each.began)
-    is_blurred = any(sent["before"] not in known for sent in tries)
-    steps, found = range(each.step - LARGEST_ACCUMULATION + 1, each.step), set()
-    largest = max((job.batch_of(sent) for n in steps for sent in job.streamed_at[n]), default=0)
-    for last in lasts:
-        earlier = job.held_ahead.get(last, {NOTHING})
-        # Neither a second settling nor one without a pod leaves weights that can be read so.
-        if (
-            is_blurred
-            or origins[last] == IN_PART
-            or (len(earlier) > 1 and largest > len(last.samples))
-        ):
-            return possible
-        found |= {held | _how_it_follows(job, last, *state)[1] for held in earlier}
-    return found or {NOTHING}
 
 
 def _how_it_follows(
     job: JobRecord, each: Round, digest: str, corner: np.ndarray, at: float
-) -> tuple[str | None, frozenset[int]]:
-    """And the samples of the next step that the weights hold, or that they stand for."""
+) -> str | None:
+    is_agreed = digest == each.got["after"]
     if not each.streams:
-        return "summed" if digest == each.got["after"] else None, NOTHING
-    following = [job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod]
-    if digest == each.got["after"] and any(following):
-        return "agreed", NOTHING
-    if any(sends and sends[0]["own"] == digest for sends in following):
-        return "one pod's", NOTHING
-    # A pod may also hold its update of the next step, if that was aborted.
-    for sends in following:
-        moves = (corner_in(sends[0], "own") - mean_corner(it) for it in batches_of(sends))
-        if any(abs(moved - corner).max() < EXACT for moved in moves):
-            return "one pod's", frozenset(range(each.samples[-1] + 1 + job.batch_of(sends[0])))
-    # What there is to settle: the pods' distances before the step, and the step.
-    left = max(
-        np.sqrt(sends[0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
-        for pod, sends in each.by_pod.items()
-    )
-    errors, rights = {}, list(right_means(job, each))
-    for batches in product(*({(), *batches_of(sends)} for sends in following)):
-        pairs = zip(each.shares.values(), batches, strict=True)
-        before = corner + sum(share * mean_corner(batch) for share, batch in pairs if batch)
-        errors[batches] = min(np.sqrt(np.square(before - right).mean()) for right in rights)
-    best = min(errors, key=errors.get)
-    ahead = frozenset(sum(best, ()))
-    if errors[best] <= SETTLED * left:
-        return "settled", ahead
-    if digest == each.got["after"]:
-        return "agreed", NOTHING
-    is_excused = errors[best] <= 2 * left and _lost_a_gateway(job, each, at)
-    return IN_PART if is_excused else None, ahead
+        return "summed" if is_agreed else None
+    if is_agreed and any(job.attempts(each.step + 1, digest, pod) for pod in each.by_pod):
+        return "agreed"
+    left = max(_left(each, pod) for pod in each.by_pod)
+    error = np.sqrt(np.square(corner - right_mean(job, each)).mean())
+    if error <= SETTLED * left:
+        return "settled"
+    if is_agreed:
+        return "agreed"
+    if error <= 2 * left and _lost_a_gateway(job, each, at):
+        return IN_PART
+    return REPAID if error <= SETTLED * left + _owed(job, each) else None
+
+
+def _left(each: Round, pod: int) -> float:
+    """What a pod has to settle: its distance before the step, and the step."""
+    return np.sqrt(each.by_pod[pod][0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
+
+
+def _owed(job: JobRecord, each: Round) -> float:
+    """The most that the pods which are absent from a step may land when they are back."""
+    earlier = (it for it in job.streamed_rounds if it.began < each.began)
+    lasts = {pod: it for it in earlier for pod in it.by_pod.keys() - each.by_pod.keys()}
+    return sum((1 + SETTLED) * it.shares[pod] * _left(it, pod) for pod, it in lasts.items())
 
 
 def _lost_a_gateway(job: JobRecord, last: Round, until: float) -> bool:

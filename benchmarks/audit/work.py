@@ -8,7 +8,7 @@ import numpy as np
 
 from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
 from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
-from benchmarks.audit.streams import origins_of, spent_in
+from benchmarks.audit.streams import origins_of
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
@@ -33,17 +33,16 @@ def right_sum(job: JobRecord):
     """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
     for summed in job.explained_rounds:
         if (bits := summed.got["setting"][0]) >= 1 and not summed.streams:
-            holds = any(_is_sum(summed, bits, spent) for spent in spent_in(job, summed))
+            holds = _is_sum(summed, bits)
             yield unless(holds, f"a wrong sum at {bits:g} bits: {summed.gots}")
 
 
-def _is_sum(summed: Round, bits: float, spent: frozenset[int]) -> bool:
-    gots, right = summed.gots, gradient_of(sorted(set(summed.samples) - spent))
+def _is_sum(summed: Round, bits: float) -> bool:
+    gots, right = summed.gots, gradient_of(summed.samples)
     if bits >= 16:
         return all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
     low, high = OWN_SHARE[bits]
-    whole = {sent["rank"] for sent in summed.sends if spent.isdisjoint(sent["samples"])}
-    holds = all(low < each["own_share"] < high for each in gots if each["rank"] in whole)
+    holds = all(low < each["own_share"] < high for each in gots)
     norm = np.linalg.norm(right)
     return holds and (bits < 4 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)
 
@@ -55,7 +54,6 @@ def each_sample_once(job: JobRecord):
     for each in job.explained_rounds:
         samples, sent = each.samples, each.sends[0]
         state = each.step - 1, sent["before"], corner_in(sent, "shown"), sent["at"]
-        # A step whose samples were all spent may leave the weights as they were.
         ends = {end for step, end in taken.get(sent["before"], ()) if step < each.step} or {
             it.samples[-1] + 1 for it, _ in origins_of(job, *state)
         }
