@@ -17,10 +17,10 @@ SAMPLES, BATCH, STEPS = 64, 8, 4
 LATE, ON_TIME = Setting(8, 1, landing="late"), Setting(8, 1, landing="on-time")
 
 
-def tallying(setting, pods=2):
+def tallying(setting, pods=2, momentum=0.0):
     def script(_):
         model = nn.ParameterList([torch.zeros(SAMPLES)])
-        optimizer = torch.optim.SGD(model.parameters(), BATCH)
+        optimizer = torch.optim.SGD(model.parameters(), BATCH * (1 - momentum), momentum)
         loader = DataLoader(range(SAMPLES), BATCH // pods)
         return Script(model, optimizer, loader, lambda it, batch: (-it[0][batch].sum(), len(batch)))
 
@@ -59,10 +59,10 @@ def aborted(updated, setting=LATE):
     return job
 
 
-def restarted(pod, setting, pods):
+def restarted(pod, setting, pods, momentum=0.0):
     with pod.streamed.pod_weights():
         shards = pod.learner.state.pack()
-    job = tallying(setting, pods)
+    job = tallying(setting, pods, momentum)
     for each in job.pods:
         take_up(each, shards)
     return job
@@ -93,6 +93,14 @@ def test_once_pods_have_settled_each_sample_counts_once_at_any_size(setting, pod
     trained(job := restarted(first.pods[0], setting, pods), SAMPLES // BATCH - STEPS)
     assert counts(job.pods[0]) == once(range(SAMPLES))
     assert progress(job.pods[0]).dropped_distances == 0
+
+
+@pytest.mark.xfail(strict=True, reason="one pod's optimizer state stands for all")
+def test_a_restart_keeps_what_every_pods_momentum_holds():
+    trained(first := tallying(LATE, momentum=0.8), STEPS)
+    trained(whole := tallying(LATE, momentum=0.8), SAMPLES // BATCH)
+    trained(job := restarted(first.pods[0], LATE, 2, 0.8), SAMPLES // BATCH - STEPS)
+    torch.testing.assert_close(job.model[0], whole.model[0], atol=0.1, rtol=0)
 
 
 def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
