@@ -4,10 +4,12 @@ import os
 
 import pytest
 import torch
+from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, Subset
 
 from cotune.torch import Job
 from rigs.ports import free_port
+from tests.pytorch.emulating import Script, emulated, trained
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, train
 
@@ -40,17 +42,32 @@ def test_pods_with_other_classes_stop_streaming_and_those_with_mixed_data_go_on(
         assert 0 < by_class < mixed == STEPS
 
 
+@pytest.mark.xfail(strict=True, reason="the gradients show it only after 50 steps")
+def test_pods_with_other_classes_are_found_in_a_short_job():
+    def script(rank):
+        model, own = classifier(), Subset(DATA, BY_CLASS.chunk(2)[rank].tolist())
+        optimizer, loader = torch.optim.AdamW(model.parameters()), DataLoader(own, 16)
+        return Script(model, optimizer, loader, loss_of, sharded=True)
+
+    def loss_of(model, batch):
+        return cross_entropy(model(batch[0]), batch[1], reduction="sum"), len(batch[1])
+
+    trained(job := emulated(script), 20)
+    assert job.pods[0].streamed._will_unite
+
+
 @pytest.mark.parametrize(
     ("loader", "options", "is_doubted"),
     [
-        (points(), {}, False),
+        (points(shuffle=True), {}, False),
+        (points(), {}, True),
         (points(), {"sharded": True}, True),
         (points(), {"sharded": True, "min_bits": 0.35}, False),
         (list(points()), {}, True),
         (DataLoader(DATA, batch_sampler=[[0], [1]]), {}, True),
     ],
 )
-def test_only_a_split_that_the_script_has_made_is_doubted(monkeypatch, loader, options, is_doubted):
+def test_only_a_stock_shuffle_is_trusted(monkeypatch, loader, options, is_doubted):
     for name, value in {"RANK": "0", "WORLD_SIZE": "2", "MASTER_ADDR": "127.0.0.1"}.items():
         monkeypatch.setenv(name, value)
     assert job_on(classifier(), loader, **options)._learner.doubts_split == is_doubted

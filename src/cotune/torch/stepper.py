@@ -17,7 +17,6 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.random import fork_rng
-from torch.utils.data import BatchSampler
 
 from cotune.codecs.ladder import wire_bits
 from cotune.collective import cores
@@ -28,6 +27,7 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
+from cotune.torch.data.anatomy import is_shuffled
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import Generator
 from cotune.torch.data.resizing import Resizer
@@ -162,9 +162,7 @@ class Stepper(Generic[Batch]):
         holders = generators, optimizer, *model.modules()
         recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
         batches = Batches(loader, self.rank, self.workers, seed, sharded, holders)
-        # A batch sampler of the script's may take turns between tasks, as the workers do.
-        batching = getattr(loader, "batch_sampler", None)
-        is_mixed = batches.elastic and (batching is None or type(batching) is BatchSampler)
+        is_mixed = batches.elastic and is_shuffled(loader)
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,

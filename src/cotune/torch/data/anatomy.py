@@ -29,9 +29,20 @@ def batch_size(loader: object) -> int | None:
 
 
 def has_stock_samplers(loader: Any) -> bool:
-    batching = loader.batch_sampler
-    sampler = batching.sampler if type(batching) is BatchSampler else None
-    return type(sampler) in (SequentialSampler, RandomSampler, DistributedSampler)
+    return type(_batched_sampler(loader)) in (SequentialSampler, RandomSampler, DistributedSampler)
+
+
+def is_shuffled(loader: object) -> bool:
+    """Any other order may take turns between kinds of data, just as the workers do."""
+    sampler = _batched_sampler(loader)
+    return type(sampler) is RandomSampler or (
+        type(sampler) is DistributedSampler and sampler.shuffle
+    )
+
+
+def _batched_sampler(loader: object) -> object:
+    batching = getattr(loader, "batch_sampler", None)
+    return batching.sampler if type(batching) is BatchSampler else None
 
 
 def splitter(parts: Mapping[str, object]) -> DistributedSampler[Any] | None:
