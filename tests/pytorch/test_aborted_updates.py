@@ -167,4 +167,4 @@ def test_a_first_streamed_step_that_is_aborted_early_does_not_keep_the_job_from_
     job.step()
     job.setting = LATE
     job.step()
-    assert not any(pod.streamed._needs_one_model for pod in job.pods)
+    assert not any(pod.streamed._will_unite for pod in job.pods)

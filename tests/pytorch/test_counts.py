@@ -51,3 +51,14 @@ def test_a_pod_with_far_less_data_sends_the_job_back_to_one_model(other, caplog)
     trained(job, 30)
     assert all(pod.streamed._will_unite for pod in job.pods)
     assert caplog.text.count("its pods' counts differ") == 1
+
+
+def test_a_loss_with_no_count_sends_the_job_back_to_one_model():
+    def script(rank):
+        model, counts = nn.ParameterList([torch.ones(2)]), [1, 1, rank, 1]
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        return Script(model, optimizer, counts, lambda it, n: (it[0].sum(), n), sharded=True)
+
+    job, unites = emulated(script), []
+    trained(job, 4, lambda _: unites.append(job.pods[1].streamed._will_unite))
+    assert unites == [False, False, True, True]

@@ -169,6 +169,18 @@ def pre_hook():
     return fit(model, optimizer) | {"lr": group["lr"]}
 
 
+def logging_hook(rank):
+    """On one of the two workers of a pod, once the match is known."""
+    model = classifier()
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+
+    def add_hook(step):
+        if (step, int(os.environ["RANK"])) == (3, rank):
+            optimizer.register_step_post_hook(lambda *_: None)
+
+    return fit(model, optimizer, after=add_hook)
+
+
 def masked_class(mask):
     model = classifier()
     model[-1] = nn.Linear(32, 4)
@@ -213,7 +225,9 @@ WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, s
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
 CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
 CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
+CASES |= {"hook on the head": (logging_hook, 0), "hook on another": (logging_hook, 1)}
 STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial", "stepping_old_views"
+STREAM_ON += ("hook on another",)
 NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "-inf", "-1e9"
 
 
@@ -267,6 +281,10 @@ def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
 def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks, name):
     assert [result.setting.streams for result in ranks[0][name]["results"]] == [True] * STEPS
     assert len({each[name]["weights"] for each in ranks}) == 1
+
+
+def test_a_hook_that_only_logs_on_a_worker_that_does_not_vote_changes_nothing(ranks):
+    assert all(it["hook on another"]["weights"] == it["undisturbed"]["weights"] for it in ranks)
 
 
 def test_weights_that_come_back_in_other_memory_change_nothing(ranks):

@@ -77,7 +77,9 @@ class Streamed:
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
         self._disparity = Disparity()
-        self._needs_one_model = self._has_dropped = self.owes_settling = False
+        # The script has written to weights that all pods must share.
+        self._is_written = False
+        self._has_dropped = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
 
@@ -113,7 +115,7 @@ class Streamed:
         self._match.observe(heard.samples, arrivals.shares)
         if learner.doubts_split:
             self._disparity.observe(heard.samples, learner.leads)
-        tally, needs_one_model = heard.tally, heard.needs_one_model
+        tally, needs_one_model = heard.tally, heard.needs_one_model or self._will_unite
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, arrivals.shares)
@@ -177,7 +179,7 @@ class Streamed:
         self._stream.adopt_agreed()
         self._started().show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
-        return self._compared_digest(self._will_unite or self._needs_one_model)
+        return self._compared_digest(self._will_unite or self._is_written)
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
@@ -214,6 +216,7 @@ class Streamed:
             "pod": self._pod,
             "weights": self._weights.hidden(),
             "is_updated": self._weights.is_updated,
+            "will_unite": self._will_unite,
             "match": self._match.state(),
             "books": msgspec.msgpack.encode(self._books),
             "update": self._update and tuple(self._update),
@@ -234,6 +237,7 @@ class Streamed:
         for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
+        self._will_unite = state["will_unite"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
         if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
             self._stream.adopt_agreed()
@@ -297,7 +301,7 @@ class Streamed:
             self._started().start_over()
             self._stream.adopt_agreed()
             self._forget_update()
-            self._digest, self._needs_one_model = self._learner.state.digest(), True
+            self._digest, self._is_written = self._learner.state.digest(), True
         return is_written
 
     def _started(self) -> PodWeights:
@@ -313,9 +317,10 @@ class Streamed:
         result = learner.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0 and not commit.non_finite_ranks:
             result = self._apply(tally, result)
-        self._needs_one_model |= learner.updater.needs_one_model
-        self._needs_one_model |= self._started().glance() != self._glance
-        one_model = self._needs_one_model or bool(learner.buffers.too_large())
+        self._is_written |= self._started().glance() != self._glance
+        one_model = self._is_written or learner.updater.needs_one_model
+        # Only the job's count can say what a loss weighs that has none of its own.
+        one_model |= bool(learner.buffers.too_large() or (tally.loss and not tally.count))
         one_model |= self._disparity.is_lasting or self._books.counts.are_uneven
         told = result.applied, result.grad_norm, one_model, self._has_dropped
         return Update(*told, result.lr, result.lr_factor)
@@ -326,12 +331,11 @@ class Streamed:
             count = self._books.counts.divisor(count, self._share, learner.places.micro_batches)
         sample = self._match.sample(learner.gradients.total, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
-        updater = learner.updater
-        match = 1.0 if updater.needs_one_model else self._match.rate(self._pod)
-        weights.begin_update()
-        result = updater.update(learner.state.progress, tally, skipped, match, count)
         # A longer step would overshoot a bound.
-        weights.take_update(1.0 if updater.needs_one_model else match)
+        match = 1.0 if self._will_unite else self._match.rate(self._pod)
+        weights.begin_update()
+        result = learner.updater.update(learner.state.progress, tally, skipped, match, count)
+        weights.take_update(match)
         return result
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
