@@ -333,7 +333,9 @@ def pods_never_united() -> Build:
 
 def shards_from_pods_apart() -> Build:
     right = handover.uploaders
-    return mock.patch.object(shards, "uploaders", lambda plan, pod, _: right(plan, pod))
+    return mock.patch.object(
+        shards, "uploaders", lambda plan, pod, _, first: right(plan, pod, first=first)
+    )
 
 
 def cuts_ignored() -> Build:
