@@ -1,9 +1,14 @@
 """What a leader keeps of its links for the live report."""
 
+import pytest
+
 from cotune.controller import live
-from cotune.core.measurements import LinkSample
+from cotune.controller.core.bookkeeper import Bookkeeper
+from cotune.controller.core.trace import Span
+from cotune.core.accounts import Account
+from cotune.core.measurements import LinkSample, Measurement, Signals
 from cotune.history.report.content import LinkPoint
-from tests.controller.core.world import World
+from tests.controller.core.world import FASTER, SAFE, World
 
 
 def test_only_a_links_newest_samples_are_kept(monkeypatch):
@@ -14,3 +19,38 @@ def test_only_a_links_newest_samples_are_kept(monkeypatch):
         sampled, silent = recent.content(controller, now, "", lambda _: ()).links
     assert sampled.points == [LinkPoint(at, 0.5, (2 * at - 1) / 10, 0.1) for at in (3, 4, 5)]
     assert not silent.points
+
+
+def content(world, wanted=""):
+    return live.Recent(0.0).content(world.controller, world.now, wanted, world.log)
+
+
+def test_a_restart_is_not_listed_under_the_last_decisions_reason():
+    world = World()
+    (job := world.start()).step(3)
+    world.change(job, FASTER)
+    job.step(3)
+    world.settle()
+    job.request("lost-worker", after=job.configuration.generation)
+    world.settle()
+    assert world.kinds().count("generation") == 2
+    reasons = {
+        it.configuration.generation: it.configuration.reason for it in content(world).decisions
+    }
+    assert reasons[2].code == "restarted" != reasons[1].code
+
+
+@pytest.mark.xfail(strict=True, reason="a span of old steps keeps only its last step's setting")
+def test_a_setting_is_not_drawn_from_before_it_was_chosen():
+    earlier, later = (
+        Span(1, n, n, 1, it, None, 1.0, None, 0, 5.0, 5.0 * n) for n, it in [(1, SAFE), (2, FASTER)]
+    )
+    earlier.absorb(later)
+    assert sum(it.seconds for it in live._steps([earlier], 0) if it.setting == FASTER) == 5
+
+
+@pytest.mark.xfail(strict=True, reason="steps are dated by their report's arrival")
+def test_steps_whose_report_waited_out_a_pause_leave_no_gap():
+    step = Measurement("job", 1, 2, 1, SAFE, 1.0, 1.0, 0.0, (), Signals(1.0))
+    books = Bookkeeper(Account(position=(1, 1), ended_at=10.0))
+    assert books.ends(50.0, [step], is_running=True) == [11.0]

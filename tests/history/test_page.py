@@ -125,6 +125,48 @@ def test_a_replica_that_stands_by_or_one_store_holds_up_nobody(tmp_path):
     assert [each.text for each in content.faults if each.held] == ["pause worker:a:1"]
 
 
+def held(tmp_path, rest):
+    outages = content_of(simulate(sample(tmp_path, rest=rest), "untuned")).faults
+    return {(each.text, each.at): (each.until, round(each.held.get("a", 0))) for each in outages}
+
+
+def test_workers_that_die_together_share_the_blame_and_an_outage_meanwhile_has_none(tmp_path):
+    kills = "".join(fault(20, "kill", f"worker:a:{rank}", 60) for rank in range(2))
+    found = held(tmp_path, kills + fault(20, "kill", "controller:all", 50))
+    assert found["kill controller:all", 20] == (70, 0)
+    assert all(found[f"kill worker:a:{rank}", 20][1] >= 30 for rank in range(2))
+
+
+def test_a_fault_that_never_heals_takes_no_later_ones_healing(tmp_path):
+    found = held(
+        tmp_path,
+        fault(10, "kill", "controller:leader") + fault(50, "kill", "controller:leader", 20),
+    )
+    assert [until for until, _ in found.values()] == [None, 70]
+
+
+def test_a_pause_that_a_step_sits_out_is_blamed(tmp_path):
+    events = simulate(sample(tmp_path), "untuned")
+    late = [replace(it, at=it.at + 5) if it.at > 20 else it for it in events]
+    late += [ev.Fault(20, "pause", "worker:a:1"), ev.Fault(25, "pause", "worker:a:1", True)]
+    [outage] = content_of(sorted(late, key=lambda event: event.at)).faults
+    assert outage.held == {"a": pytest.approx(5, abs=0.3)}
+
+
+def test_a_worker_is_not_known_to_be_back_because_the_job_trains_on():
+    lost = note_hold(found := [], "a", Hold(1, 2, "lost-worker"))
+    assert lost.may_last
+    note_hold(found, "a", Hold(8, 9, "rejoined"))
+    assert (lost.until, lost.may_last) == (9, False)
+
+
+def test_a_job_whose_last_steps_have_no_loss_shows_no_recent_one(tmp_path):
+    content = content_of(simulate(sample(tmp_path), "untuned"))
+    steps = content.jobs[0].steps
+    steps[-50:] = [step._replace(loss=None) for step in steps[-50:]]
+    assert "No recent loss" in render(content)
+
+
 def test_a_workers_return_is_no_fault_of_its_own():
     found = []
     note_hold(found, "a", Hold(10, 12, "lost-worker"))

@@ -6,10 +6,13 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.status import ENDED, job_status
 from cotune.controller.core.trace import Span
+from cotune.core.configuration import Configuration, Reason
 from cotune.core.entries import Entry
 from cotune.core.measurements import LinkSample
 from cotune.core.odometer import in_own_steps
@@ -29,6 +32,8 @@ WINDOW_S = 1800.0
 # Drawing a job takes about 10 ms of the leader's time.
 JOBS_SHOWN = 50
 _KEPT_SAMPLES = 1800
+# In the ledger, a restart carries the reason of the last decision.
+_AS_BEFORE = Reason("restarted", "the job started again, at the setting that it had")
 # A `LinkPoint`, in a fifth of the memory.
 _POINT = struct.Struct("4d")
 
@@ -75,7 +80,7 @@ class Recent:
             jobs=[_job(job, points, origin, now) for job, points in steps.items()],
             decisions=sorted((each for each in decisions if each.at > since), key=attrgetter("at")),
             faults=sorted((each for each in faults if each.end > origin), key=attrgetter("at")),
-            notes=list(self._notes(controller, len(jobs), origin)),
+            notes=list(self._notes(controller, len(jobs), origin, first)),
             totals=controller.totals(),
         )
 
@@ -88,7 +93,11 @@ class Recent:
         points = [each for each in kept if each.at > origin]
         return LinkContent(f"Pod {pod}", points, links.specs[pod].monitored, warning)
 
-    def _notes(self, controller: Controller, jobs: int, origin: float) -> Iterator[str]:
+    def _notes(
+        self, controller: Controller, jobs: int, origin: float, wanted: str
+    ) -> Iterator[str]:
+        if wanted and (ended := [it for it in controller.archived if wanted.lower() in it.lower()]):
+            yield f"{ended[0]} ended too long ago to be drawn. `cotune explain` still tells of it."
         if jobs > JOBS_SHOWN:
             yield f"{JOBS_SHOWN} of {jobs} jobs are shown. Filter by name to see others."
         if self._since > origin and controller.links.sampled_at:
@@ -101,8 +110,9 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
     live = [job_status(job, now) for job in controller.jobs.values() if job.live]
     live = [job for job in live if job.state not in ENDED]
     held_up = sum(job.state != "running" for job in live)
+    workers = sum(job.workers for job in live)
     frozen = controller.tuner.frozen
-    yield Figure("Jobs", f"{len(live):,}", count(sum(job.workers for job in live), "worker"))
+    yield Figure("Jobs", f"{len(live):,}", f"launched with {count(workers, 'worker')}")
     yield Figure("Not running", f"{held_up:,}", bad=held_up > 0)
     yield Figure("Tuning", "Frozen" if frozen else "On", bad=frozen)
     if stale := [link.name for link in links if link.warning]:
@@ -118,10 +128,15 @@ def _decisions(
     job: Job, spans: list[Span], log: Callable[[str], Iterable[Entry]], now: float
 ) -> Iterator[DecisionContent]:
     """The ledger keeps no times, so each is dated by the step at which it took effect."""
-    versions = {
-        (entry.configuration.generation, entry.configuration.version): entry.configuration
-        for entry in log(job.name)
-    }
+    versions: dict[tuple[int, int], Configuration] = {}
+    decided = None
+    for entry in log(job.name):
+        each = entry.configuration
+        is_repeat, decided = decided == (each.reason, each.setting), (each.reason, each.setting)
+        if entry.kind == "generation" and is_repeat:
+            each = replace(each, reason=_AS_BEFORE)
+        if entry.kind not in ("checkpoint", "finish") or not versions:
+            versions[each.generation, each.version] = each
     for each in versions.values():
         position = (each.generation, each.effective_step)
         index = bisect_left(spans, position, key=attrgetter("generation", "last"))

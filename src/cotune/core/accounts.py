@@ -296,15 +296,24 @@ class Account(Struct, omit_defaults=True):
         self.race, self.forecast = (
             Race(*(kept * each for each in astuple(race))) for race in (self.race, self.forecast)
         )
-        if began_at > self.ended_at and not self.is_rest:
-            lost_s += began_at - self.ended_at
-            self._hold(Hold(self.ended_at, began_at, self.cause))
+        # A lead that is lost takes with it the measurements of steps that were made, and kept.
+        unseen_s = max(first_step - 1 - self.position[1], 0) * self.step_s
+        stopped_at = min(self.ended_at + unseen_s, max(began_at, self.ended_at))
+        if began_at > stopped_at and not self.is_rest:
+            lost_s += began_at - stopped_at
+            self._hold(Hold(stopped_at, began_at, self.cause))
         self.totals = replace(
             Totals(*(kept * each for each in astuple(old))),
             sent_bytes=old.sent_bytes,
             faults_s=old.faults_s + lost_s * (not self.is_setback),
             setbacks_s=old.setbacks_s + lost_s * self.is_setback,
         )
+        if trained_s > 0:  # They are taken to have spent their time as the others did.
+            share = (stopped_at - self.ended_at) / trained_s
+            for name, seconds in list(old.parts.items())[:6]:
+                setattr(
+                    self.totals, f"{name}_s", getattr(self.totals, f"{name}_s") + share * seconds
+                )
 
     def _hold(self, hold: Hold) -> None:
         self.holds = (*self.holds, hold)[-_KEPT_HOLDS:]

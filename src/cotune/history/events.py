@@ -57,6 +57,8 @@ class Fault(Event, frozen=True):
     do: str
     target: str
     healed: bool = False
+    # If healed: the `at` of the fault, among several with the same target.
+    began: float | None = None
 
 
 class LinkCounted(Event, frozen=True):

@@ -78,6 +78,18 @@ def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
     assert totals.saved_s == pytest.approx(140 - 27 * is_setback)
 
 
+def test_steps_whose_measurements_were_lost_with_their_lead_are_no_fault():
+    run(account := tuned(), range(1, 11))
+    totals = run(account, range(41, 51), generation=2, gap=30 + 4)
+    assert (totals.faults_s, totals.seconds) == pytest.approx((4, 54))
+
+
+@pytest.mark.xfail(strict=True, reason="a hold is timed across two leaders' clocks")
+def test_a_leader_whose_clock_is_ahead_books_no_time_to_faults():
+    run(account := tuned(), range(1, 11))
+    assert run(account, range(11, 21), generation=2, gap=4 + (skew := 3600)).faults_s < skew
+
+
 def test_a_retried_round_is_a_fault():
     account = tuned()
     run(account, [1])

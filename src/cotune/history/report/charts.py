@@ -45,7 +45,7 @@ class LossChart(NamedTuple):
     target_y: float | None
     highest: float
     lowest: float
-    last: float
+    last: float | None
 
 
 class Charts:
@@ -130,7 +130,8 @@ class Charts:
             for is_finite, piece in pieces
             if is_finite
         )
-        last = float(known[-LAST_LOSSES:, 1].mean())
+        recent = [step.loss for step in job.steps[-LAST_LOSSES:] if step.loss is not None]
+        last = sum(recent) / len(recent) if recent else None
         return LossChart(path, y(targets[0]) if targets else None, highest, lowest, last)
 
 

@@ -1,7 +1,7 @@
 """When jobs made no steps, and which fault is to blame. Each second is blamed on one."""
 
 import math
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -18,6 +18,9 @@ _LEAST_HOLD_S = 0.1
 _SILENCE_S = 10.0
 # An entry may be noted this long after it was saved.
 _LAG_S = 1.0
+_SILENT = "pause", "isolate"
+# Workers of one job that are struck so close together share the blame.
+_TOGETHER_S = 1.0
 _CAUSES = {
     "lost-worker": "lost a worker",
     "rejoined": "waited for a worker to join",
@@ -39,6 +42,8 @@ class Outage:
     # The seconds for which it held up each job, and the steps that each had to do again.
     held: dict[str, float] = field(default_factory=dict)
     again: dict[str, int] = field(default_factory=dict)
+    # The job trained on at `until`, but nothing says whether its worker has come back.
+    may_last: bool = False
 
     @property
     def end(self) -> float:
@@ -65,15 +70,31 @@ def holds_of(job: JobTimeline) -> list[Hold]:
     return list(holds)
 
 
+def _waits(job: JobTimeline, faults: list[Outage], holds: list[Hold]) -> Iterator[Hold]:
+    """Where a step simply sat out a worker's silence, and so took longer than the one before."""
+    silences = [each for each in faults if each.text.startswith(_SILENT)]
+    for before, event in pairwise(job.steps if silences else ()):
+        began, late_s = before.at, event.at - before.at - before.measurement.step_s
+        # The step before may have been as good as done when the worker was struck.
+        since = began - before.measurement.step_s
+        struck = [it.at for it in silences if since < it.at and began < it.end <= event.at]
+        if struck and not any(it.began < event.at and it.ended > began for it in holds):
+            start = max(began, min(struck))
+            yield Hold(start, min(start + max(late_s, 0.0), event.at))
+
+
 def note_hold(found: list[Outage], job: str, hold: Hold, why: str = "") -> Outage:
     """For a hold that no known fault explains. A worker's return counts toward its loss."""
     earlier = [each for each in found if each.job == job and each.at < hold.began]
     if hold.cause == "rejoined" and earlier:
         healed = [each for each in earlier if each.end <= hold.ended]
         outage = max(healed or earlier, key=attrgetter("end"))
+        if outage.may_last:
+            outage.until, outage.may_last = hold.ended, False
     else:
         text = f"{job} {_CAUSES.get(hold.cause, 'restarted')}{why and ': '}{why}"
         found.append(outage := Outage(text, hold.began, hold.ended, job))
+        outage.may_last = hold.cause == "lost-worker"
     outage.charge(job, hold.ended - hold.began)
     return outage
 
@@ -84,13 +105,16 @@ def outages(run: Timeline, regroups: Iterable[Regroup]) -> list[Outage]:
     restarts = {(each.job, each.at): each for each in regroups}
     for job in run.jobs.values():
         own = [each for each in faults if each.job == job.name]
-        for hold in holds_of(job):
+        holds = holds_of(job)
+        for hold in *holds, *_waits(job, own, holds):
             regroup = restarts.get((job.name, hold.began))
             cause = regroup.causes[0] if regroup and regroup.causes else hold.cause
             struck = [each for each in own if each.at < hold.ended and each.end > hold.began]
             struck = [] if cause == "rejoined" else struck
-            # A job that went on before the ledger or the store came back was not waiting for it.
-            claims = [*_silences(struck), *(each for each in blocks if each.ended <= hold.ended)]
+            # It was not waiting for the ledger or the store if it went on before that came back,
+            # or only once a worker had, later.
+            back = max((each.end for each in struck if each.end <= hold.ended), default=-math.inf)
+            claims = [*_silences(struck), *(it for it in blocks if back < it.ended <= hold.ended)]
             claims += [_Claim(each.at, math.inf, each) for each in reversed(struck)]
             claims += [_Claim(-math.inf, math.inf, each) for each in struck[:1]]
             rest_s = _blame(job.name, hold, claims)
@@ -117,7 +141,7 @@ def _outlasts(first: float, claim: _Claim, job: JobTimeline) -> bool:
 
 def _faults(run: Timeline) -> list[Outage]:
     found: list[Outage] = []
-    unhealed: dict[str, deque[Outage]] = defaultdict(deque)
+    unhealed: dict[str, list[Outage]] = defaultdict(list)
     for event in run.faults:
         text, (kind, _, rest) = f"{event.do} {event.target}", event.target.partition(":")
         if not event.healed:
@@ -125,7 +149,9 @@ def _faults(run: Timeline) -> list[Outage]:
             found.append(Outage(text, event.at, None, job))
             unhealed[text].append(found[-1])
         elif unhealed[text]:
-            unhealed[text].popleft().until = event.at
+            alike = unhealed[text]
+            alike.remove(healed := next((it for it in alike if it.at == event.began), alike[0]))
+            healed.until = event.at
     return found
 
 
@@ -153,8 +179,13 @@ def _storeless(faults: list[Outage]) -> Iterator[_Claim]:
 
 def _silences(struck: list[Outage]) -> Iterator[_Claim]:
     for each in struck:
-        if each.text.startswith(("pause", "isolate")):
+        if each.text.startswith(_SILENT):
             yield _Claim(each.at, min(each.end, each.at + _SILENCE_S), each)
+
+
+def _struck_together(one: Outage, other: Outage) -> bool:
+    is_near = abs(one.at - other.at) < _TOGETHER_S
+    return one is other or (one.job is not None and one.job == other.job and is_near)
 
 
 def _blame(job: str, hold: Hold, claims: list[_Claim]) -> float:
@@ -162,8 +193,10 @@ def _blame(job: str, hold: Hold, claims: list[_Claim]) -> float:
     edges = {at for claim in claims for at in claim[:2] if hold.began < at < hold.ended}
     seconds: dict[Outage | None, float] = defaultdict(float)
     for began, ended in pairwise([hold.began, *sorted(edges), max(hold.began, hold.ended)]):
-        outage = next((each.outage for each in claims if each.began <= began < each.ended), None)
-        seconds[outage] += ended - began
+        claimants = [each.outage for each in claims if each.began <= began < each.ended]
+        sharers = {each for each in claimants if _struck_together(each, claimants[0])}
+        for outage in sharers or [None]:
+            seconds[outage] += (ended - began) / max(len(sharers), 1)
     for outage in filter(None, seconds):
         outage.charge(job, seconds[outage])
     return seconds[None]

@@ -36,11 +36,13 @@ class Faults:
         hit = self._skew if fault.do == "skew" else self._take_out
         cures = [hit(fault, node) for node in self._nodes(fault)]
         if fault.duration is not None:
-            clock.after(fault.duration, self._end, fault, cures)
+            clock.after(fault.duration, self._end, fault, cures, clock.now)
 
-    def _end(self, fault: ScheduledFault, cures: Sequence[Callable[[], None]]) -> None:
+    def _end(
+        self, fault: ScheduledFault, cures: Sequence[Callable[[], None]], began: float
+    ) -> None:
         now = self._world.clock.now
-        self._world.record(Fault(now, fault.label, str(fault.target), healed=True))
+        self._world.record(Fault(now, fault.label, str(fault.target), healed=True, began=began))
         for cure in cures:
             cure()
 

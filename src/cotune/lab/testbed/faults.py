@@ -72,14 +72,14 @@ class Injector:
             return
         self._struck += 1
         self.healing += fault.duration is not None
-        self._stage.history.write(Fault(time.time(), fault.label, str(fault.target)))
+        self._stage.history.write(began := Fault(time.time(), fault.label, str(fault.target)))
         async with AsyncExitStack() as in_force:
             effects = (each for node in nodes for each in self._effects(fault, node, old_disks))
             await asyncio.gather(*map(in_force.enter_async_context, effects))
             await asyncio.to_thread(shutil.rmtree, old_disks, ignore_errors=True)
             await asyncio.sleep(math.inf if fault.duration is None else fault.duration)
         self.healing -= 1
-        self._stage.history.write(Fault(time.time(), fault.label, str(fault.target), healed=True))
+        self._stage.history.write(Fault(time.time(), began.do, began.target, True, began.at))
 
     def _effects(
         self, fault: ScheduledFault, node: Node, old_disks: Path
