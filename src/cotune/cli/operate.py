@@ -104,6 +104,15 @@ def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -
 
 
 @app.command()
+def release(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
+    """Free the capacity that a job's silent launches hold. First make sure that they are dead."""
+    from cotune.controller.core.work import Release
+
+    _save(folder, Release(job))
+    _tell({"job": job, "released": True}, f"Freed what any silent launch of {job} held.", json)
+
+
+@app.command()
 def delete(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Delete an ended job's checkpoints and records, for good. Export first."""
     from cotune.controller.core.work import Delete

@@ -37,6 +37,12 @@ def show_overview(overview: Overview) -> None:
         return _say("\nNo controller leads. Running jobs keep their last saved configuration.")
     _say(f"\nPolicy {fleet.policy}" + ("; tuning is FROZEN" if fleet.frozen else ""))
     _table(("pod", "capacity", "load", "ours", "cap", "monitor"), map(_link_row, fleet.links))
+    for link in fleet.links:
+        for name, held in link.stranded.items():
+            _say(
+                f"{rate(held)} of pod {link.pod}'s link is stranded: a silent launch of {name} may "
+                f"still use it. If its machines are dead, run `cotune release {name}`."
+            )
     ended = [job for job in fleet.jobs if job.state in ENDED]
     ended.sort(key=lambda job: job.state not in ("failed", "missed"))
     hidden = {job.name for job in ended[_SHOWN_ENDED:]}

@@ -1,6 +1,6 @@
 """What a job and the network tell the controller about themselves."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 from typing import Literal
 
@@ -168,3 +168,7 @@ class FleetSpec(Struct, frozen=True):
     store_pod: int | None = None
     # Older ended jobs are forgotten, and their checkpoints deleted. None keeps them all.
     ended_jobs_kept: int | None = None
+
+    def links_used(self, pods: Iterable[int]) -> set[int]:
+        """The pods whose links carry the rounds or the checkpoints of workers in these."""
+        return set(pods) if self.store_pod is None else {*pods, self.store_pod}

@@ -131,7 +131,7 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     doors: tuple[Address, ...] = ()
     # Of the grant, that this launch may use. The rest is left to earlier ones that fell silent.
     share: float = 1.0
-    # The capacity of the job's links. No two launches can pass a ceiling as high as that.
+    # The capacity of the job's links, unless one has a cap. A ceiling as high is never halved.
     capacity: float = inf
     # Of the job that has the name, if any has.
     life: int | None = None

@@ -20,15 +20,22 @@ class EqualGrants:
 
     def __init__(self, fleet: FleetSpec, specs: Iterable[JobSpec]) -> None:
         self._links = {link.pod: link for link in fleet.links}
-        self._jobs_on = Counter(pod for spec in specs for pod in spec.pod_sizes)
+        self._links_used = fleet.links_used
+        # Jobs with workers in each pod; and those and all that reach the store over its link.
+        self._jobs_on: Counter[int] = Counter()
+        self._users: Counter[int] = Counter()
         self._by_pods: dict[tuple[int, ...], Grant] = {}
+        for spec in specs:
+            self.add(spec)
 
     def add(self, spec: JobSpec) -> None:
         self._jobs_on.update(spec.pod_sizes.keys())
+        self._users.update(self._links_used(spec.pod_sizes))
         self._by_pods.clear()
 
     def remove(self, spec: JobSpec) -> None:
         self._jobs_on.subtract(spec.pod_sizes.keys())
+        self._users.subtract(self._links_used(spec.pod_sizes))
         self._by_pods.clear()
 
     def most_jobs(self, spec: JobSpec) -> int:
@@ -42,13 +49,12 @@ class EqualGrants:
         return self._by_pods[pods]
 
     def _grant(self, pods: tuple[int, ...]) -> Grant:
-        links = [self._links[pod] for pod in pods if pod in self._links]
-        ceilings, floors = [], []
-        for link in links or self._links.values():
-            jobs = max(1, self._jobs_on[link.pod])
-            cap = link.capacity if link.fleet_cap is None else link.fleet_cap / jobs
-            ceilings.append(min(cap, link.capacity))
-            floors.append(link.min_share * link.capacity / jobs)
+        links = [self._links[pod] for pod in pods if pod in self._links] or [*self._links.values()]
+        floors = [it.min_share * it.capacity / max(1, self._jobs_on[it.pod]) for it in links]
+        ceilings = [link.capacity for link in links]
+        for pod in self._links_used(link.pod for link in links) & self._links.keys():
+            if (cap := self._links[pod].fleet_cap) is not None:
+                ceilings.append(cap / max(1, self._users[pod]))
         return Grant(ceiling=min(ceilings), floor=min(*floors, *ceilings))
 
 

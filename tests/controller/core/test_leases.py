@@ -5,12 +5,12 @@ import pytest
 
 from cotune.controller.core.lease import EXIT_GRACE_S, LEASE_S
 from cotune.controller.core.status import fleet_status
-from cotune.controller.core.work import Cancel
+from cotune.controller.core.work import Cancel, Release
 from cotune.core.configuration import Grant
 from cotune.core.tickets import Address
 from cotune.history.check import check
 from cotune.worker.core.lead_work import Knock
-from tests.controller.core.world import FAST, SAFE, World, fleet_of
+from tests.controller.core.world import CAPACITY, FAST, SAFE, World, fleet_of
 
 CAP = 100
 
@@ -193,24 +193,111 @@ def test_a_relaunch_waits_only_until_it_finds_a_door_of_the_first_vacant(world, 
     assert again.configuration.generation == 2
 
 
-def test_a_relaunch_leaves_half_of_the_grant_to_a_silent_launch_for_the_rest_of_its_lease(world):
-    first = world.start(doors=(Address("192.0.2.1", 1),))
+def sending(job, is_cut_off=False):
+    return job.configuration.grant.ceiling * job.lead.share(is_cut_off)
+
+
+def stranded(world, pod=0):
+    return fleet_status(world.controller, world.now).links[pod].stranded
+
+
+def relaunch_beside(world, first, **changes):
     cut_off(world, first)
-    again = world.submit()
-    for second in range(15):
+    again = world.submit(**changes)
+    for second in range(18):
         assert second > 12 or not again.configuration
-        again.lead.unanswered(world.now, 1)
+        again.lead.unanswered(world.now, first.configuration.generation)
         run(world, 1)
-    assert first.lead.share(is_cut_off=True) == again.lead.share(is_cut_off=False) == 0.5
-    world.wish(again, SAFE, Grant(CAP / 10, 1))
+    return again
+
+
+def test_a_relaunch_leaves_half_of_the_grant_to_a_silent_launch_until_that_is_released(world):
+    first = world.start(doors=(Address("192.0.2.1", 1),))
+    again = relaunch_beside(world, first)
+    assert sending(first, is_cut_off=True) == sending(again) == CAP / 2
     following = world.submit("next")
-    for _ in range(10):
+    for _ in range(3 * int(LEASE_S) // 10):
         run(world, 10)
         world.elect()
-    assert (again.configuration.grant.ceiling, following.configuration) == (CAP, None)
-    run(world, 30)
-    assert again.lead.share(is_cut_off=False) == 1 and following.configuration
+        assert sending(again) == sending(following) == CAP / 4
+    assert stranded(world) == {"job": CAP / 2}
+    world.command(Release("job"))
+    world.wish(following, SAFE)
+    run(world, 6)
+    assert sending(again) + sending(following) == CAP
+    assert (again.lead.share(is_cut_off=False), stranded(world)) == (1, {})
     assert not check(world.history).violations
+
+
+def test_a_replaced_launch_holds_its_half_past_the_jobs_end_until_it_exits(world):
+    first = world.start()
+    relaunch_beside(world, first).finish()
+    following = world.submit("next")
+    run(world, 2 * LEASE_S)
+    assert sending(following) == CAP / 2
+    world.controller.hung_up(world.now, "job", first.last_report)
+    run(world, 3)
+    assert not stranded(world)
+
+
+def test_a_silent_launch_stays_booked_on_its_own_links_when_the_relaunch_is_on_others(world):
+    again = relaunch_beside(world, world.start(pod_sizes={0: 2}), pod_sizes={1: 2})
+    assert again.configuration
+    assert (stranded(world, 0), stranded(world, 1)) == ({"job": CAP / 2}, {})
+
+
+def test_a_launch_that_has_the_whole_of_a_capped_link_leaves_half_like_any_other():
+    world = World(fleet_of(cap=CAPACITY))
+    first = world.start()
+    again = relaunch_beside(world, first)
+    assert sending(first, is_cut_off=True) + sending(again) == CAPACITY
+
+
+def test_silence_frees_only_the_half_that_a_launch_does_not_use_even_when_it_returns(world):
+    job = world.start()
+    cut_off(world, job)
+    following = world.submit("next")
+    run(world, 3 * LEASE_S)
+    world.elect()
+    assert sending(job, is_cut_off=True) == sending(following) == stranded(world)["job"] == CAP / 2
+    world.runners.append(job)
+    job.do(job.lead.connected(world.now))
+    world.settle()
+    for _ in range(8):
+        assert sending(job) + sending(following) <= CAP
+        run(world, 1)
+    assert sending(job) == sending(following) == CAP / 2 and not stranded(world)
+
+
+@pytest.mark.parametrize("command", [Release, Cancel])
+def test_an_operator_frees_what_a_dead_launch_holds(world, command):
+    cut_off(world, world.start())
+    run(world, LEASE_S + 2)
+    world.command(command("job"))
+    world.settle()
+    world.elect()
+    assert world.start("next").configuration.grant.ceiling == CAP
+    again = world.submit()
+    run(world, 6)
+    assert sending(again) == CAP / 2 if command is Release else again.stopped == "cancelled"
+
+
+def test_a_release_takes_nothing_from_a_launch_that_is_heard(world):
+    world.start()
+    world.command(Release("job"))
+    following = world.submit("next")
+    run(world, 3, stepping=False)
+    assert not following.configuration
+
+
+def test_a_vacant_door_frees_what_a_launch_had_stranded(world):
+    cut_off(world, world.start(doors=(Address("192.0.2.1", 1),)))
+    run(world, LEASE_S + 2)
+    again = world.submit()
+    run(world, 1)
+    again.do(again.lead.vacated(world.now, 1))
+    run(world, 3)
+    assert sending(again) == CAP
 
 
 def test_a_job_that_no_relaunch_would_wait_for_keeps_its_whole_rate_when_cut_off():

@@ -97,7 +97,7 @@ def play(seed, survivors, actions=1500):
     calm(world, 12)
     # Only a lead whose death no leader saw is waited for, until its lease ends.
     jobs = world.controller.jobs.values()
-    if any((job.request and job.evicting) or job.silent_launch.generation for job in jobs):
+    if any((job.request and job.evicting) or job.rations.silent for job in jobs):
         calm(world, int(LEASE_S))
     assert all(job.configuration for job in world.runners)
     calm(world, 1)  # One whose wait ended in the last second has yet to take a step.

@@ -87,7 +87,7 @@ class Author:
         if self._links.may_be_using_grant(job):
             if not job.has_halved(now):
                 return None
-            job.launched_beside(now)
+            job.fell_silent()
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
         step = origin.step + 1
@@ -113,6 +113,7 @@ class Author:
         lost = given_up(job, request, origin)
         job.generation_opened(now, step)
         record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
+        record = replace(record, first_version=configuration.version)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
             record = replace(record, carried=carried)

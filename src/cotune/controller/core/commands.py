@@ -7,12 +7,14 @@ from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
-from cotune.controller.core.work import Adopt, Cancel, Pin, Reserve, Seed
+from cotune.controller.core.work import Adopt, Cancel, Pin, Release, Reserve, Seed
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 
 
-def apply_command(now: float, job: Job, command: Pin | Cancel | Reserve | Seed | Adopt) -> None:
+def apply_command(
+    now: float, job: Job, command: Pin | Cancel | Release | Reserve | Seed | Adopt
+) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
         case Reserve():
@@ -46,6 +48,10 @@ def apply_command(now: float, job: Job, command: Pin | Cancel | Reserve | Seed |
             job.cancel()
             if job.behind and job.testimony.evidence:  # Its end must follow its lead's entry.
                 job.testimony.accept()
+        case Release():
+            if job.behind:
+                raise _lost_entries(job)
+            job.write_off(now)
         case Pin(setting=setting):
             _require_live(job)
             if setting:

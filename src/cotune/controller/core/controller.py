@@ -142,7 +142,9 @@ class Controller:
         awaited = awaited_by(now, job, job.request) if job.request else None
         evicted = bool(job.request and (awaited or self.links.may_be_using_grant(job)))
         job.waits_for_copy(now, evicted, report.unanswered, awaited)
-        if saved.cancelled or evicted or (saved.entry and report.witnessed < saved.entry.number):
+        has_news = saved.entry and report.witnessed < saved.entry.number
+        # A launch that is back from silence must hear at once that its other half is gone.
+        if saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due:
             work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
@@ -174,8 +176,11 @@ class Controller:
     def tick(self, now: float) -> list[Work]:
         """Call once every control interval."""
         for job in self.jobs.values():
-            job.tick(now)
+            job.tick(now, self.links.may_be_using_grant(job))
         self.links.recount(self.jobs.values())
+        for job in filter(self.links.lets_widen, self.jobs.values()):
+            job.widen()
+            self.links.count(job)
         self.tuner.plan(now)
         for job in self.jobs.values():
             if job.decision or job.must_save or job.request or _is_ending(job):
@@ -266,7 +271,7 @@ class Controller:
         return self._announce(now) + self._write(now)
 
     def _send(self, job: Job, resend: bool = False, refusal: Reason | None = None) -> Send:
-        capacity = self.links.capacity(spec) if (spec := job.saved.spec) else inf
+        capacity = self.links.unlimited(spec) if (spec := job.saved.spec) else inf
         life = job.saved.life if job.saved.has_begun else None
         return Send(job.name, replace(job.update(resend, refusal), capacity=capacity, life=life))
 

@@ -10,13 +10,7 @@ from msgspec.structs import replace
 from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.holders import Holders
-from cotune.controller.core.lease import (
-    ANSWER_S,
-    LEASE_S,
-    SILENCE_SAVED_EVERY_S,
-    Lease,
-    SilentLaunch,
-)
+from cotune.controller.core.lease import ANSWER_S, SILENCE_SAVED_EVERY_S, Lease, Rations
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.saved_trace import SavedTrace
@@ -68,8 +62,7 @@ class Job:
         self.cancelled = record.cancelled
         self.lapsed = record.lapsed
         self._silent_s = record.silent_s
-        self.silent_launch = record.silent_launch or SilentLaunch()
-        self._silent_launch_lapses_at = now + self.silent_launch.lease_s
+        self.rations = record.rations
         self.concluded = record.concluded
         self.seed: Manifest | None = None
 
@@ -87,6 +80,8 @@ class Job:
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
+        # By generation, when each silent launch whose lead has exited will have stopped sending.
+        self._stops_at: dict[int, float] = {}
         # Its last loss was not finite; that, or its last step was skipped.
         self._diverged = self.unhealthy = False
 
@@ -182,11 +177,13 @@ class Job:
 
     @property
     def granted(self) -> float:
-        """The highest ceiling that the job may be obeying, or be about to."""
-        newest, confirmed, least = self.newest, self.confirmed, self.silent_launch.ceiling
+        """The highest ceiling that its newest launch may be obeying, or be about to."""
+        newest, confirmed = self.newest, self.confirmed
         if newest is None or not self.holds_share:
-            return least
-        return max(least, newest.grant.ceiling, confirmed.grant.ceiling if confirmed else 0.0)
+            return 0.0
+        if confirmed and confirmed.version >= self.latest.first_version:
+            return max(newest.grant.ceiling, confirmed.grant.ceiling)
+        return newest.grant.ceiling
 
     @property
     def step(self) -> int:
@@ -250,7 +247,7 @@ class Job:
             self.generation if evicts else 0,
             CANCELLED if saved.cancelled else refusal,
             self.latest.doors if evicts else (),
-            saved.silent_launch.share_left if saved.silent_launch else 1.0,
+            saved.rations.share,
             asker=self.request.token if self.request and evicts else None,
             awaited=self._awaited if evicts else None,
         )
@@ -290,9 +287,11 @@ class Job:
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
             self.ended_generation = newest.generation
+            self._unbook(newest.generation)
         if report.generation != newest.generation or not self.live or report.is_stuck:
             return self.must_save
         self.in_touch = self.surveyed = True
+        self._unbook(newest.generation)
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)
         if report.phase == "running":
@@ -329,11 +328,15 @@ class Job:
         self._evicting_since = min(now, self._evicting_since) if sending else inf
         self._has_silent_door = unanswered == self.generation
 
-    def launched_beside(self, now: float) -> None:
-        if (earlier := self.silent_launch).generation < self.generation:
-            lease_s, share = LEASE_S - self.lease.silence(now), earlier.share_left / 2
-            self.silent_launch = SilentLaunch(self.generation, self.granted, share, lease_s)
-            self._silent_launch_lapses_at = now + lease_s
+    def fell_silent(self) -> None:
+        """Its newest launch is dead, or sends at half its rate."""
+        assert self.latest.spec
+        pods = tuple(self.latest.spec.pod_sizes)
+        self.rations = self.rations.with_silent(self.generation, self.granted, pods)
+        self.lapsed, self.must_save = "silent", True
+
+    def widen(self) -> None:
+        self.rations, self.must_save = self.rations.widened(), True
 
     def lost_touch(self) -> None:
         self.in_touch = False
@@ -352,19 +355,19 @@ class Job:
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False
             self.lease.hung_up(now)
-        silent = self.silent_launch
-        if (silent.generation, silent.share_left) == (last.generation, 0.5):  # The only such.
-            self._silent_launch_lapses_at = min(self._silent_launch_lapses_at, now + ANSWER_S)
+        for silent in self.rations.silent:
+            if silent.generation == last.generation:
+                self._stops_at[silent.generation] = now + ANSWER_S
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, may_be_sending: bool) -> None:
         self.must_save |= self.saved_trace.is_due(now) and self.saved_trace.lags
-        left_s, silent = self._silent_launch_lapses_at - now, self.silent_launch
-        if silent.generation and left_s <= max(0, silent.lease_s - SILENCE_SAVED_EVERY_S):
-            self.silent_launch = replace(silent, lease_s=left_s) if left_s > 0 else SilentLaunch()
-            self.must_save = True
+        for generation in [each for each, at in self._stops_at.items() if at <= now]:
+            self._unbook(generation)
         if not self.live:
             return
         if self.lapsed != "exited" and (lapse := self.lease.lapse(now)) not in (None, self.lapsed):
+            if lapse == "silent" and may_be_sending:
+                self.fell_silent()
             self.lapsed, self.must_save = lapse, True
         if self.lapsed == "exited" and now - self.progress.heard_at > FORSAKEN_AFTER_S:
             self.finishing = self.finishing or EXITED
@@ -395,8 +398,14 @@ class Job:
         self.pinned = setting
 
     def cancel(self) -> None:
-        self.cancelled = True
+        self.cancelled, self.rations = True, Rations(self.rations.share)
         self._ask(None)
+
+    def write_off(self, now: float) -> None:
+        """Those of its launches that are silent are dead."""
+        self.rations = Rations(self.rations.share)
+        if self.holds_share and self.lease.silence(now) > self.lease.silent_after_s:
+            self.lapsed = "silent"
 
     # What the policy does.
 
@@ -443,6 +452,7 @@ class Job:
                 record.pinned,
             )
             self.lapsed, self.concluded = record.lapsed, record.concluded
+            self.rations = record.rations
             self.cancelled |= record.cancelled
             if (theirs := self.findings.record) and theirs.account:
                 self.books.account = theirs.account
@@ -458,6 +468,7 @@ class Job:
             self.concluded = None if ending.outcome == "failed" else ending
         self._ask(None)
         self.decision = self.lapsed = None
+        self.rations = self.rations.widened()
         self._diverged = self.unhealthy = self.in_touch = False
         self._missed_entry, self._silent_s = 0, 0.0
         self.lease.renew(now)
@@ -473,7 +484,7 @@ class Job:
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             silent_s=self._silent_s,
-            silent_launch=self.silent_launch if self.silent_launch.generation else None,
+            rations=self.rations,
             concluded=self.concluded,
             serial=serial,
         )
@@ -497,6 +508,12 @@ class Job:
         if not request:
             self._evicting_since = inf
             self.holders.forget_request()
+
+    def _unbook(self, generation: int) -> None:
+        """The launch of this generation is no longer silent: it has stopped, or is back."""
+        self._stops_at.pop(generation, None)
+        if any(silent.generation == generation for silent in self.rations.silent):
+            self.rations, self.must_save = self.rations.without(generation), True
 
     def _save_at_once(self) -> None:
         self.must_save = True

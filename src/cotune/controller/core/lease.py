@@ -1,13 +1,14 @@
-"""How long a job keeps its share of its links without showing that it uses it.
+"""What each launch of a job holds of its links, and when it counts as gone or as silent.
 
-Only the controller's books depend on this. A job that is cut off trains on as it was, so silence
-is given far longer than a lead whose own host has closed its connection.
+A launch that is cut off trains on at half its rate, and looks just like a dead one. So silence
+frees only the other half. The rest takes evidence that it has stopped, or an operator's word.
 """
 
 from math import inf
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.core.messages import CUT_OFF_S, HEARTBEAT_S, KEEPALIVE_S
 
@@ -25,15 +26,37 @@ ANSWER_S = 2.0
 _TELLING_S = 1.0
 
 
-class SilentLaunch(Struct, frozen=True, omit_defaults=True):
-    """One that a relaunch has replaced. If it lives, it uses the part of the grant that it kept."""
+class SilentLaunch(Struct, frozen=True):
+    """If it lives, it sends at `share` of the last ceiling that it may have heard of."""
 
-    generation: int = 0
-    ceiling: float = 0.0
-    # Of the grant, that is left to the newest launch.
-    share_left: float = 1.0
-    # What remained of its lease when this was saved.
-    lease_s: float = 0.0
+    generation: int
+    ceiling: float
+    share: float
+    pods: tuple[int, ...]
+
+
+class Rations(Struct, frozen=True, omit_defaults=True):
+    """How a job's launches split its grant."""
+
+    # The newest launch's part.
+    share: float = 1.0
+    silent: tuple[SilentLaunch, ...] = ()
+
+    @property
+    def due(self) -> float:
+        """What `share` rises to, once its links have the room."""
+        return min((launch.share for launch in self.silent), default=1.0)
+
+    def widened(self) -> "Rations":
+        return replace(self, share=self.due)
+
+    def with_silent(self, generation: int, ceiling: float, pods: tuple[int, ...]) -> "Rations":
+        # Not half of `share`: the launch may not have heard that it was lowered.
+        share = min(self.share, self.due / 2)
+        return Rations(share, (*self.silent, SilentLaunch(generation, ceiling, share, pods)))
+
+    def without(self, generation: int) -> "Rations":
+        return replace(self, silent=tuple(it for it in self.silent if it.generation != generation))
 
 
 class Lease:

@@ -1,6 +1,6 @@
 """What no policy may overrule in a grant: the links' caps, and their monitors."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf, isfinite
 
@@ -13,7 +13,7 @@ from cotune.core.measurements import LinkSample
 
 # A monitor that has been silent for this many control intervals is stale.
 STALE_INTERVALS = 3
-# No ceiling is below this share of its link, so that every round ends.
+# No ceiling is below this share of its link or its cap, so that every round ends.
 LOWEST_CEILING = 1e-4
 # A job starts as soon as this part of its equal share of a cap is free, and grows from there.
 _STARTING_ROOM = 0.25
@@ -25,18 +25,19 @@ _ROUNDING = 1e-9
 class _Use:
     """The jobs that use a capped link or wait to, as they were last counted."""
 
-    granted: dict[Job, float] = field(default_factory=dict)
+    booked: dict[Job, float] = field(default_factory=dict)
     total: float = 0.0
+    # The part of that which no cut can reach.
+    stranded: dict[Job, float] = field(default_factory=dict)
+    # Those that are due a share of the rest; and of them, those that have yet to get it.
+    sharing: dict[Job, None] = field(default_factory=dict)
     waiting: set[Job] = field(default_factory=set)
 
-    def count(self, job: Job, pod: int) -> None:
-        self.total -= self.granted.pop(job, 0.0)
+    def forget(self, job: Job) -> None:
+        self.total -= self.booked.pop(job, 0.0)
+        self.stranded.pop(job, None)
+        self.sharing.pop(job, None)
         self.waiting.discard(job)
-        if is_on(pod, job):
-            self.granted[job] = granted = job.granted
-            self.total += granted
-            if job.request:
-                self.waiting.add(job)
 
 
 class Links:
@@ -44,6 +45,7 @@ class Links:
     has committed under a lower one, so at no moment do the ceilings in force exceed the cap."""
 
     def __init__(self, fleet: FleetSpec) -> None:
+        self._links_used = fleet.links_used
         self.specs = {link.pod: link for link in fleet.links}
         self.caps = {link.pod: link.fleet_cap for link in fleet.links if link.fleet_cap is not None}
         self.sampled_at = {link.pod: -inf for link in fleet.links if link.monitored}
@@ -58,84 +60,143 @@ class Links:
 
     def count(self, job: Job) -> None:
         """Call whenever a job may have come to hold more. What it gives up can wait a recount."""
+        asked = self._links_used(job.request.spec.pod_sizes) if job.request else ()
+        held = self._held(job)
         for pod, use in self._use.items():
-            use.count(job, pod)
+            use.forget(job)
+            if booked := self.booked(job, pod):
+                use.booked[job] = booked
+                use.total += booked
+            if stranded := self.stranded(job, pod):
+                use.stranded[job] = stranded
+            if pod in held or pod in asked:
+                use.sharing[job] = None
+            if pod in asked or (pod in held and _is_short(job)):
+                use.waiting.add(job)
+
+    def booked(self, job: Job, pod: int) -> float:
+        """The most that all of a job's launches may send over a pod's link, or else its ceiling."""
+        newest = job.granted * job.rations.share if pod in self._held(job) else 0.0
+        return max(newest + self.stranded(job, pod), newest / job.rations.due)
+
+    def stranded(self, job: Job, pod: int) -> float:
+        silent = job.rations.silent
+        return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))
 
     def capacity(self, spec: JobSpec) -> float:
         known = [self.specs[pod].capacity for pod in spec.pod_sizes if pod in self.specs]
         return min(known, default=inf)
+
+    def unlimited(self, spec: JobSpec) -> float:
+        """The ceiling at which only its links hold a job, so it need leave no half to others."""
+        return inf if self._capped(spec) else self.capacity(spec)
 
     def is_stale(self, now: float, pod: int) -> bool:
         return now - self.sampled_at.get(pod, now) > self.stale_after_s
 
     def bounded(self, now: float, grant: Grant, job: Job, spec: JobSpec) -> Grant:
         """As much of a grant as the monitors and caps allow."""
-        # A silent launch cannot hear of a lower ceiling.
-        least = max(LOWEST_CEILING * self.capacity(spec), job.silent_launch.ceiling)
+        limit = min([self.capacity(spec), *(self.caps[pod] for pod in self._capped(spec))])
+        least = max(LOWEST_CEILING * limit, self._level_with_silent(job, spec))
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
-        if held and any(self.is_stale(now, pod) for pod in spec.pod_sizes):
+        if held and any(self.is_stale(now, pod) for pod in self._used(spec.pod_sizes)):
             grant = grant.lowered(held)
-        room, kept = self.room(job, spec), max(min(held, job.granted), job.silent_launch.ceiling)
+        kept = held if self._stays(job, spec) or not job.request else 0.0
+        room = self.room(job, spec)
         return grant.lowered(room if room > kept * (1 + _ROUNDING) else kept)
 
     def room(self, job: Job, spec: JobSpec) -> float:
-        """The highest ceiling that the caps leave for a job."""
+        """The highest ceiling that the caps leave for a job's newest launch."""
         room = inf
-        for pod in self.caps.keys() & spec.pod_sizes.keys():
+        for pod in self._capped(spec):
             use = self._use[pod]
-            free = self.caps[pod] - (use.total - use.granted.get(job, 0.0))
-            # What is freed for a job that waits to start must not be taken by another.
-            if not job.request and use.waiting:
+            free = self.caps[pod] - (use.total - use.booked.get(job, 0.0)) - self.stranded(job, pod)
+            # What is freed for a job that waits must not be taken by another.
+            if use.waiting and not (job.request or job in use.waiting):
                 free = min(free, self._share(pod))
-            room = min(room, free)
+            room = min(room, self._ceiling_in(free, job, pod))
         return room
 
     def may_be_using_grant(self, job: Job) -> bool:
-        """Whether a second copy, started now, could pass the job's grant together with the first.
-
-        No two can pass a ceiling as high as the link.
-        """
+        """Whether its newest launch may be sending, at a rate that others must allow for."""
         spec = job.latest.spec
         may_run = job.holds_share and job.ended_generation < job.generation
-        return bool(spec and may_run and job.granted < self.capacity(spec))
+        return bool(spec and may_run and job.granted < self.unlimited(spec))
 
     def lets_run(self, pending: Grant, job: Job, spec: JobSpec) -> bool:
         """Others may have taken the room that it names, or a silent launch never heard of it."""
-        has_room = job.holds_share or pending.ceiling <= self.room(job, spec)
-        return has_room and pending.ceiling >= job.silent_launch.ceiling
+        has_room = self._stays(job, spec) or self._fits(pending.ceiling, job, spec)
+        return has_room and pending.ceiling >= self._level_with_silent(job, spec)
 
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
-        before = job.latest.spec
-        if job.holds_share and before and before.pod_sizes.keys() >= spec.pod_sizes.keys():
+        if self._stays(job, spec) or not self._capped(spec):
             return True
-        if max(grant.ceiling, job.granted) > self.room(job, spec) * (1 + _ROUNDING):
-            return False
         is_pending = job.pending and job.pending.grant == grant  # So it can be no higher.
         asked = job.opening.grant.ceiling if job.opening and not is_pending else grant.ceiling
-        shares = [self._share(pod) for pod in self.caps.keys() & spec.pod_sizes.keys()]
-        return not shares or grant.ceiling >= _STARTING_ROOM * min(asked, *shares)
+        enough = _STARTING_ROOM * min(self._fair(job, spec), asked)
+        return grant.ceiling > 0 and self._fits(max(grant.ceiling, enough), job, spec)
+
+    def lets_widen(self, job: Job) -> bool:
+        """Whether a launch that uses less than its part of the grant may now use all of it."""
+        spec = job.latest.spec
+        return bool(spec and _is_short(job) and self._fits(job.granted, job, spec))
 
     def cuts(self) -> dict[Job, float]:
         """Lower ceilings that would let waiting jobs start, or fit a cap that has been lowered."""
         cuts: dict[Job, float] = {}
         for pod, cap in self.caps.items():
             use = self._use[pod]
-            if use.total > cap * (1 + _ROUNDING) or any(job.opening for job in use.waiting):
+            is_awaited = any(job.opening or not job.request for job in use.waiting)
+            if is_awaited or use.total > cap * (1 + _ROUNDING):
                 share = self._share(pod)
-                for job in use.granted:
-                    if job.changeable and job.granted > share * (1 + _ROUNDING):
-                        cuts[job] = min(share, cuts.get(job, inf))
+                for job in use.sharing:
+                    fair = self._ceiling_in(share, job, pod)
+                    if job.changeable and job.granted > fair * (1 + _ROUNDING):
+                        cuts[job] = min(fair, cuts.get(job, inf))
         return cuts
 
+    def _used(self, pods: Collection[int]) -> set[int]:
+        """A job's own links, and the store's if that is capped."""
+        return {pod for pod in self._links_used(pods) if pod in pods or pod in self.caps}
+
+    def _capped(self, spec: JobSpec) -> set[int]:
+        return self._links_used(spec.pod_sizes) & self.caps.keys()
+
+    def _held(self, job: Job) -> set[int]:
+        spec = job.latest.spec
+        return self._used(spec.pod_sizes) if spec and job.holds_share else set()
+
+    def _stays(self, job: Job, spec: JobSpec) -> bool:
+        """What is booked for it now covers a new generation."""
+        return job.holds_share and not _is_short(job) and self._capped(spec) <= self._held(job)
+
+    def _fits(self, ceiling: float, job: Job, spec: JobSpec) -> bool:
+        return ceiling <= self.room(job, spec) * (1 + _ROUNDING)
+
+    def _level_with_silent(self, job: Job, spec: JobSpec) -> float:
+        """They hear of no cut, so the job's ceiling falls below theirs only to make room."""
+        if not job.rations.silent:
+            return 0.0
+        return min(max(it.ceiling for it in job.rations.silent), self._fair(job, spec))
+
+    def _fair(self, job: Job, spec: JobSpec) -> float:
+        """The ceiling at which its newest launch has an equal share of each cap."""
+        fair = (self._ceiling_in(self._share(pod), job, pod) for pod in self._capped(spec))
+        return min(fair, default=inf)
+
+    def _ceiling_in(self, free: float, job: Job, pod: int) -> float:
+        """The highest at which a job books only this much besides what it has stranded."""
+        return min(free / job.rations.due, free + self.stranded(job, pod))
+
     def _share(self, pod: int) -> float:
-        return self.caps[pod] / max(1, len(self._use[pod].granted))
+        cap, use = self.caps[pod], self._use[pod]
+        left = cap - sum(use.stranded.values())
+        # No cut can keep a cap that was set below what is stranded, so none starves a job for it.
+        return (left if left > cap * _ROUNDING else cap) / max(1, len(use.sharing))
 
 
-def is_on(pod: int, job: Job) -> bool:
-    """Whether the job uses a pod's link, or waits to."""
-    spec, request = job.latest.spec, job.request
-    uses = (job.holds_share or job.silent_launch.ceiling) and spec and pod in spec.pod_sizes
-    return bool(uses or (request and pod in request.spec.pod_sizes))
+def _is_short(job: Job) -> bool:
+    return job.holds_share and job.rations.share < job.rations.due

@@ -24,7 +24,7 @@ from urllib.parse import quote, unquote
 import msgspec
 from msgspec import Struct
 
-from cotune.controller.core.lease import Lapse, SilentLaunch
+from cotune.controller.core.lease import Lapse, Rations
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import Ending, Entry, Manifest
@@ -96,7 +96,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     checkpoints: tuple[Manifest, ...] = ()
     pinned: Setting | None = None
     cancelled: bool = False
-    # Why the job holds no share of its links, though it has not ended.
+    # Why the job has no grant in force, though it has not ended. `rations` may still hold a part.
     lapsed: Lapse | None = None
     # For how long leaders have heard nothing of it, while a second launch has been waiting.
     silent_s: float = 0.0
@@ -106,7 +106,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     account: Account | None = None
     # How it ended before it was launched again, until it has trained another step.
     concluded: Ending | None = None
-    silent_launch: SilentLaunch | None = None
+    rations: Rations = Rations()
+    # The version under which the newest generation began. None before it is in force any more.
+    first_version: int = 0
     # Of the last few generations, the state that each took over from the workers.
     carried: tuple[tuple[int, Position], ...] = ()
     # Tells a fork from the earlier jobs of its name, whose lives are lower. 0 for any other job.

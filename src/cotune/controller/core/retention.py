@@ -143,7 +143,8 @@ class Retention:
         ages = {job.name: job.latest.age for job in ended}
         whole = min(WHOLE_ENDED_JOBS, self._most_kept or WHOLE_ENDED_JOBS)
         for job in (jobs[name] for name in self._beyond(whole, ages)):
-            if job.saved is job.latest and not (job.request or job.behind or job in busy):
+            is_needed = job.request or job.behind or job.rations.silent or job in busy
+            if job.saved is job.latest and not is_needed:
                 last = job.saved.checkpoints[-1:]
                 record = replace(job.saved, checkpoints=last, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)

@@ -11,7 +11,6 @@ from cotune.controller.core.advice import advise, terms_of, why_not
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
-from cotune.controller.core.links import is_on
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Advice, Totals
@@ -75,6 +74,8 @@ class LinkStatus(Struct, frozen=True, kw_only=True):
     # Shares of the capacity, by its monitor. Without one, the fleet's is as its jobs report.
     load: float | None
     fleet_load: float
+    # By job, the part of `granted` that is kept for silent launches.
+    stranded: dict[str, float] = {}
 
 
 class FleetStatus(Struct, frozen=True, kw_only=True):
@@ -292,7 +293,7 @@ def _steps(span: Span, odometer: Odometer) -> Steps:
 def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
     links = controller.links
     link, is_stale = links.specs[pod], links.is_stale(now, pod)
-    jobs = [job for job in controller.jobs.values() if is_on(pod, job)]
+    jobs = [job for job in controller.jobs.values() if links.booked(job, pod)]
     load, fleet_rate = None, sum(_send_rate(job, pod) for job in jobs if job.running)
     if not is_stale and (sample := links.samples.get(pod)):
         load = sample.total_bytes / sample.seconds / link.capacity
@@ -302,10 +303,11 @@ def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
         pod=pod,
         capacity=link.capacity,
         fleet_cap=link.fleet_cap,
-        granted=sum(map(_ceiling, jobs)),
+        granted=sum(links.booked(job, pod) for job in jobs),
         monitor="none" if not link.monitored else "stale" if is_stale else "fresh",
         load=load,
         fleet_load=fleet_rate / link.capacity,
+        stranded={job.name: held for job in jobs if (held := links.stranded(job, pod))},
     )
 
 
@@ -313,10 +315,3 @@ def _send_rate(job: Job, pod: int) -> float:
     steps = job.books.recent
     sent = sum(each.sent_bytes for step in steps for each in step.transfers if each.pod == pod)
     return sent / (sum(step.step_s for step in steps) or inf)
-
-
-def _ceiling(job: Job) -> float:
-    """`Job.granted` also holds back, until a restart's first step, what the job had before it."""
-    if (newest := job.newest) and job.trace.position[0] < newest.generation:
-        return min(job.granted, newest.grant.ceiling)
-    return job.granted

@@ -90,7 +90,7 @@ class Tuner:
         """Set each job's `decision`."""
         for job in self._jobs.values():
             job.propose(None)
-            if job.lapsed and not job.request:
+            if not (job.holds_share or job.request):
                 self.release(now, job)
         views = dict(_Views(self._jobs, self.frozen))
         for decision in self.policy.plan(now, views):

@@ -22,6 +22,12 @@ class Cancel(Struct, frozen=True, tag=True):
     job: str
 
 
+class Release(Struct, frozen=True, tag=True):
+    """The operator's word that a job's silent launches are dead, which frees what they hold."""
+
+    job: str
+
+
 class Delete(Struct, frozen=True, tag=True):
     """Forget a job that has ended, and delete its checkpoints."""
 
@@ -54,7 +60,7 @@ class Adopt(Struct, frozen=True, tag=True):
     step: int | None = None
 
 
-Command: TypeAlias = Pin | Cancel | Delete | Freeze | Reserve | Seed | Adopt
+Command: TypeAlias = Pin | Cancel | Release | Delete | Freeze | Reserve | Seed | Adopt
 
 
 class Send(Struct, frozen=True):

@@ -1,0 +1,80 @@
+"""Every job gets its share of each capped link that it uses, and waits for nothing else."""
+
+from msgspec.structs import replace
+
+from cotune.controller.core.status import fleet_status
+from cotune.core.configuration import Grant
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.tuning.grants import EqualGrants
+from tests.controller.core.test_leases import run
+from tests.controller.core.world import CAPACITY, SAFE, World, fleet_of, spec_of
+
+TINY_CAP = CAPACITY / 10_000
+
+
+def ceilings(*jobs):
+    return [job.configuration and job.configuration.grant.ceiling for job in jobs]
+
+
+def test_a_second_job_starts_under_a_cap_that_is_a_sliver_of_the_link():
+    world = World(fleet_of(cap=TINY_CAP))
+    jobs = world.start("a"), world.submit("b")
+    run(world, 6)
+    assert ceilings(*jobs) == [TINY_CAP / 2] * 2
+
+
+def test_running_jobs_are_cut_to_a_cap_that_is_a_sliver_of_the_link():
+    world = World()
+    jobs = world.start("a"), world.start("b")
+    world.fleet = fleet_of(cap=TINY_CAP)
+    world.elect()
+    run(world, 4)
+    assert ceilings(*jobs) == [TINY_CAP / 2] * 2
+
+
+def test_jobs_in_other_pods_share_the_cap_on_the_stores_link():
+    links = (
+        LinkSpec(0, CAPACITY, fleet_cap=100, monitored=False),
+        LinkSpec(1, CAPACITY, monitored=False),
+    )
+    world = World(FleetSpec(links, store_pod=0))
+    jobs = world.start("a", pod_sizes={1: 2}), world.submit("b", pod_sizes={1: 2})
+    run(world, 6)
+    assert ceilings(*jobs) == [50, 50]
+    assert fleet_status(world.controller, world.now).links[0].granted == 100
+    assert EqualGrants(world.fleet, [job.spec for job in jobs]).of(jobs[0].spec).ceiling == 50
+
+
+def test_a_stale_monitor_lets_a_relaunch_start_at_the_ceiling_that_it_had():
+    world = World(fleet_of(cap=100, monitored=True))
+    world.wish(spec_of("job"), SAFE, Grant(10, 1))
+    world.kill(world.start())
+    world.wishes.clear()
+    run(world, 4)
+    again = world.submit()
+    run(world, 2)
+    assert ceilings(again) == [10]
+
+
+def test_a_job_that_moves_to_another_capped_pod_waits_only_for_the_cuts_there():
+    world = World(fleet_of(cap=100))
+    other, moved = world.start("other", pod_sizes={1: 1}), world.start(pod_sizes={0: 2})
+    moved.spec = replace(moved.spec, pod_sizes={0: 1, 1: 1})
+    moved.request("rejoined", after=1)
+    for _ in range(5):
+        run(world, 1)
+        assert fleet_status(world.controller, world.now).links[1].granted <= 100
+    assert ceilings(other, moved) == [50, 50]
+
+
+def test_a_launch_that_is_killed_while_it_waits_for_a_cap_leaves_the_policy():
+    world = World(fleet_of(cap=100))
+    world.start().finish()
+    world.settle()
+    world.start("keeper")
+    again = world.submit()
+    world.settle()
+    assert "job" in world.policy.seen and not again.configuration
+    world.kill(again)
+    run(world, 1)
+    assert "job" not in world.policy.seen
