@@ -6,7 +6,10 @@ import ssl
 import statistics
 import struct
 
+import pytest
 import xxhash
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from cotune.core.entries import Shard
 from cotune.core.tickets import StoreAccess
@@ -64,3 +67,34 @@ def test_what_has_crossed_is_paid_for_before_more_is_read():
     # With only what was read counted, these were 174 kB and 229 kB.
     assert statistics.median(owed) < 16_000
     assert max(owed) < 100_000
+
+
+@pytest.mark.parametrize("later_quantum", [6000, 1 << 21])
+def test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid(later_quantum):
+    data, served = bytes(range(256)) * 1000, []
+
+    class Pacer:
+        quantum, spent = 6000, 0
+
+        async def spend(self, size):
+            self.spent += size
+
+    async def serve(request):
+        start, stop, _ = request.http_range.indices(len(data))
+        served.append(stop - start)
+        is_paid = sum(served) <= pacer.spent and served[-1] <= 3 * pacer.quantum
+        assert is_paid or pacer.quantum > len(data)
+        pacer.quantum = later_quantum
+        placed = {"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"}
+        return web.Response(status=206, headers=placed, body=data[start:stop])
+
+    async def download():
+        async with RawTestServer(serve) as server:
+            url = f"http://127.0.0.1:{server.port}"
+            access = StoreAccess(endpoints=(url,), bucket="b", region="", key_id="a", secret="b")
+            shard = Shard("shard", len(data), xxhash.xxh3_128_hexdigest(data))
+            return await Store(access, pacer, patience=0).get(shard)
+
+    pacer = Pacer()
+    assert asyncio.run(download()) == data
+    assert sum(served) == len(data) < pacer.spent

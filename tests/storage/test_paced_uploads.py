@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from unittest import mock
 
 import pytest
 from aiohttp import web
@@ -9,6 +10,7 @@ from aiohttp.test_utils import RawTestServer
 
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.bucket import Bucket
+from cotune.transport import tcp
 from cotune.transport.certificates import context, issue
 
 
@@ -72,3 +74,26 @@ def test_an_upload_goes_to_a_name_of_two_addresses_whose_first_answers_late():
     taken = []
     asyncio.run(upload())
     assert taken == [b"x"]
+
+
+def test_an_upload_pays_for_what_the_kernel_sends_again(monkeypatch):
+    class Pacer:
+        quantum, spent = 16 << 10, 0
+
+        async def spend(self, size):
+            self.spent += size
+
+    async def take(request):
+        await request.read()
+        return web.Response()
+
+    async def upload(resent):
+        counts = mock.Mock(resent_bytes=resent)
+        monkeypatch.setattr(tcp, "info", lambda _: counts)
+        async with RawTestServer(take) as server:
+            access = StoreAccess(endpoints=(), bucket="b", region="", key_id="a", secret="b")
+            url, pacer = f"http://127.0.0.1:{server.port}", Pacer()
+            await Bucket(access, url, pacer, 0).put("shard", bytes(100_000))
+        return pacer.spent
+
+    assert asyncio.run(upload(7000)) - asyncio.run(upload(0)) == 7000

@@ -79,7 +79,11 @@ class Endpoint:
         if self.mood == "unhealed" or key not in self.objects:
             return web.Response(status=404)
         data = self.objects[key][:-1] + b"!" if self.mood == "corrupt" else self.objects[key]
-        return web.Response(body=data[request.http_range])
+        if "Range" not in request.headers:
+            return web.Response(body=data)
+        start, stop, _ = request.http_range.indices(len(data))
+        placed = {"Content-Range": f"bytes {start}-{stop - 1}/{len(data)}"}
+        return web.Response(status=206, headers=placed, body=data[start:stop])
 
     def _list(self, prefix, after):
         keys = sorted(key for key in self.objects if key.startswith(prefix) and key > after)

@@ -1,8 +1,11 @@
 """Who uploads a checkpoint, and how it comes back."""
 
 import asyncio
+import contextlib
 import random
+import socket
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,11 +15,13 @@ from cotune.collective.core.plan import Plan
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
+from cotune.transport import tcp
+from cotune.transport.sockets import dial
 from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
 from cotune.worker.saving.relay import Relay
-from cotune.worker.saving.shards import download_weight
+from cotune.worker.saving.shards import download_weight, upload_weight
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 
@@ -40,6 +45,47 @@ def test_the_downloads_of_all_pods_together_fit_one_grant(store_pod):
     heads = [plan.pods[pod].ranks[0] for pod in plan.pods if pod != store_pod]
     rates = [plan.share(rank) / download_weight(plan, rank, store_pod) for rank in heads]
     assert sum(rates) == pytest.approx(1)
+
+
+def test_the_uploads_of_all_pods_together_fit_one_grant():
+    plan = Plan([0, 0, 1, 1, 1, 2], 1 << 30)
+    rates = [plan.share(rank) / upload_weight(plan, 3) for rank in uploaders(plan, 3)]
+    assert sum(rates) == pytest.approx(1)
+
+
+def test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets(monkeypatch):
+    monkeypatch.setattr(tcp, "info", lambda _: mock.Mock(resent_bytes=0))
+
+    class Pacer:
+        quantum, spent = 4000, 0
+
+        async def spend(self, size):
+            self.spent += size
+
+    async def read(_):
+        return [CONTENTS[-1]]
+
+    async def main():
+        place = places(PODS)[0]
+        relay = Relay(Context(place, None, None, Tasks(), None, None, None, None))
+        address = relay.listen()
+        callers = [
+            await dial(address, f"{n} across the spine", place.ticket.key, 30) for n in "012"
+        ]
+        relay.start([None] * 3, read, (), pacer)
+        before = -1
+        while pacer.spent > before or not pacer.spent:
+            before = pacer.spent
+            await asyncio.sleep(0.3)
+        spent, arrived = pacer.spent, 0
+        for caller in callers:
+            with caller.socket as sock, contextlib.suppress(BlockingIOError):
+                arrived += len(sock.recv(len(CONTENTS[-1]), socket.MSG_PEEK))
+        relay.close()
+        return spent - arrived
+
+    pacer = Pacer()
+    assert asyncio.run(main()) < 3 * pacer.quantum
 
 
 def restore_all(gone=(), corrupt=(), store_pod=None):

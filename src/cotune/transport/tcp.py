@@ -22,8 +22,9 @@ _SO_TIMESTAMPING = 37
 _MSG_ERRQUEUE = 0x2000
 # SOF_TIMESTAMPING_: SOFTWARE, OPT_ID, TX_ACK and OPT_TSONLY.
 _STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
-# Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt, bytes_sent, dsack_dups.
-_INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ 8xI")
+# Of struct tcp_info: snd_mss, rtt, total_retrans, segs_out, min_rtt, bytes_sent, bytes_retrans,
+# dsack_dups.
+_INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ Q I")
 # And bytes_received, data_segs_in.
 _RECEIVED = struct.Struct("=128xQ 16xI")
 _TIMESPEC = struct.Struct("@ll")
@@ -46,6 +47,7 @@ class Info(NamedTuple):
     packets: int
     # Retransmissions included.
     payload_bytes: int
+    resent_bytes: int
     # Retransmissions that the peer has reported as needless.
     duplicates: int
 

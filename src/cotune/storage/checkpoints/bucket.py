@@ -12,14 +12,13 @@ import html
 import io
 import math
 import re
-import select
 import socket
 import time
 from collections.abc import AsyncIterator, Mapping
 from email.utils import mktime_tz, parsedate_tz
 from functools import partial
 from http import HTTPStatus
-from typing import Any, Protocol
+from typing import Any
 from urllib.parse import quote, urlencode
 
 import aiohttp
@@ -29,7 +28,8 @@ from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing, Unknown, WrongClock
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
-from cotune.transport.tcp import limit_unsent, received, unacknowledged
+from cotune.transport.metering import Meter, Pacer
+from cotune.transport.tcp import limit_unsent, received
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
@@ -44,7 +44,10 @@ _PACKET_BYTES = 1400
 _UNSENT_BYTES = 16 << 10
 # For each of the buffers that a download fills before the pacer has seen it.
 _UNREAD_BYTES = 4 << 10
-_FULL_SOCKET_S = 0.001
+# Under a smaller quantum, the buffers that a download fills are more than a burst may be.
+_RANGED_QUANTUM = 32 << 10
+# Four are a quarter of an interval's bytes, and the request takes some.
+_QUANTA_IN_A_RANGE = 3
 _KEYS_AT_ONCE = 1000
 _CLOCK_SLACK_S = 60.0
 # A message may quote a name, so only phrases count there.
@@ -54,15 +57,6 @@ _GARAGE_LACKS_KEY = "Forbidden: No such key"
 _PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
 _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
-
-
-class Pacer(Protocol):
-    @property
-    def quantum(self) -> int:
-        """The most bytes that may cross at once."""
-
-    async def spend(self, nbytes: int, /) -> None:
-        """Wait until this many bytes may cross the spine."""
 
 
 class Bucket:
@@ -100,21 +94,42 @@ class Bucket:
         async with self._request("GET", key, {}, headers) as response:
             return await response.read()
 
-    async def get(self, key: str) -> bytes:
-        data, size = io.BytesIO(), self._buffer_bytes(_UNREAD_BYTES)
+    async def get(self, key: str, size: int) -> bytes:
+        """`size` is what it should have. On a small grant it comes in ranges, each paid first."""
+        data = io.BytesIO()
         try:
-            async with self._request("GET", key) as response, asyncio.timeout(SILENCE_S) as silence:
-                sock, paid = _read_sparingly(response, size) if self._pacer else None, 0
-                async for chunk in response.content.iter_chunked(size):
-                    data.write(chunk)
-                    # Buffers fill ahead of the reader, and what they hold has crossed too.
-                    while (owed := max(_arrived(sock), data.tell()) - paid) > 0:
-                        paid += owed
-                        await self._progress(owed, silence)
+            while await self._get_more(key, size, data):
+                pass
         except _CUT_OFF:
             await self._raise_if_lost(key, data.tell())
             raise
         return data.getvalue()
+
+    async def _get_more(self, key: str, size: int, data: io.BytesIO) -> bool:
+        """Returns whether any is left."""
+        start, paid, last = data.tell(), 0, ""
+        if self._pacer and (quantum := self._pacer.quantum) < _RANGED_QUANTUM and size:
+            paid = min(_QUANTA_IN_A_RANGE * max(quantum, _PACKET_BYTES), size - start)
+            last = str(start + paid - 1)
+            await self._charge(paid)
+        headers = {"Range": f"bytes={start}-{last}"} if start or last else {}
+        async with (
+            self._request("GET", key, {}, headers) as response,
+            asyncio.timeout(SILENCE_S) as silence,
+        ):
+            if not (is_part := response.status == HTTPStatus.PARTIAL_CONTENT):
+                start = data.seek(data.truncate(0))
+            piece = self._buffer_bytes(_UNREAD_BYTES)
+            sock = _read_sparingly(response, piece) if self._pacer else None
+            async for chunk in response.content.iter_chunked(piece):
+                data.write(chunk)
+                silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+                # Buffers fill ahead of the reader, and what they hold has crossed too.
+                while (owed := max(_arrived(sock), data.tell() - start) - paid) > 0:
+                    paid += owed
+                    await self._progress(owed, silence)
+        whole = response.headers.get("Content-Range", "").rpartition("/")[2]
+        return is_part and whole == str(size) and start < data.tell() < size
 
     async def names(self, prefix: str) -> list[str]:
         keys, query = [], {"list-type": "2", "prefix": prefix}
@@ -192,11 +207,11 @@ class Bucket:
     async def _pace(
         self, data: bytes, silence: asyncio.Timeout, opened: list[socket.socket]
     ) -> AsyncIterator[Any]:
-        rest = memoryview(data)
+        rest, meter = memoryview(data), self._pacer and Meter(self._pacer)
         while rest:
             # Or asyncio's buffers would take half a megabyte, to leave in one burst later.
-            while self._pacer and not _takes_more(opened, self._pacer.quantum):
-                await asyncio.sleep(_FULL_SOCKET_S)
+            if meter:
+                await meter.await_room(_winner(opened))
             piece = rest[: self._piece_bytes]
             rest = rest[len(piece) :]
             await self._progress(len(piece), silence)
@@ -236,15 +251,9 @@ class Bucket:
         return sock
 
 
-def _takes_more(opened: list[socket.socket], quantum: int) -> bool:
-    # A name's addresses race, and only the winner's socket stays open.
-    if not (sock := next((each for each in opened if each.fileno() >= 0), None)):
-        raise ConnectionResetError("it hung up")
-    # What is unacknowledged when a link is cut is sent again, all at once, when it heals.
-    is_behind = quantum < PIECE_BYTES and unacknowledged(sock) > max(quantum, 2 * _PACKET_BYTES)
-    poll = select.poll()
-    poll.register(sock, 0 if is_behind else select.POLLOUT)  # Errors are always reported.
-    return bool(poll.poll(0))
+def _winner(opened: list[socket.socket]) -> socket.socket:
+    """A name's addresses race, and only the winner's socket stays open."""
+    return next((each for each in opened if each.fileno() >= 0), opened[-1])
 
 
 def _read_sparingly(response: aiohttp.ClientResponse, size: int) -> socket.socket | None:

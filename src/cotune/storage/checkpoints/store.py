@@ -16,7 +16,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket, Pacer
+from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket
 from cotune.storage.checkpoints.contents import (
     FOLDER,
     RECORDS,
@@ -41,6 +41,7 @@ from cotune.storage.checkpoints.failures import (
 )
 from cotune.storage.checkpoints.wholeness import own_step_in, whole_shards
 from cotune.storage.checkpoints.witnesses import Witnesses, block_names
+from cotune.transport.metering import Pacer
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
 PATIENCE_S = 120.0
@@ -136,7 +137,9 @@ class Store:
         is_slow = self._pacer and self._pacer.quantum < PIECE_BYTES
         async with self._turn if is_slow else contextlib.nullcontext():
             try:
-                return await self._get(shard.key, shard.digest, lambda b: b.get(shard.key))
+                return await self._get(
+                    shard.key, shard.digest, lambda b: b.get(shard.key, shard.size)
+                )
             except NoCopy as error:
                 raise NoCopy(f"{_NO_COPY} ({error})") from None
 

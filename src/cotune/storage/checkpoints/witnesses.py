@@ -13,9 +13,10 @@ import msgspec
 import yarl
 
 from cotune.core.tickets import Address, StoreAccess
-from cotune.storage.checkpoints.bucket import REQUEST_OVERHEAD_BYTES, SILENCE_S, Pacer
+from cotune.storage.checkpoints.bucket import REQUEST_OVERHEAD_BYTES, SILENCE_S
 from cotune.storage.checkpoints.failures import Failure, Final, Full
 from cotune.transport import Refused, ask
+from cotune.transport.metering import Pacer
 
 # Garage stores an object in blocks of this size, each in a file named by its hash.
 BLOCK_BYTES = 8_000_000

@@ -14,6 +14,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints import Pacer, is_intact
 from cotune.transport import tcp
+from cotune.transport.metering import Meter
 from cotune.transport.sealing import Opener, Sealer
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
@@ -45,6 +46,8 @@ class Relay:
         self._listener: Listener | None = None
         self._started = asyncio.Event()
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
+        # One write over the spine at a time, or all gifts would find the same room.
+        self._writing = asyncio.Lock()
         self._fetches: dict[int, asyncio.Task[Sequence[Blob]]] = {}
         self._gifts: list[asyncio.Task[None]] = []
 
@@ -62,7 +65,7 @@ class Relay:
     ) -> None:
         """`read` gives a shard that has no source. `stored` is given if that is from the store."""
         self._sources, self._read, self._stored = sources, read, stored
-        self._pacer = pacer
+        self._pacer, self._meter = pacer, pacer and Meter(pacer)
         self._started.set()
 
     async def get(self, index: int) -> Blob:
@@ -132,20 +135,27 @@ class Relay:
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
         parts = await self._parts(int(number))
-        pacer = self._pacer if number != session.identity else None
+        pacer, meter = (self._pacer, self._meter) if number != session.identity else (None, None)
         if pacer:  # Or after a flood it would stay quiet for about as long again.
             tcp.tune(session.socket)
         sealer = Sealer(session.sending_key)
 
         async def send(pieces: Sequence[Blob]) -> None:
             sealed = sealer.seal(pieces)
-            await (pacer.spend(len(sealed)) if pacer else asyncio.sleep(0))
+            if pacer and meter:
+                async with self._writing:
+                    await meter.await_room(session.socket)
+                    await pacer.spend(len(sealed))
+            else:
+                await asyncio.sleep(0)
             await self._loop.sock_sendall(session.socket, sealed)
 
         with contextlib.suppress(OSError):
             await send([_HEADER.pack(sum(map(len, parts)))])
             for pieces in _cut(parts, lambda: pacer.quantum if pacer else _PIECE_BYTES):
                 await send(pieces)
+            if meter:
+                await meter.drain(session.socket)
 
 
 def _cut(parts: Sequence[Blob], size: Callable[[], int]) -> Iterator[list[memoryview]]:

@@ -41,6 +41,11 @@ def download_weight(plan: Plan, rank: int, store_pod: int | None) -> float:
     return (plan.share(rank) or 1.0) * sum(pod != store_pod for pod in plan.pods)
 
 
+def upload_weight(plan: Plan, store_pod: int | None) -> float:
+    """With no worker beside the store, all pods upload down its link, so they split one grant."""
+    return 1.0 if store_pod in plan.pods else len(plan.pods)
+
+
 class Shards:
     def __init__(
         self,
@@ -69,7 +74,8 @@ class Shards:
 
     @cached_property
     def _store(self) -> Store:
-        return self._open(self._pacer)
+        weight = upload_weight(self._plan, self._store_pod)
+        return self._open(self._pacer and Weighted(self._pacer, weight))
 
     @cached_property
     def _source(self) -> Store:
