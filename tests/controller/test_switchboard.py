@@ -1,8 +1,11 @@
 import asyncio
 from unittest import mock
 
+import msgspec
+
+from cotune.controller import switchboard
 from cotune.controller.switchboard import Switchboard
-from cotune.core.messages import JOB, Report, encode
+from cotune.core.messages import JOB, Report, Update, encode
 from cotune.transport import ChannelClosed
 from tests.controller.core.world import fleet_of
 from tests.controller.rig import synchronous
@@ -23,3 +26,28 @@ async def test_a_new_leader_can_keep_its_seat_between_any_two_reports():
         await asyncio.sleep(0)
     assert order.count("report") == 60
     assert "report report" not in " ".join(order)
+
+
+def calling(*messages):
+    receive = mock.AsyncMock(side_effect=[*messages, ChannelClosed()])
+    return mock.Mock(identity=f"{JOB}job", receive=receive)
+
+
+@synchronous
+async def test_a_pause_of_the_leader_is_not_charged_to_the_job_that_it_was_hearing():
+    clock, board = [0.0], Switchboard(fleet_of(), int)
+    board.leader = mock.Mock(term=mock.Mock(number=1), report=lambda *_: clock.append(95.0))
+    with (
+        mock.patch.object(switchboard, "now", lambda: clock[-1]),
+        mock.patch.object(asyncio, "sleep") as sleep,
+    ):
+        await board.handle(calling(encode(Report())))
+    assert [call.args for call in sleep.call_args_list] == [(0,)]
+
+
+@synchronous
+async def test_a_lead_is_told_which_field_of_its_report_cannot_be_read():
+    channel = calling(encode(Report(generation="first")))
+    await Switchboard(fleet_of(), int).handle(channel)
+    answer = msgspec.msgpack.decode(channel.send.call_args.args[0], type=Update)
+    assert "generation" in answer.refusal.text

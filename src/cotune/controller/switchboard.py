@@ -1,9 +1,11 @@
 """A replica's callers: job leads, link monitors and operators. They outlast its terms."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
+from typing import NoReturn
 
 import msgspec
 import structlog
@@ -146,24 +148,29 @@ class Switchboard:
             async with self._turn:
                 await asyncio.sleep(0)
                 began = caller.channels[channel] = now()
+                # Not by the clock: a pause of this process is no caller's doing.
+                worked_s = time.thread_time()
                 if identity.startswith(JOB):
                     self._from_lead(channel, caller, data)
                 else:
                     self._from_monitor(identity, caller, data)
-            cost = max(now() - began, _LEAST_COST * self._interval)
+                worked_s = time.thread_time() - worked_s
+            cost = max(worked_s, _LEAST_COST * self._interval)
             caller.paid_up_at = max(caller.paid_up_at, began) + cost / _TIME_SHARE
             if (wait := caller.paid_up_at - began - _BURST_S / _TIME_SHARE) > 0:
                 await asyncio.sleep(wait)
 
     def _from_lead(self, channel: Channel, caller: _Caller, data: bytes) -> None:
-        job, report = channel.identity.removeprefix(JOB), _FROM_LEAD.decode(data)
+        job = channel.identity.removeprefix(JOB)
+        try:
+            report = _FROM_LEAD.decode(data)
+        except msgspec.DecodeError as error:
+            _refuse(channel, f"it cannot be read: {error}")
         if isinstance(report, Presence):
             caller.answered_at[channel] = now()
         elif self.leader:
             if fault := report_fault(job, report):
-                why = f"a report is refused, as {fault}"
-                channel.send(encode(Update(refusal=Reason("refused", why))))
-                raise BadMessage(why)
+                _refuse(channel, fault)
             caller.reports[channel] = replace(report, measurements=(), checkpoint=None)
             self.leader.report(job, report)
 
@@ -215,3 +222,10 @@ class Switchboard:
         # Logged at each doubling only, so that a faulty peer cannot fill a disk.
         if self._bad_messages.bit_count() == 1:
             _log.warning("bad_message", caller=identity, why=str(error), so_far=self._bad_messages)
+
+
+def _refuse(channel: Channel, fault: str) -> NoReturn:
+    """Unless it is told, a lead calls again at once, and sends the same."""
+    why = f"a report is refused, as {fault}"
+    channel.send(encode(Update(refusal=Reason("refused", why))))
+    raise BadMessage(why)

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from typing import Any, get_args
+from typing import Any, TypeGuard, get_args
 
 from msgspec.structs import replace
 
@@ -43,7 +43,7 @@ class Limits:
     def offered(self) -> tuple[Setting, ...]:
         default, largest = self.default, self._largest_accumulation()
         for name, share in ("tolerance", self.tolerance), ("extra_training", self.extra_training):
-            if share is not None and not (isinstance(share, int | float) and 0 <= share <= 1):
+            if share is not None and not (_is_number(share) and 0 <= share <= 1):
                 raise InputError(f"{name} is a share from 0 to 1, as 0.05 is for 5%; not {share!r}")
         least = 0.0 if self.min_bits is None else self.min_bits
         if not (isinstance(least, int | float) and least >= 0):
@@ -71,17 +71,18 @@ class Limits:
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
     def vouch(self, spec: JobSpec) -> JobSpec:
+        spec = _sendable(spec)
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
         if self.extra_training and not spec.length:
             budget = "max_steps, or epochs or max_samples with a loader that has a length"
             raise InputError(f"extra_training lengthens a budget, so it needs {budget}")
         if self.extra_training:
-            spec = replace(spec, extra_training=self.extra_training, tolerance=0.0)
+            spec = replace(spec, extra_training=float(self.extra_training), tolerance=0.0)
         elif spec.finite and self.min_bits is None and self.pin is None:
             # A run cannot see its own harm, and this one cannot make up for it.
             spec = replace(spec, tolerance=0.0)
         if self.tolerance is not None:
-            spec = replace(spec, tolerance=self.tolerance)
+            spec = replace(spec, tolerance=float(self.tolerance))
         return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1)
 
     def length(
@@ -118,9 +119,30 @@ class Limits:
         return min(largest, self.max_global_batch // self.global_micro_batch)
 
 
+def _sendable(spec: JobSpec) -> JobSpec:
+    """With its options in the plain types that a controller reads. numpy's float is not one."""
+    target = spec.target_loss
+    if target is not None and not (_is_number(target) and not math.isnan(target)):
+        raise InputError(f"target_loss must be a number, not {target!r}")
+    if not isinstance(spec.family, str | None):
+        raise InputError(f"family must be a string, not {spec.family!r}")
+    if not _is_number(spec.weight):
+        raise InputError(f"weight must be a number above 0, not {spec.weight!r}")
+    return replace(
+        spec,
+        target_loss=None if target is None else float(target),
+        family=spec.family and str(spec.family),
+        weight=float(spec.weight),
+    )
+
+
+def _is_number(value: object, kind: type[int] | type[float] = float) -> TypeGuard[float]:
+    return isinstance(value, int | kind) and not isinstance(value, bool)
+
+
 def require_positive(kind: type[int] | type[float], **options: object) -> None:
     for name, value in options.items():
-        if value is not None and not (isinstance(value, int | kind) and 0 < value < math.inf):
+        if value is not None and not (_is_number(value, kind) and 0 < value < math.inf):
             number = "whole number" if kind is int else "number"
             raise InputError(f"{name} must be a {number} above 0, not {value!r}")
 
