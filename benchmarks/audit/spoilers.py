@@ -1,7 +1,7 @@
 """Edits of the record, each named after the promise that it breaks. The judge must notice all."""
 
 from benchmarks.audit.plan import FLEET_CAP, JOBS
-from benchmarks.audit.record import JobRecord, Record
+from benchmarks.audit.record import JobRecord, Record, Round
 from benchmarks.audit.samples import corner_in, corner_of, mean_corner
 
 
@@ -18,6 +18,12 @@ def _summed(record: Record, name: str, rank: int) -> dict:
     """An early contribution that was part of a round, as an aborted one is not."""
     sends = (sent for each in _job(record, name).explained_rounds[9:] for sent in each.sends)
     return next(sent for sent in sends if sent["rank"] == rank and sent["samples"])
+
+
+def _unsettled(record: Record) -> Round:
+    """An early streamed round of all pods that no settling came just before, as for a save."""
+    rounds = (each for each in _job(record, "thin").streamed_rounds[9:] if len(each.by_pod) > 1)
+    return next(it for it in rounds if all(sent["own"] != sent["before"] for sent in it.sends))
 
 
 def one_configuration_a_round_streamed(record):
@@ -52,8 +58,9 @@ def one_model_between_steps_in_a_pod(record):
 
 def pods_count_each_sample_once(record):
     """From some step on, one pod's weights hold a sample twice."""
+    first = _unsettled(record).step
     for sent in record.of("sent", job="thin"):
-        if sent["rank"] < 2 and sent["step"] > 9 and "own" in sent:
+        if sent["rank"] < 2 and sent["step"] >= first and "own" in sent:
             sent["own_corner"] = corner_of(corner_in(sent, "own") - mean_corner([0]) / 4)
 
 
@@ -65,7 +72,7 @@ def pods_stay_close(record):
 
 def pods_keep_their_work(record):
     """With no fault, a pod takes the agreed weights for its own."""
-    for sent in _job(record, "thin").streamed_rounds[9].by_pod[1]:
+    for sent in _unsettled(record).by_pod[1]:
         sent |= {"own": sent["before"], "own_corner": sent["shown_corner"], "distance": 0.0}
 
 

@@ -13,5 +13,6 @@ The same mistake was in the gradients, under a sum as well: `model.share_memory(
 that are lent now have a storage of their own, which is checked at each step.
 
 Cost: three fp32 copies of the weights in place of one (the third is for [aborted updates](streamed-samples-counted-twice-or-never.md)), and four passes over them in each streamed step.
+An emulated step of 17M weights took 183 and 215 ms, against 166 and 184 before, on a busy machine.
 
 Tests: `tests/pytorch/test_pod_weights.py`.
