@@ -11,6 +11,11 @@ def timed(quotas, paces, start=0, seconds=6):
     return quotas
 
 
+def test_a_slow_worker_keeps_its_micro_batches_where_shares_must_be_even():
+    assert timed(Quotas(2, range(2), True), [5, 1]).of(1) == (0, 2)
+    assert timed(Quotas(2, range(2), True, even=True), [5, 1]).of(1) == ()
+
+
 @pytest.mark.parametrize("workers", [4, 5, 8, 32, 256])
 @pytest.mark.parametrize("accumulation", [1, 2, 3, 4, 8, 32])
 def test_with_one_worker_at_half_speed_most_of_all_workers_speed_is_kept(workers, accumulation):

@@ -42,6 +42,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     harmless: tuple[Setting, ...] = ()
     # Its owner has allowed no other batch, so no evidence can: the script may count its steps.
     fixed_batch: bool = False
+    # Every worker does as many micro-batches, however slow: hooks count on seeing each step.
+    even_shares: bool = False
     # The job may end, or its learning rate run down, before it reaches a target.
     finite: bool = False
     # If so and where it is known: after how many steps at the owner's own setting.

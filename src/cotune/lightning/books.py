@@ -78,7 +78,8 @@ class Books:
         loop.open_epoch, loop.epoch_loop.has_ended_epoch = saved["epoch"]
         loop.epoch_loop.is_validating = saved.get("is_validating", False)
         # A stop was a pause, unless the run has converged and nobody asks to go on.
-        has_converged = self._own_step is None and any(map(_has_converged, trainer.callbacks))
+        stops = (_has_converged(each, saved.get("metrics", {})) for each in trainer.callbacks)
+        has_converged = self._own_step is None and any(stops)
         trainer.should_stop = saved["should_stop"] and (self.has_begun or has_converged)
         self.was_restored, self.is_frozen, self._latest = True, False, None
         if self.has_begun:
@@ -119,8 +120,7 @@ class Books:
             if is_storable and self._weights_only is not False:
                 plain[key] = value
             else:
-                torch.save(value, file := io.BytesIO())
-                pickled[key] = file.getvalue()
+                pickled[key] = self.pickled(value)
         if not self._is_checked:
             self._is_checked = True
             self._unpickle(pickled)
@@ -139,18 +139,23 @@ class Books:
         return dict(checkpoint)
 
     def _unpickle(self, pickled: dict[str, bytes]) -> dict[str, Any]:
+        return {key: self.unpickled(repr(key), content) for key, content in pickled.items()}
+
+    @staticmethod
+    def pickled(value: object) -> bytes:
+        torch.save(value, file := io.BytesIO())
+        return file.getvalue()
+
+    def unpickled(self, name: str, content: bytes) -> Any:
         """With as much trust as the script gives to its own checkpoints."""
-        loaded = {}
-        for key, content in pickled.items():
-            try:
-                loaded[key] = torch.load(io.BytesIO(content), weights_only=self._weights_only)
-            except pickle.UnpicklingError as error:
-                raise InputError(
-                    f"{key!r} in the trainer's checkpoint holds an object that a restart cannot "
-                    "load: allow its class with torch.serialization.add_safe_globals, or call "
-                    "fit(..., weights_only=False)"
-                ) from error
-        return loaded
+        try:
+            return torch.load(io.BytesIO(content), weights_only=self._weights_only)
+        except pickle.UnpicklingError as error:
+            raise InputError(
+                f"{name} in the trainer's checkpoint holds an object that a restart cannot "
+                "load: allow its class with torch.serialization.add_safe_globals, or call "
+                "fit(..., weights_only=False)"
+            ) from error
 
     def _held(self) -> dict[str, Tensor]:
         held = {f"model {k}": v for k, v in self._trainer.lightning_module.state_dict().items()}
@@ -197,7 +202,21 @@ def _is_storable(value: object) -> bool:
     return True
 
 
-def _has_converged(callback: object) -> bool:
-    return isinstance(callback, EarlyStopping) and (
-        callback.wait_count >= max(1, callback.patience) or callback.stopped_epoch > 0
+def _has_converged(callback: object, metrics: dict[str, Tensor]) -> bool:
+    """`stopped_epoch` cannot tell of a stop in epoch 0."""
+    if not isinstance(callback, EarlyStopping):
+        return False
+    if callback.wait_count >= max(1, callback.patience) or callback.stopped_epoch > 0:
+        return True
+    if (last := metrics.get(callback.monitor)) is None:
+        return False
+    good, bad, is_better = (
+        callback.stopping_threshold,
+        callback.divergence_threshold,
+        callback.monitor_op,
+    )
+    return bool(
+        (callback.check_finite and not last.isfinite())
+        or (good is not None and is_better(last, good))
+        or (bad is not None and is_better(-last, -bad))
     )

@@ -1,23 +1,21 @@
 """Lightning's loop over epochs, around a job's steps."""
 
-import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack
 from copy import deepcopy
-from itertools import islice
 from typing import Any
 
-from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback
 from lightning.pytorch.loops.fit_loop import _FitLoop
-from lightning.pytorch.utilities import CombinedLoader
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.seed import isolate_rng
 
 from cotune.core.errors import InputError
 from cotune.lightning.books import Books
+from cotune.lightning.loaders import LoaderStates, as_one
 from cotune.lightning.meeting import Meeting
 from cotune.lightning.steps import StepLoop
 from cotune.torch.hosts import Hosted, refuse, require_same_workers, swapped
@@ -35,6 +33,8 @@ class FitLoop(_FitLoop):
         self.epoch_loop = StepLoop(trainer, trainer.min_steps, trainer.max_steps)
         self.job: Hosted | None = None
         self._options = options
+        self._loader_states: LoaderStates | None = None
+        self._unread: list[dict[str, Any]] = []
         self._restored_options: list[dict[str, Any]] = []
         # Callbacks have heard it begin, but not end; maybe in another process.
         self.open_epoch: int | None = None
@@ -46,16 +46,36 @@ class FitLoop(_FitLoop):
             if self._data_fetcher:
                 self._data_fetcher.teardown()
                 self._data_fetcher = None
+            if self._combined_loader is not None:
+                self._combined_loader._load_state_dicts(self._unread)
+
+    def _load_combined_loader_states(self) -> None:
+        """Comes just before `setup_data` opens the loaders, and may read a batch of each."""
+        assert self._combined_loader is not None
+        is_unsized = any(sized_len(each) is None for each in self._combined_loader.flattened)
+        self._unread = deepcopy(self._combined_loader._state_dicts()) if is_unsized else []
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
         as_written = self._swap_options()
         self.job = self._make_job()
-        self.job.ask_every_rank("trainer", self.books.asker)
+        self.job.cut_epochs(reads_on=False, own_state=self._loader_states)
+        self._fix_options(self.job)
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         if self.job.progress.step or self.books.was_restored:
             self._restored_options = self._swap_options(as_written)
+
+    def _fix_options(self, job: Hosted) -> None:
+        trainer = self.trainer
+        job.fix(
+            optimizers=lambda: list(trainer.optimizers),
+            lr_scheduler_configs=lambda: [it.scheduler for it in trainer.lr_scheduler_configs],
+            accumulate_grad_batches=lambda: trainer.accumulate_grad_batches,
+            max_epochs=lambda: trainer.max_epochs,
+            max_steps=lambda: trainer.max_steps,
+            gradient_clip_val=lambda: self.epoch_loop.job_clips and trainer.gradient_clip_val,
+        )
 
     def restore_options(self) -> None:
         """Under the stock trainer, `on_fit_start` neither sees nor overrules a checkpoint's."""
@@ -93,6 +113,9 @@ class FitLoop(_FitLoop):
         )
         shared: dict[str, Any] = {f"scheduler {n}": other for n, other in enumerate(others)}
         shared |= {**self._options.get("shared", {}), "trainer": self.books}
+        own: dict[str, Any] = {"trainer": self.books.asker}
+        if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
+            own["loaders"] = self._loader_states = LoaderStates(self._combined_loader, self.books)
         # Where Lightning has started the processes itself, it has set no RANK.
         place = {"RANK": trainer.global_rank, "WORLD_SIZE": trainer.world_size}
         place["LOCAL_WORLD_SIZE"] = trainer.num_devices
@@ -105,7 +128,7 @@ class FitLoop(_FitLoop):
             return Hosted(
                 module,
                 trainer.optimizers[0],
-                _loader(self._combined_loader, self.max_batches),
+                as_one(self._combined_loader, self.max_batches),
                 max_steps=_limit(self.max_steps),
                 epochs=_limit(self.max_epochs),
                 accumulation=trainer.accumulate_grad_batches,
@@ -113,6 +136,7 @@ class FitLoop(_FitLoop):
                 max_grad_norm=_limit(trainer.gradient_clip_val) if steps.job_clips else None,
                 scaler=getattr(trainer.precision_plugin, "scaler", None),
                 sharded=True,
+                own=own,
                 **{**self._options, "shared": shared},
             )
 
@@ -174,6 +198,7 @@ class FitLoop(_FitLoop):
                 self.on_advance_start()
                 if not progress.position:
                     self.epoch_loop.reset()
+        self.job.refuse_changes()
         self.books.outdate()
         if self.stops or progress.finished:
             return self.stops
@@ -214,28 +239,11 @@ class FitLoop(_FitLoop):
             elif batches.completed == batches.ready:  # Saved by the epoch's last validation.
                 self.open_epoch, self.epoch_loop.has_ended_epoch = epochs.processed, True
         if not job.progress.step:
+            if self._loader_states:
+                self._loader_states.start_from(self._combined_loader_states_to_load, epoch, done)
             job.start_at(self.trainer.global_step, epoch, done)
         elif epoch > job.progress.epoch:  # A stop has ended the epoch.
             job.end_epoch()
-
-
-class _Batches:
-    """Several loaders as one, or the start of one."""
-
-    def __init__(self, combined: CombinedLoader, length: float) -> None:
-        self.combined, self._length = combined, length
-
-    def __len__(self) -> int:
-        if math.isinf(self._length):
-            raise NotImplementedError
-        return int(self._length)
-
-    def __iter__(self) -> Iterator[Any]:
-        return islice((batch for batch, _, _ in self.combined), sized_len(self))
-
-    def set_epoch(self, epoch: int) -> None:
-        for loader in self.combined.flattened:
-            _set_sampler_epoch(loader, epoch)
 
 
 def _sees_gradients(trainer: Any) -> bool:
@@ -248,12 +256,6 @@ def _sees_gradients(trainer: Any) -> bool:
         for callback in trainer.callbacks
         for hook in hooks
     )
-
-
-def _loader(combined: CombinedLoader, length: float) -> Any:
-    loader = combined.iterables
-    is_all = length == (sized_len(loader) or math.inf)
-    return loader if loader is combined.flattened[0] and is_all else _Batches(combined, length)
 
 
 def _limit(value: Any) -> Any:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 
+from lightning.pytorch import callbacks
 from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
@@ -14,6 +15,9 @@ from cotune.core.errors import InputError
 from cotune.lightning.meeting import Meeting
 from cotune.torch import Step, StepResult
 from cotune.torch.hosts import Hosted, swapped
+
+# Even on a worker that had no batch. These meet in the process group, or keep an average.
+_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, getattr(callbacks, "WeightAveraging", Timer)
 
 
 class StepLoop(_TrainingEpochLoop):
@@ -31,9 +35,16 @@ class StepLoop(_TrainingEpochLoop):
         self.job_clips = True
         # The epoch's last validation and its schedulers have had their turn.
         self.has_ended_epoch = False
+        # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
+        self._is_committing = False
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
+
+    @property
+    def global_step(self) -> int:
+        """A schedule may read it, as the job steps that before Lightning has counted."""
+        return self._job.progress.own_steps if self._is_committing else super().global_step
 
     def follow(self, job: Hosted) -> None:
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
@@ -55,9 +66,8 @@ class StepLoop(_TrainingEpochLoop):
         trainer = self.trainer
         is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
         is_in_step &= not step.setting.streams  # Each pod holds its own weights until the commit.
-        collective = [each for each in trainer.callbacks if isinstance(each, Checkpoint | Timer)]
+        collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
-            # They meet in the process group, so each worker must call them as often as the others.
             for each in collective:
                 self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
             while step.has_more:
@@ -97,6 +107,9 @@ class StepLoop(_TrainingEpochLoop):
             for logger in trainer.loggers:
                 logger.log_metrics(self._job.metrics(), step=due - 1)
 
+    def backward(self, loss: Tensor) -> None:
+        self.step.backward(self._job.judged_by_gradient(loss, 1), count=1)
+
     def batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
         own: int = self.trainer.accumulate_grad_batches
@@ -132,9 +145,11 @@ class StepLoop(_TrainingEpochLoop):
         if self.step.has_more:
             return
         job, trainer = self._job, self.trainer
-        self._result = self.step.commit()
+        with swapped(self, _is_committing=True):
+            self._result = self.step.commit()
         if self._result.outcome == "aborted":
             return
+        self.is_validating = True
         self._outdate_books()
         if not self._result.applied:
             job.fill_gradients(self._result)
@@ -231,7 +246,7 @@ class _Optimization(_AutomaticOptimization):
             # an epoch's short last step has a smaller gradient, though no smaller a loss.
             own, batches = self.trainer.accumulate_grad_batches, self._steps.batches_in_own_step()
             rest = loss.detach() * (own - batches) if batches < own else 0
-            self._steps.step.backward(loss * batches + rest, count=1)
+            self._steps.backward(loss * batches + rest)
             if self._steps.step.has_more:
                 _tell(self.trainer, "on_after_backward")
 

@@ -2,16 +2,23 @@
 
 import math
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from importlib import metadata
+from itertools import chain
+from pathlib import Path
 from typing import Any
 
+import msgspec
 import torch
+import torch.distributed as dist
 from packaging.requirements import Requirement
+from torch import Tensor
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
+from cotune.torch.contents import digest
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.launch import Launch
 from cotune.torch.saving.state import Stateful
@@ -26,10 +33,45 @@ DEFAULTS = {"quorum": 1.0}
 class Hosted(Stepper[Any]):
     """A job inside a trainer's loop."""
 
-    def __init__(self, *parts: Any, **options: Any) -> None:
+    def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
+        """Unlike a shared part, one in `own` is asked for its state on all ranks."""
+        self._own = own
         super().__init__(*parts, **options)
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
         self._learner.batches.inner_parts = []
+        self._spec = msgspec.structs.replace(self._spec, even_shares=True)
+        self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
+
+    def _take_up(self, export: str | Path | None) -> None:
+        self._learner.state.own.update(self._own)
+        super()._take_up(export)
+
+    def cut_epochs(self, reads_on: bool, own_state: Any = None) -> None:
+        """At the loader's length, as stock does. `own_state` resumes a loader that has one."""
+        batches = self._learner.batches
+        batches.as_epoch = cut = partial(batches.cut, reads_on=reads_on)
+        if own_state:
+            batches.as_epoch = lambda items: cut(own_state.after_done(items))
+            batches.inner_parts = [own_state]
+
+    def fix(self, **readers: Callable[[], object]) -> None:
+        """What the job was given once, and so cannot follow if a hook changes it."""
+        self._fixed |= {name: (read, read()) for name, read in readers.items()}
+
+    def refuse_changes(self) -> None:
+        for name, (read, given) in self._fixed.items():
+            refuse(f"changing {name} during training", read() != given, "the job has the first")
+
+    def judged_by_gradient(self, loss: Tensor, count: float) -> Tensor:
+        """A stock trainer applies any finite gradient, as that of a mean over no label is.
+
+        Such a loss is booked as the recent mean, so that it brings no target nearer.
+        """
+        if math.isfinite(loss.item()):
+            return loss
+        recent = self.progress.loss_sum / (self.progress.loss_weight or 1)
+        booked: Tensor = _BookedAs.apply(loss, recent * count)  # type: ignore[no-untyped-call]
+        return booked
 
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
@@ -37,6 +79,21 @@ class Hosted(Stepper[Any]):
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
         if isinstance(self._running, Tuned):
             self._running.join()
+        if not self.progress.step and self.workers > 1 and dist.is_initialized():
+            self._share_weights()
+
+    def _share_weights(self) -> None:
+        """As DDP does, before any hook can copy them. The job would only at its first step."""
+        tensors = list(chain(self._model.parameters(), self._model.buffers()))
+        digests = [tuple(map(digest, tensors))] * self.workers
+        dist.all_gather_object(digests, digests[0])
+        if len(set(digests)) == 1:
+            return
+        for tensor in tensors:
+            dist.broadcast(whole := tensor.detach().contiguous(), 0)
+            tensor.detach().copy_(whole)
+        if isinstance(self._running, Tuned):
+            self._running.join()  # It notes the weights that it would save.
 
     def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
         with swapped(self._learner.batches, keeps_marks=False):  # No step is under way.
@@ -74,10 +131,6 @@ class Hosted(Stepper[Any]):
         """The script's thread is waiting for the other workers."""
         return isinstance(self._running, Tuned) and self._running.inside
 
-    def ask_every_rank(self, name: str, part: Stateful) -> None:
-        """Unlike a shared part, it is asked for its state on all ranks, for each checkpoint."""
-        self._learner.state.own[name] = part
-
     @property
     def step_is_own(self) -> bool:
         """Whether every worker has the owner's micro-batches in the step under way, and no more."""
@@ -85,6 +138,16 @@ class Hosted(Stepper[Any]):
         own, setting = self._learner.updater.own_accumulation, self._step.setting
         counts = {setting.accumulation, *self._learner.shift.quotas}
         return counts == {own} and self._learner.updater.counted == 1 and not self._step.trial
+
+
+class _BookedAs(torch.autograd.Function):
+    @staticmethod
+    def forward(_: Any, loss: Tensor, value: float) -> Tensor:
+        return torch.full_like(loss, value)
+
+    @staticmethod
+    def backward(_: Any, *gradients: Tensor) -> tuple[Tensor, None]:
+        return gradients[0], None
 
 
 @contextmanager

@@ -221,8 +221,11 @@ class Stepper(Generic[Batch]):
         self._step: Step[Batch] | None = None
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
-        if folder := resume or launch.path("COTUNE_RESUME"):
-            self._learner.restore(snapshots.read_folder(Path(folder)))
+        self._take_up(resume or launch.path("COTUNE_RESUME"))
+
+    def _take_up(self, export: str | Path | None) -> None:
+        if export:
+            self._learner.restore(snapshots.read_folder(Path(export)))
 
     @property
     def progress(self) -> Progress:

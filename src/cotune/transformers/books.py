@@ -36,7 +36,7 @@ class Books:
         # A signal may fall inside an evaluation.
         requests = [name for name in REQUESTS if getattr(control, name)]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
-        return {"format": FORMAT, "json": json.dumps(notes, default=float)}
+        return {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
 
     def load_state_dict(self, saved: Any) -> None:
         if self.has_begun and saved == self.state_dict():
@@ -87,9 +87,16 @@ class Flops:
             self._trainer.current_flos = saved["unstored"]
 
 
+def _plain(value: Any) -> Any:
+    """A metric may be an array, or anything at all."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    return float(value) if hasattr(value, "__float__") else str(value)
+
+
 def _restore(callback: Any, saved: dict[str, Any]) -> None:
     """In place, as the script may hold the callback."""
-    present = json.loads(json.dumps(callback.state().get("args", {}), default=float))
+    present = json.loads(json.dumps(callback.state().get("args", {}), default=_plain))
     if saved.get("args", present) != present:
         vars(callback).update(vars(type(callback)(**saved["args"])))
     for name, value in saved.get("attributes", {}).items():

@@ -1,7 +1,8 @@
 """Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
 
 from collections.abc import Iterable, Iterator
-from itertools import cycle, islice
+from copy import copy
+from itertools import chain, cycle, islice, tee
 from typing import Any
 
 from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher
@@ -32,8 +33,32 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
             batches.sampler, batches.batch_size * shard.num_processes, batches.drop_last
         )
         batches = BatchSampler(samples, batches.batch_size, drop_last=False)
+    elif shard.num_processes > 1 and (shard.even_batches or shard.drop_last):
+        batches = _Rounds(shard)
     options = {name: getattr(loader, name) for name in _KEPT}
     return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
+
+
+class _Rounds(Sampler[list[int]]):
+    """What accelerate gives each worker in turn, from one reading of a batch sampler."""
+
+    def __init__(self, shard: Any) -> None:
+        self._shard, self.sampler, self.batch_size = shard, shard.batch_sampler, shard.batch_size
+
+    def __len__(self) -> int:
+        return len(self._shard) * int(self._shard.num_processes)
+
+    def __iter__(self) -> Iterator[list[int]]:
+        shards = []
+        for rank, batches in enumerate(tee(self.sampler, self._shard.num_processes)):
+            shards.append(shard := copy(self._shard))
+            shard.process_index, shard.batch_sampler = rank, map(list, batches)
+        return chain.from_iterable(zip(*shards, strict=False))
+
+    def set_epoch(self, epoch: int) -> None:
+        """The job itself tells `sampler`."""
+        if hasattr(inner := getattr(self.sampler, "sampler", None), "set_epoch"):
+            inner.set_epoch(epoch)  # type: ignore[union-attr]
 
 
 class _Evened(Sampler[int]):

@@ -59,9 +59,16 @@ class Loop:
             max_grad_norm=args.max_grad_norm if args.max_grad_norm > 0 else None,
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
+            own={"flops": Flops(trainer, self._books)},
             **{**options, "shared": shared},
         )
-        self.job.ask_every_rank("flops", Flops(trainer, self._books))
+        self.job.cut_epochs(reads_on=True)
+        self.job.fix(
+            optimizer=lambda: trainer.optimizer,
+            lr_scheduler=lambda: trainer.lr_scheduler,
+            max_grad_norm=lambda: trainer.args.max_grad_norm,
+            gradient_accumulation_steps=lambda: trainer.args.gradient_accumulation_steps,
+        )
         self._passes = Passes(trainer, model, self._epoch_batches)
         self._is_sized = has_length(prepared)
         self._step_is_open = False
@@ -85,6 +92,7 @@ class Loop:
         books.has_begun = True
         if books.was_restored:
             self._log_evaluate_save()
+            self._note_stop()
             if books.open_epoch == job.progress.epoch and not job.progress.finished:
                 books.open_epoch = None  # The stock resume begins it again.
         elif self._checkpoint and not job.progress.step:
@@ -107,6 +115,7 @@ class Loop:
             if not (books.stops or progress.finished):
                 books.open_epoch = progress.epoch
                 self._tell("on_epoch_begin")
+        self.job.refuse_changes()
         return books.stops
 
     def _end_epoch(self) -> None:
@@ -160,10 +169,11 @@ class Loop:
             raise InputError(_OTHER_ORDER) if str(error) == OTHER_DATA else error from None
         batches, count = progress.batches_seen - batches, progress.samples_seen - count
         if result.applied:
-            self._grad_norm, loss = result.grad_norm, result.loss
-            if count:  # A stock rank adds up its own share.
-                loss = self._passes.loss * self.job.workers / count
-            trainer._tr_loss += loss * batches
+            self._grad_norm = result.grad_norm
+            # A stock rank adds up its own share.
+            own = (loss * self.job.workers / (count or 1) for loss in self._passes.losses)
+            for loss in own if count else [result.loss]:
+                self._add_loss(loss * batches)
             if self._streams:
                 self._tell("on_optimizer_step")
         elif result.outcome == "skipped":
@@ -171,16 +181,19 @@ class Loop:
             self.job.fill_gradients(result)
             self._tell("on_pre_optimizer_step")
             self._tell("on_optimizer_step")
-            self._note_no_loss()
+            for _ in range(getattr(trainer, "current_gradient_accumulation_steps", 1)):
+                self._add_loss(math.nan)
         self._model.zero_grad()
         return result
 
-    def _note_no_loss(self) -> None:
-        """As the stock loop does for each micro-batch whose loss is not finite."""
+    def _add_loss(self, loss: float) -> None:
+        """As the stock loop does for each micro-batch."""
         trainer = self._trainer
-        since = 1 + trainer.state.global_step - trainer._globalstep_last_logged
-        growth = (1 + 1 / since) ** getattr(trainer, "current_gradient_accumulation_steps", 1)
-        trainer._tr_loss *= growth if trainer.args.logging_nan_inf_filter else math.nan
+        if math.isfinite(loss) or not trainer.args.logging_nan_inf_filter:
+            trainer._tr_loss += loss
+        else:
+            since = 1 + trainer.state.global_step - trainer._globalstep_last_logged
+            trainer._tr_loss *= 1 + 1 / since
 
     def _end_steps(self) -> bool:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""

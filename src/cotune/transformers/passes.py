@@ -25,13 +25,16 @@ class Passes:
         self._workers = args.world_size if args.average_tokens_across_devices else 1
         # None until a pass has shown it. Many models accept the number of labels, and ignore it.
         self._divides: bool | None = None
-        # Of this worker's latest step: its input tokens, and the sum of its weighted losses.
-        self.tokens, self.loss = 0, 0.0
+        # Of this worker's latest step: its input tokens, and its weighted losses.
+        self.tokens = 0
+        self.losses: list[float] = []
 
     def run(self, job: Hosted, step: Step[Any]) -> Iterator[None]:
         """Pauses before each pass, or once if there is none."""
         trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
-        self.tokens, self.loss = 0, 0.0
+        self._job, self.tokens, self.losses = job, 0, []
+        # A worker with no batch must gather the same type as the others.
+        trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
         if not step.has_more:
             yield
@@ -67,16 +70,15 @@ class Passes:
             if trial:
                 self._divides = trial.divides(loss, lambda other: self._try(inputs, other))
             if self._divides is False:
-                # The mean over no labels is 0/0, and its gradient is 0.
-                self._add(step, (loss if own else loss.nan_to_num()) * batches, 1)
+                self._add(step, loss * batches, 1)
             else:
                 self._add(step, loss * (float(told) / self._workers), own)
 
         self._train(inputs, trial.watched if trial else told, backward)
 
     def _add(self, step: Step[Any], loss: Tensor, count: float) -> None:
-        step.backward(loss, count=count)
-        self.loss += loss.item() if count else 0.0
+        step.backward(self._job.judged_by_gradient(loss, count), count=count)
+        self.losses.append(loss.item() if count else 0.0)
 
     def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> None:
         with swapped(self._trainer.accelerator, backward=lambda loss, **_: backward(loss)):

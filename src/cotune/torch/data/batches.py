@@ -73,6 +73,8 @@ class Batches(Generic[Batch]):
         self._attributes = Attributes([p for p in anatomy.direct_parts(loader) if p is not dataset])
         # Those that are also told the epoch. A stock trainer tells none of them.
         self.inner_parts = anatomy.inner_parts(parts)
+        # Makes an epoch of what a loader gives: its batches, or their indices.
+        self.as_epoch: Callable[[Iterator[Any]], Iterator[Any]] = iter
         self._at_opening: Changes = {}
 
         self._splitter = anatomy.splitter(parts)
@@ -129,6 +131,13 @@ class Batches(Generic[Batch]):
         except (TypeError, NotImplementedError):
             return None
         return -(-batches // self._workers) if self._dealt else batches
+
+    def cut(self, items: Iterator[Any], reads_on: bool) -> Iterator[Any]:
+        """Ends them at the loader's length. If it `reads_on`, a loader that ends there does end."""
+        length = self.per_epoch
+        yield from islice(items, length and length * (self._workers if self._dealt else 1))
+        if reads_on or self._indexed:
+            next(items, None)
 
     @property
     def more(self) -> bool:
@@ -442,7 +451,12 @@ class Batches(Generic[Batch]):
         checked = math.inf if self._indexed else 0 if isinstance(loader, Sequence) else 1
         stock = self._indexed and anatomy.has_stock_samplers(loader)
         order = Order(
-            self._generators, draws, start, checked=checked, replaying=resumed, stock=stock
+            self._generators,
+            draws,
+            lambda: self.as_epoch(start()),
+            checked=checked,
+            replaying=resumed,
+            stock=stock,
         )
         if self._indexed and loading and loading.draws_seed(epoch) and not resumed:
             assert before is not None

@@ -19,7 +19,7 @@ _TIMINGS = 5
 _SLOW = 1.4
 # A slow worker that is given nothing cannot be timed, so it is tried again after this long.
 _BENCHED_S = 120.0
-# Each change makes the workers open their loaders again, so small ones are not made.
+# Each change makes the workers' loader processes start again, so small ones are not made.
 _NOTABLE = 1.15
 # The batch is kept unless a smaller one is this much quicker.
 _WORTH_SHRINKING = 1.06
@@ -28,13 +28,21 @@ _GRAINS, _MOST_GROWTH = 64, 4 / 3
 
 
 class Quotas:
-    """`keeps_batch`: the owner allows no other batch, whatever it costs."""
+    """`keeps_batch`: the owner allows no other batch, whatever it costs.
+
+    `even`: a slow worker keeps its micro-batches.
+    """
 
     def __init__(
-        self, workers: int, crew: Sequence[int], keeps_batch: bool, pods: Sequence[int] = ()
+        self,
+        workers: int,
+        crew: Sequence[int],
+        keeps_batch: bool,
+        pods: Sequence[int] = (),
+        even: bool = False,
     ) -> None:
         self._workers, self._crew, self._keeps_batch = workers, sorted(crew), keeps_batch
-        self._pods = pods
+        self._pods, self._is_even = pods, even
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
@@ -110,7 +118,9 @@ class Quotas:
         return pods
 
     def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
-        costs = {rank: self.slowness.get(rank, 1.0) for rank in self._crew}
+        costs = {
+            rank: 1.0 if self._is_even else self.slowness.get(rank, 1.0) for rank in self._crew
+        }
         rate = partial(_rate, costs=costs)
         chosen = self._whole(accumulation * self._workers, costs, streams)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}

@@ -40,7 +40,9 @@ class Steering:
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
         self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
-        self._quotas = Quotas(self._workers, crew, self.spec.keeps_batch, pods)
+        self._quotas = Quotas(
+            self._workers, crew, self.spec.keeps_batch, pods, self.spec.even_shares
+        )
         self._pod_choice = PodChoice(self.spec, self._crew_pods)
 
     def unites(self, following: Setting) -> bool:

@@ -1,0 +1,83 @@
+"""Lightning's training loaders, as a job reads and resumes them."""
+
+import math
+from collections.abc import Iterator
+from itertools import chain, islice, repeat
+from typing import Any
+
+from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
+from lightning.pytorch.utilities import CombinedLoader
+
+from cotune.lightning.books import Books
+from cotune.torch.data.order import Loaded
+
+
+def as_one(combined: CombinedLoader, length: float) -> Any:
+    loader = combined.iterables
+    is_all = length == (sized_len(loader) or math.inf)
+    return loader if loader is combined.flattened[0] and is_all else _Batches(combined, length)
+
+
+class _Batches:
+    """Several loaders as one, or the start of one."""
+
+    def __init__(self, combined: CombinedLoader, length: float) -> None:
+        self.combined, self._length = combined, length
+
+    def __len__(self) -> int:
+        if math.isinf(self._length):
+            raise NotImplementedError
+        return int(self._length)
+
+    def __iter__(self) -> Iterator[Any]:
+        return islice((batch for batch, _, _ in self.combined), sized_len(self))
+
+    def set_epoch(self, epoch: int) -> None:
+        for loader in self.combined.flattened:
+            _set_sampler_epoch(loader, epoch)
+
+
+class LoaderStates:
+    """Of loaders that have a `state_dict`. A job resumes an epoch by reading it again, so such a
+    loader goes back to where that epoch began."""
+
+    def __init__(self, combined: CombinedLoader, books: Books) -> None:
+        self._combined, self._books = combined, books
+        # The open epoch, the loaders' states as it began, and its batches that were done by then.
+        self._epoch, self._opening, self._done = -1, b"", 0
+        self._loaded: dict[str, Any] | None = None
+
+    def start_from(self, states: list[Any], epoch: int, done: int) -> None:
+        """A checkpoint of Lightning's own, after which the loaders go on by themselves."""
+        if states:
+            self._loaded = {"epoch": epoch, "opening": self._books.pickled(states), "done": done}
+
+    def set_epoch(self, epoch: int) -> None:
+        """Comes just before the job opens the loaders."""
+        loaded, self._loaded = self._loaded, None
+        if loaded and loaded["epoch"] == epoch:
+            self._epoch, self._opening, self._done = epoch, loaded["opening"], loaded["done"]
+        elif loaded:
+            self._load(loaded["now"])
+        if epoch == self._epoch:
+            self._load(self._opening)
+        else:
+            self._epoch, self._opening, self._done = epoch, self._now(), 0
+
+    def after_done(self, items: Iterator[Any]) -> Iterator[Any]:
+        """The job will pass over so many."""
+        return chain(repeat(Loaded(None, None), self._done), items)
+
+    def state_dict(self) -> dict[str, Any]:
+        held = {"epoch": self._epoch, "opening": self._opening, "done": self._done}
+        return self._loaded or held | {"now": self._now()}
+
+    def load_state_dict(self, saved: Any) -> None:
+        """In the epoch that is open, the job may read on without a word."""
+        self._loaded = saved if saved and saved["epoch"] != self._epoch else None
+
+    def _now(self) -> bytes:
+        return self._books.pickled(self._combined._state_dicts())
+
+    def _load(self, packed: bytes) -> None:
+        self._combined._load_state_dicts(self._books.unpickled("the loaders' state", packed))
