@@ -1,6 +1,6 @@
 # A restore left the script with stale parameter groups
 
-Ids: core/1. State: fixed.
+Ids: core/1, train/1. State: fixed.
 
 Two models found it, testing from outside. With no fault, a rate written to a group that the script had taken before its loop was ignored, and so was the schedule of an optimizer that wraps another. One job ended
 `finished` at a loss of 19 for 0.21.

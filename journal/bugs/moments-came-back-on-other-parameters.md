@@ -1,6 +1,6 @@
 # Moments came back on other parameters
 
-Found by a model, testing from outside, with `parameters_from_a_set.py`. State: fixed.
+Ids: train/4. State: fixed. A model found it, testing from outside.
 
 A group built from a set has another order in each process. PyTorch knows a parameter by its place in its group, so after a resume Adam's moments lay on other parameters of the same shape.
 

@@ -1,6 +1,6 @@
 # Partial or pruned models could not resume
 
-Found by a model, testing from outside, with `partial_state_dict.py` and `pruning_cannot_resume.py`. State: fixed.
+Ids: train/5, train/7. State: fixed. A model found both, testing from outside.
 
 A model whose `state_dict` leaves out a frozen backbone, or that PyTorch's pruning had changed in training, saved checkpoints that no relaunch could load.
 

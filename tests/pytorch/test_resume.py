@@ -349,3 +349,14 @@ def test_a_parameter_may_be_a_column_of_a_matrix():
         job = Job(model, optim.SGD(model.parameters()), [0])
         digests.append(job._learner.state.digest())
     assert digests[0] == digests[1]
+
+
+def test_the_last_step_at_a_smaller_batch_is_whole(tmp_path):
+    for size, stop_at, resume in (4, 2, None), (2, None, tmp_path):
+        model, loader = classifier(), DataLoader(points(96).dataset, size)
+        job = Job(
+            model, optim.SGD(model.parameters()), loader, accumulation=4, max_steps=4, resume=resume
+        )
+        results = train(job, model, stop_after(job, stop_at))
+        job.export(tmp_path)
+    assert [result.samples_seen for result in results] == [40, 48, 56, 64]

@@ -177,9 +177,10 @@ class Updater:
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""
         if goal.max_steps:
-            most = math.ceil(
-                round((goal.max_steps - progress.batches_seen) * self.own_accumulation, 2)
-            )
+            # It counts the schedule's batches, which after a resume may not be the present ones.
+            each = (progress.schedule_batch or self.schedule.own_batch) / self.schedule.own_batch
+            steps_left = (goal.max_steps - progress.batches_seen) * each
+            most = math.ceil(round(steps_left * self.own_accumulation, 2))
             if 0 < most < setting.accumulation:
                 setting = msgspec.structs.replace(setting, accumulation=most)
         max_samples = goal.max_samples
