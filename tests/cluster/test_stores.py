@@ -323,3 +323,10 @@ def test_a_wiped_node_catches_up_before_it_serves(rig):
         assert await Store(access).get(shard) == data
 
     asyncio.run(run())
+
+
+def test_a_node_starts_with_the_empty_marker_that_a_power_cut_leaves(rig):
+    rig[0].kill()
+    (rig[0].disk / "data" / "garage-marker").write_bytes(b"")
+    asyncio.run(rig.start())
+    assert asyncio.run(rig.reports())[0].healed

@@ -1,6 +1,8 @@
 """How one Garage node is run, and its admin API."""
 
+import asyncio
 import contextlib
+import secrets
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,7 @@ from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
 from cotune.cluster.programs import clean_environment, program
+from cotune.core.disk import sync
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES
 from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
@@ -57,8 +60,11 @@ def peers_address(cluster: Cluster, number: int) -> str:
     address = listening_address(host)
     if address == EVERYWHERE:
         # The name means loopback here, and Garage passes this address on to the other nodes.
-        routes = [address_towards(table.peers) for table in cluster.file.stores]
-        address = min(routes, key=is_loopback)
+        routes = []
+        for table in cluster.file.stores:
+            with contextlib.suppress(OSError):  # A lost machine may take its name with it.
+                routes.append(address_towards(table.peers))
+        address = min(routes, key=is_loopback, default=address)
     return f"{address}:{port}"
 
 
@@ -70,11 +76,33 @@ def layout_file(cluster: Cluster, number: int) -> Path:
     return cluster.disk(Node("store", number)) / "metadata" / "cluster_layout"
 
 
+def mark_block_folder(cluster: Cluster, number: int) -> None:
+    """Garage syncs neither its marker nor its note of it, and does not start if they differ.
+
+    With no note it takes the marker that it finds. A note with no marker is a missing mount.
+    """
+    marker = block_folder(cluster, number) / "garage-marker"
+    note = layout_file(cluster, number).with_name("data_layout")
+    if marker.exists():
+        note.unlink(missing_ok=True)
+    elif not note.exists():
+        write_private(marker, secrets.token_hex(32).encode())
+
+
+def sync_database_folder(cluster: Cluster, number: int) -> None:
+    """Garage syncs its database's file, but not the names that lead to it."""
+    metadata = layout_file(cluster, number).parent
+    for folder in (metadata / "db.lmdb", metadata):
+        sync(folder)
+
+
 @contextlib.asynccontextmanager
 async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIterator[Garage]:
     home = cluster.home(Node("store", number))
     _write_identity(cluster, number)
-    write_private(home / "garage.toml", _configuration(cluster, number, serve_s3).encode())
+    mark_block_folder(cluster, number)
+    configuration = await asyncio.to_thread(_configuration, cluster, number, serve_s3)
+    write_private(home / "garage.toml", configuration.encode())
     command = [program("garage"), "--config", "garage.toml", "server"]
     environment = clean_environment() | {"RUST_LOG": "warn", "NO_COLOR": "1"}
     async with (

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 import grpc
+import yarl
 from aetcd import rpc
 
 from cotune.cluster.calls import NodeReport, gather_reports
@@ -13,6 +14,7 @@ from cotune.cluster.etcd import member_name, peer_url
 from cotune.cluster.model import Cluster
 from cotune.core.errors import CotuneError
 from cotune.storage.ledger.members import CALL_TIMEOUT_S, Member, Point
+from cotune.transport.hosts import resolve
 
 POLL_S = 0.05
 
@@ -40,6 +42,7 @@ class Joining:
     async def enrol(self) -> dict[str, str]:
         """Replace our old member by a learner. Returns each member's peer URL."""
         await self._probe()
+        await self._remove_nameless()
         for member in filter(self._is_ours, await self._members()):
             await self._remove(member.ID)
         request = rpc.MemberAddRequest(peerURLs=[self._url], isLearner=True)
@@ -77,6 +80,20 @@ class Joining:
             rpc.MemberPromoteRequest(ID=self._id),
             lambda members: any(self._id == each.ID and not each.isLearner for each in members),
         )
+
+    async def _remove_nameless(self) -> None:
+        """A new etcd does not start unless every member's name resolves.
+
+        A replica that is put out joins again when it is back, as it would have anyway.
+        """
+        others = [member for member in await self._members() if not self._is_ours(member)]
+        found = await asyncio.gather(*(_resolves(member.peerURLs[0]) for member in others))
+        nameless = [member for member, resolves in zip(others, found, strict=True) if not resolves]
+        if nameless and 2 * sum(found) <= len(self._cluster.controllers):
+            urls = ", ".join(member.peerURLs[0] for member in nameless)
+            raise JoinFailed(f"this host cannot resolve {urls}")
+        for member in nameless:
+            await self._remove(member.ID)
 
     async def _remove(self, member_id: int) -> None:
         await self._change(
@@ -140,3 +157,11 @@ class Joining:
         if response.header.cluster_id != self._etcd_cluster:
             raise JoinFailed("the ledger has restarted meanwhile")
         return response
+
+
+async def _resolves(url: str) -> bool:
+    try:
+        await resolve(yarl.URL(url).host or "")
+    except OSError:
+        return False
+    return True

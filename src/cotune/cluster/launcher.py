@@ -87,7 +87,8 @@ async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], N
         start = running(str(node), command, log, os.environ, _GRACE_S, start_new_session=True)
         async with start as child:
             failure = await child.ended()
-        if not failure.killed and time.monotonic() < began + _START_S:
+        # A node that was told to stop ends with status 0.
+        if failure.status > 0 and time.monotonic() < began + _START_S:
             raise CotuneError(f"{failure}\nIts log is {log}")
         say(f"{failure}\nStarting it again; its log is {log}")
         await asyncio.sleep(_RESTART_S)

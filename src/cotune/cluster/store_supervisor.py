@@ -22,6 +22,7 @@ from cotune.cluster.garage import (
     node_id,
     peers_address,
     run_garage,
+    sync_database_folder,
 )
 from cotune.cluster.gate import Gate
 from cotune.cluster.healing import (
@@ -91,6 +92,7 @@ class StoreSupervisor:
                     await self._install_layout()
                     async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
                         await self._connected_while(garage, self._catch_up(garage))
+                sync_database_folder(self._cluster, self._number)
                 async with (
                     run_garage(self._cluster, self._number, serve_s3=True) as garage,
                     self._gate.opened(garage.s3_socket),
@@ -138,7 +140,9 @@ class StoreSupervisor:
     async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
         try:
             upkeep = (self._keep_connected(garage), self._keep_learning_jobs(garage))
-            await race(work, *upkeep, garage.child.raise_when_ended())
+            peers = set(range(len(self._nodes))) - {self._number}
+            calling = (self._keep_calling(garage, number) for number in peers)
+            await race(work, *upkeep, *calling, garage.child.raise_when_ended())
         finally:
             self._serving, self._connected = None, set()
 
@@ -148,8 +152,6 @@ class StoreSupervisor:
                 status = await garage.call("GetClusterStatus")
                 up = {node["id"] for node in status["nodes"] if node["isUp"]}
                 self._connected = {n for n, each in enumerate(self._ids) if each in up}
-                if lost := [n for n in range(len(self._ids)) if n not in self._connected]:
-                    await self._connect(garage, lost)
             await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
 
     async def _keep_learning_jobs(self, garage: Garage) -> None:
@@ -160,13 +162,15 @@ class StoreSupervisor:
                     self._jobs_from |= nodes
             await asyncio.sleep(_POLL_S)
 
-    async def _connect(self, garage: Garage, numbers: list[int]) -> None:
-        """Without waiting long, since a call to a frozen node hangs."""
-        peers = [f"{self._ids[n]}@{peers_address(self._cluster, n)}" for n in numbers]
-        calls = [garage.call("ConnectClusterNodes", [peer]) for peer in peers]
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_CALM_S):
-                await asyncio.gather(*calls, return_exceptions=True)
+    async def _keep_calling(self, garage: Garage, number: int) -> None:
+        """A peer may be frozen, or have lost its name; neither concerns the others."""
+        while True:
+            if number not in self._connected:
+                with contextlib.suppress(GarageError, OSError):
+                    address = await asyncio.to_thread(peers_address, self._cluster, number)
+                    async with asyncio.timeout(_CALM_S):
+                        await garage.call("ConnectClusterNodes", [f"{self._ids[number]}@{address}"])
+            await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
 
     async def _catch_up(self, garage: Garage) -> None:
         """Returns early if there is a layout to borrow."""

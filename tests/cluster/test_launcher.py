@@ -1,0 +1,17 @@
+import asyncio
+import sys
+from unittest.mock import Mock
+
+import pytest
+
+from cotune.cluster import Node, launcher
+from cotune.core.errors import CotuneError
+
+
+@pytest.mark.parametrize(("status", "outcome"), [(0, EOFError), (1, CotuneError)])
+def test_only_a_node_that_fails_at_its_start_stops_the_others(tmp_path, status, outcome):
+    command = [sys.executable, "-c", f"raise SystemExit({status})"]
+    cluster = Mock(folder=tmp_path, home=lambda _: tmp_path, command=lambda _: command)
+    says_it_restarts = Mock(side_effect=EOFError)
+    with pytest.raises(outcome):
+        asyncio.run(launcher.keep_running(cluster, [Node("store", 0)], says_it_restarts))
