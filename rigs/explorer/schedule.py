@@ -241,14 +241,7 @@ def _saved_bad_weights_on_the_way_out(world: World) -> bool:
     checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
     hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
     position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
-    is_hurried = position[0] in hurried or _was_handed_over(world, position)
-    return position in world.cluster.doomed and is_hurried
-
-
-def _was_handed_over(world: World, position: tuple[int, int]) -> bool:
-    """It is the last step of a launch that gave way to another, and was saved as for a signal."""
-    evicted = (each for each in world.workers if "takes its place" in str(each.error))
-    return any(each.model.applied == position for each in evicted)
+    return position in world.cluster.doomed and position[0] in hurried
 
 
 def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
@@ -303,7 +296,7 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
         if len(world.cluster.moments[position]) > 1:
             breaches.append(f"checkpoints: {position} has shards of different pods' optimizers")
-        if position in world.cluster.doomed and not _was_handed_over(world, position):
+        if position in world.cluster.doomed:
             breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     # A job that could not save is recorded as failed, unless it was started again and ended well.

@@ -316,6 +316,7 @@ def test_a_process_that_was_never_in_its_job_ends_soon_after_it(monkeypatch, ran
         world.at(15, lambda: world.ranks[1].model.crash())
     assert world.run(deadline=150)
     assert ("has failed" if "fail" in comes else "already finished") in str(world.workers[4].error)
+    assert comes != "before the end" or world.workers[4].ended_at < world.ranks[1].ended_at + 30
 
 
 def cut_at_a_commit(seed, isolates=False):

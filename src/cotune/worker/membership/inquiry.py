@@ -20,6 +20,8 @@ from cotune.worker.membership.vacancy import knock
 _PAUSE_S, _QUESTIONS_A_SECOND = 5.0, 8
 # A job that has ended may be launched again, so its other ranks get this long to come.
 RELAUNCH_AWAITED_S = 60.0
+# Or this long, if it has ended well since this process came.
+_LAST_LOOK_S = 10.0
 
 
 class Inquiry:
@@ -51,14 +53,13 @@ class Inquiry:
         self._first_entry = self._first_entry or update.entry.number
         ending = update.entry.ending
         # One that had failed before this process came is most likely being launched again.
-        is_stale = (
-            ending and ending.outcome == "failed" and update.entry.number == self._first_entry
-        )
-        if not ending or ending.is_presumed or is_stale:
+        is_old = update.entry.number == self._first_entry
+        if not ending or ending.is_presumed or (is_old and ending.outcome == "failed"):
             self._ended_at = inf
             return None
         self._ended_at = min(self._ended_at, self._clock())
-        wait_s = min(RELAUNCH_AWAITED_S, self._placement.patience / 3)
+        wait_s = RELAUNCH_AWAITED_S if is_old or ending.outcome == "failed" else _LAST_LOOK_S
+        wait_s = min(wait_s, self._placement.patience / 3)
         return _words(ending, wait_s) if self._clock() - self._ended_at >= wait_s else None
 
     async def _try_doors(self, update: Update) -> None:
