@@ -81,10 +81,10 @@ def _runs_under(sent: dict, entry: Entry) -> bool:
 
 
 def no_version_skipped(job: JobRecord):
-    """Before a version is replaced, a round has committed under it."""
+    """Before a version is replaced, a round has committed under it, or it is withdrawn."""
     done = [(sent, got) for life in job.lives for sent, got in life.done]
     for old, new in pairwise(job.entries):
-        if new.version != old.version and old.kind != "finish":
+        if old.version not in (new.version, new.withdrawn):
             # It may have run just before a restart that still found it pending.
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
@@ -229,7 +229,7 @@ def _training_spans(job: JobRecord) -> list[tuple[float, float]]:
 
 
 def bad_settings_stay_ruled_out(job: JobRecord):
-    """A version that is pending at a restart runs again, by design. No new one may."""
+    """No new version names a setting that has diverged."""
     failed = {}
     for life in job.lives:
         for (outcome, setting), run in groupby((got for _, got in life.done), _outcome_and_setting):

@@ -33,6 +33,7 @@ class Entry:
     warrant: str | None
     absent: float
     seen: float
+    withdrawn: int = 0
 
 
 @dataclass
@@ -137,6 +138,7 @@ class JobRecord:
                         **{name: c[name] for name in ("undoes", "risky", "warrant")},
                         absent=max(lacking, default=0.0),
                         seen=read["at"],
+                        withdrawn=raw.get("withdrawn", 0),
                     )
         return [found[number] for number in sorted(found)]
 

@@ -225,6 +225,29 @@ def test_a_divergence_counts_against_each_setting_that_it_spans_but_a_retreat(fi
     } == blamed
 
 
+def test_a_divergence_under_a_pin_that_is_not_on_offer_is_blamed_on_that_pin():
+    student, pinned = Student(Model()), Setting(0.25, 1, landing="late")
+    student.train(Setting(32.0, 1), steps=20)
+    student.noise = math.nan
+    student.train(pinned, steps=4)
+    assert student.belief.restart("diverged", 0, None).setting == pinned
+    assert [each.setting for each in student.belief.memory.failures] == [pinned]
+    assert not student.belief.outlook().ruled_out[student.belief.default]
+
+
+def test_a_passing_divergence_at_the_owners_setting_counts_against_no_setting_or_relative():
+    student, own = Student(Model(), family="kin"), Setting(32.0, 1)
+    student.train(own, steps=20)
+    student.noise = math.nan
+    student.train(own, steps=4)
+    student.belief.restart("diverged", 0, None)
+    student.noise, student.step = 0.02, 0
+    assert np.flatnonzero(student.belief.outlook().ruled_out == 0) == [student.belief.default]
+    student.train(own, steps=40)
+    assert not student.belief.hazards.ruled_out().any()
+    assert not student.belief.family.heritage.failures
+
+
 @pytest.mark.parametrize(("rests_at", "steps"), [(0.0, 800), (0.005, 800), (0.1, 40), (0.5, 200)])
 def test_a_slow_start_or_a_rest_is_no_stall(rests_at, steps):
     student = Student(Model(steps=450))
@@ -246,3 +269,13 @@ def test_the_critical_batch_of_a_long_run_grows_only_on_evidence(early, late, gr
 
     assert critical_batch(500) > critical_batch(50)
     assert (critical_batch(100_000, late) > 1.01 * critical_batch(500)) == grows
+
+
+@pytest.mark.xfail(strict=True, reason="a stall is not seen in a short stay, so may be met again")
+def test_a_setting_that_was_left_just_after_it_stalled_is_ruled_out():
+    stalling = Setting(1.0, 4)
+    student = Student(Model(stalls=lambda setting: 0.3 if setting == stalling else math.inf))
+    student.train(SAFE, until=0.3)
+    student.train(stalling, steps=10)
+    student.train(SAFE, steps=40)
+    assert student.belief.outlook().ruled_out[student.belief.grid.index[stalling]]

@@ -150,5 +150,5 @@ def test_a_move_to_streaming_at_the_same_bits_counts_against_the_jobs_that_may_m
     alike = dict.fromkeys(Outlook._fields, ones) | {"recipe": 0, "recipe_work_s": 0.0}
     outlook = Outlook(**alike | {"progress_left": 1.0})
     board = Board([Seat(str(n), grid, ones[:1], ones < 0, outlook, float) for n in range(20)], None)
-    planner = Planner(board, ones[:1], True, np.zeros(20, bool))
+    planner = Planner(board, ones[:1], True)
     assert sum(planner.move(row, 1) for row in range(20)) == 2

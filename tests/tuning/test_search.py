@@ -7,15 +7,15 @@ from statistics import geometric_mean, median
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.measurements import Measurement, Signals
+from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.tuning.planning.damping import MoveBudget
 from cotune.tuning.policies import make_policy
-from tests.tuning.toy import FLEET, Bench, Model, play, settings_of, spec
+from cotune.worker.core.round_health import REPEAT_LIMIT
+from tests.tuning.toy import FLEET, OFFERED, Bench, Model, play, settings_of, spec
 
 CROWD = ({"count": 12, "gradient": "4 GB", "family": "toy"},)
 FAILOVERS = [
@@ -38,13 +38,28 @@ def test_the_fleet_sends_less_as_the_link_fills_and_never_moves_as_a_herd(tmp_pa
         for span in ((70, 100), (170, 220), (280, 330))
     )
     assert during <= min(before, after) / 2
-    assert outcome.herding.largest_move_with_priority <= 0.2
+    assert outcome.herding.largest_move_with_priority <= 0.1
 
 
-@pytest.mark.parametrize(("urgent", "moved"), [(False, 4), (True, 8)])
-def test_only_urgent_moves_may_take_more_than_a_tenth_of_a_links_jobs(urgent, moved):
-    budget = MoveBudget(np.ones((40, 1)), np.zeros(40, bool))
-    assert sum(budget.take(row, True, False, urgent) for row in range(40)) == moved
+def test_a_tenth_of_a_links_jobs_may_move_one_way_at_once():
+    budget = MoveBudget(np.ones((40, 1)))
+    assert sum(budget.take(row, True, False) for row in range(40)) == 4
+
+
+@pytest.mark.parametrize("trouble", ["diverge", "lose their leads"])
+def test_jobs_that_restart_together_do_not_move_together(tmp_path, trouble):
+    crowd, faults = {"count": 20, "gradient": "4 GB", "compute_jitter": 0}, []
+    model = Model(steps=30)
+    if trouble == "diverge":
+        model = model._replace(diverges=lambda setting: 0.02 if setting.bits <= 4 else math.inf)
+    else:
+        faults = [
+            {"at": "90 s", "do": "kill", "target": f"worker:a-{n}:0", "duration": "5 s"}
+            for n in range(20)
+        ]
+    outcome, jobs = play(tmp_path, model=model, jobs=(crowd,), faults=faults)
+    assert all(job.generations > 1 for job in jobs.values())
+    assert outcome.herding.largest_move_with_priority <= 0.1
 
 
 def test_joint_beats_each_knob_alone_and_a_selfish_fleet_with_heavy_jobs_in_it(tmp_path):
@@ -141,26 +156,6 @@ def test_a_job_in_rate_only_mode_keeps_its_setting_and_is_still_assessed():
     assert [each.relative_time for each in rest] == sorted(each.relative_time for each in rest)
 
 
-@pytest.mark.parametrize("trouble", ["diverging", "restarted"])
-def test_planned_moves_wait_while_restarts_take_up_a_quarter_of_the_link(trouble):
-    bench = Bench(*(spec(f"job-{number}") for number in range(12)))
-    troubled = ["job-0", "job-1", "job-2"]
-    for view in bench.views.values():
-        view.current = replace(view.current, setting=Setting(32.0, 1))
-
-    def movers(loss):
-        before = {name: view.current.setting for name, view in bench.views.items()}
-        decisions = bench.step(lambda name: Signals(loss if name in troubled else 5.0, 8.0))
-        return [each.job for each in decisions if each.setting != before[each.job]]
-
-    assert any(movers(5.0) for _ in range(30))
-    if trouble == "restarted":
-        for name in troubled:
-            bench.policy.start(1.0, name, "diverged", 0, bench.views)
-    assert not movers(math.nan if trouble == "diverging" else 5.0)
-    assert movers(5.0)
-
-
 @pytest.mark.parametrize("value", [None, 0.0, -1.0, 1e25, 1e300, math.inf, math.nan])
 def test_one_jobs_wild_signals_leave_every_decision_sound(value):
     bench = Bench(spec("wild", family="f"), spec("sound", family="f"))
@@ -206,3 +201,38 @@ def test_the_knee_after_a_first_plunge_is_no_stall(tmp_path):
     job = {"recording": str(recording), "target_loss": 0.05, "loss_noise": 0.0003, "min_bits": 4}
     _, jobs = play(tmp_path, jobs=(job,))
     assert "stalled" not in {each.configuration.reason.code for each in jobs["a"].versions}
+
+
+def tries_until_hopeless(gradient_bytes):
+    """The settings of a job that diverges at its 20th step, whatever it runs at."""
+    policy = make_policy("joint", FLEET)
+    policy.admit(0.0, spec(gradient_bytes=gradient_bytes, harmless=OFFERED), None)
+    tried = [policy.start(0.0, "job", "first", 0, {}).setting]
+    while tried.count(tried[-1]) < REPEAT_LIMIT:
+        for step in range(1, 21):
+            signals = Signals(math.nan if step == 20 else 5.0)
+            measured = Measurement("job", len(tried), step, 1, tried[-1], 1, 1, 0, (), signals)
+            policy.observe_step(0.0, measured)
+        tried.append(policy.start(0.0, "job", "diverged", 0, {}).setting)
+    return tried
+
+
+def test_a_job_that_diverges_at_its_owners_setting_tries_no_other():
+    assert set(tries_until_hopeless(1000)) == {Setting(32.0, 1)}
+
+
+def test_a_job_that_diverges_at_every_setting_soon_fails_at_its_owners():
+    tried = tries_until_hopeless(10**12)
+    assert tried[0] != tried[-1] == Setting(32.0, 1) and len(tried) <= 8
+
+
+@pytest.mark.parametrize(("sent_bytes", "busy_s"), [(272, 0.001), (272, 0.05), (200_000, 0.005)])
+def test_a_small_jobs_round_trips_do_not_make_an_idle_link_look_slow(sent_bytes, busy_s):
+    bench = Bench(spec("small", gradient_bytes=sent_bytes))
+    sent, own = (Transfer(0, sent_bytes, busy_s),), Setting(32.0, 1)
+    for step in range(1, 31):
+        measured = Measurement("small", 1, step, 1, own, 0.2, 0.1, 0, sent, Signals(5.0))
+        bench.policy.observe_step(step, measured)
+        bench.policy.plan(step, bench.views)
+    bench.policy.admit(31.0, spec("large", gradient_bytes=42_000_000), None)
+    assert bench.policy.start(31.0, "large", "first", 0, bench.views).setting == own

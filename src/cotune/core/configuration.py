@@ -20,7 +20,7 @@ Position: TypeAlias = tuple[int, int]
 #   evidence: the policy has measured the setting on this job or its family
 #   rival: the operator chose a policy that makes no promise about harm
 #   pin: an operator pinned it
-#   pending: it was saved under an earlier launch's limits, and no version is ever skipped
+#   pending: only 0.3.0 and before stored this, for a version that outlived its launch's limits
 Warrant = Literal["evidence", "rival", "pin", "pending"]
 
 # When what a streaming pod sends after a step is taken up: before the next step, or a step later.

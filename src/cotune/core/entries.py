@@ -75,6 +75,7 @@ class Entry(Struct, frozen=True):
     """One numbered entry. Each repeats the job's newest configuration and newest checkpoint.
 
     generation: starts one, from `carried`, or else from `checkpoint`, or else from nothing.
+        It may keep the last version under a lower ceiling, if others have taken the room.
     change: a new version.
     deferral: the same version, at a later step.
     checkpoint: acknowledges `checkpoint`.
@@ -94,3 +95,5 @@ class Entry(Struct, frozen=True):
     given_up: GivenUp | None = None
     # Tells a fork from the earlier jobs of its name. 0 for any other job.
     life: int = 0
+    # The pending version that this generation's replaces, as its launch must not run it.
+    withdrawn: int = 0

@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, Setting, Warrant
 from cotune.core.harm import HARMLESS_BITS, MILD_BITS, USUAL_TOLERANCE, Terms
 
 Mode = Literal["observe", "rate-only", "full"]
@@ -106,6 +106,17 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
+
+    def permits(self, setting: Setting, warrant: Warrant | None) -> bool:
+        """Whether this launch's options let it run so. The controller and the lead both ask."""
+        if setting == self.default or warrant == "pin":
+            return setting == self.default or self.allows(setting)
+        if self.mode != "full" or setting not in self.offered:
+            return False
+        if not self.needs_evidence(setting) or warrant == "rival":
+            return True
+        keeps_batch = setting.accumulation == self.default.accumulation
+        return warrant == "evidence" and not self.finite and (keeps_batch or not self.fixed_batch)
 
     def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""

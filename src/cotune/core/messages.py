@@ -63,6 +63,8 @@ class GenerationRequest(Struct, frozen=True):
     holds: Position | None = None
     # The `Entry.life` of the job that left `stashed`.
     stashed_life: int = 0
+    # The generation is only to save their state, and will run no round.
+    only_saves: bool = False
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -164,6 +164,8 @@ class RecipeDeclared(Event, frozen=True):
     generation: int
     default: Setting
     harmless: tuple[Setting, ...]
+    # It has a budget, so that only somebody's word allows any other.
+    finite: bool = False
 
 
 class Regrouped(Event, frozen=True):

@@ -43,6 +43,8 @@ class Decision(Struct, frozen=True):
     warrant: Warrant | None = None
     # During a trial: go back to before its first step. `start` follows, with the cause "undone".
     undo: bool = False
+    # The settings at which the job has stalled or diverged. The controller falls back on none.
+    failed: tuple[Setting, ...] = ()
 
 
 class Assessment(Struct, frozen=True):

@@ -5,12 +5,14 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.tuning.arrays import Reals
-from cotune.tuning.grants import spine_pods
+from cotune.tuning.fixed import nearest
+from cotune.tuning.grants import is_stale, spine_pods
 from cotune.tuning.learning.belief import LEAST_GAIN, Belief
 from cotune.tuning.learning.family import Heritage
 from cotune.tuning.learning.knowledge import Knowledge, decode, encode
@@ -22,14 +24,12 @@ from cotune.tuning.planning.board import AS_WRITTEN, RULED_OUT, Board, Seat, cos
 from cotune.tuning.planning.checks import due_check
 from cotune.tuning.planning.forecast import LinkMemory
 from cotune.tuning.planning.granting import Granter
-from cotune.tuning.planning.network import Network, Traffic
+from cotune.tuning.planning.network import LONG_CROSSING_S, Network, Traffic
 from cotune.tuning.planning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
-# On a crowded link, a crossing this long is taken to hold a job up, before its steps are timed.
-_LONG_CROSSING_S = 0.02
 
 
 class SharedMemory(Struct, array_like=True):
@@ -45,8 +45,6 @@ class SearchPolicy:
         self._network = Network(fleet)
         self._granter = Granter(fleet, levers.priority)
         self._seats: dict[str, Seat] = {}
-        # Jobs that have restarted since the last pass.
-        self._restarted: set[str] = set()
         self._planner: Planner | None = None
         self._is_reseated = False
 
@@ -78,14 +76,13 @@ class SearchPolicy:
     ) -> Decision:
         belief, seat, view = self._beliefs[job], self._seats[job], jobs.get(job)
         failure = belief.restart(cause, step, view.current if view else None)
-        if view:
-            self._restarted.add(job)
         seat.outlook, self._is_reseated = self._outlook(belief), True
         setting = _forced(belief.spec, view)
         if view and cause in ("lost-worker", "rejoined", "pre-empted") and not view.current.risky:
-            # It goes on from where it was, unless that failed and the retreat has yet to run.
+            # It goes on from where it was, unless that has failed, or this launch forbids it.
             index = belief.grid.index.get(view.current.setting)
-            if index is not None and not belief.hazards.ruled_out()[index]:
+            outlook = seat.outlook
+            if index is not None and not (outlook.ruled_out[index] or outlook.unproven[index]):
                 setting = setting or view.current.setting
         risky = False
         if setting is None:
@@ -99,7 +96,11 @@ class SearchPolicy:
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
         grant = self._granter.shares.of(belief.spec)
-        return Decision(job, setting, grant, reason, risky, "evidence")
+        if view:  # Or jobs that restart together would all change their grants together.
+            held = (view.pending or view.current).grant
+            grant = replace(grant, priority=held.priority) if is_stale(held, grant) else held
+        failed = belief.hazards.failed
+        return Decision(job, setting, grant, reason, risky, "evidence", failed=failed)
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
         if not self._beliefs:
@@ -172,7 +173,7 @@ class SearchPolicy:
         pace = crowd * self._pace_alone(now, seat)
         if crowd == 1 and not is_monitored:
             pace = self._network.least_pace(seat.uses)
-        long_s = _LONG_CROSSING_S if self._network.is_crowded(now, seat.uses) else interval_s
+        long_s = LONG_CROSSING_S if self._network.is_crowded(now, seat.uses) else interval_s
         # No shorter wait than an interval is worth a trial.
         quick_s = np.where(outlook.unproven, interval_s, long_s)
         delay = np.log(np.maximum(pace * outlook.sent_bytes, quick_s) / long_s)
@@ -219,7 +220,9 @@ class SearchPolicy:
             board.choice[row] = self._beliefs[seat.name].default
             if view := jobs.get(seat.name):
                 given = view.pending or view.current
-                board.choice[row] = seat.grid.index.get(given.setting, 0)
+                grid, setting = seat.grid, given.setting
+                alike = setting if setting in grid.index else nearest(grid.settings, setting)
+                board.choice[row] = grid.index[alike]
                 board.ceiling[row] = given.grant.ceiling
                 board.floor[row] = given.grant.floor * self._network.floors_honoured
                 if view.largest_accumulation < math.inf:
@@ -229,15 +232,13 @@ class SearchPolicy:
     def _survey(self, now: float, board: Board) -> Planner:
         """Begin a pass: find the equilibrium, hold it against the measurements, value each job."""
         beliefs = [self._beliefs[seat.name] for seat in board.seats]
-        restarting = [
-            b.spec.name in self._restarted or bool(b.memory.first_skipped) for b in beliefs
-        ]
-        self._restarted.clear()
-        planner = Planner(board, self._capacity(now), self._levers.prices, np.array(restarting))
+        planner = Planner(board, self._capacity(now), self._levers.prices)
         rows = [(b.spec.weight, b.memory.trained_s, *b.memory.timing.traffic) for b in beliefs]
         weights, trained_s, share, rate = np.array(rows).T
         # A job that its ceiling holds back shows nothing of how full the link is.
         share *= rate / board.ceiling < 0.8 * share
+        busy_s, sent_bytes = np.array([b.memory.timing.crossing for b in beliefs]).T
+        share *= self._network.tells(now, board.uses, busy_s, sent_bytes)
         traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)

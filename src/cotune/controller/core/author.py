@@ -8,13 +8,13 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by, given_up, origin_of
 from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
-from cotune.controller.core.rules import within_limits
+from cotune.controller.core.rules import why_withdrawn, within_limits
+from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, GivenUp, Manifest
+from cotune.core.jobs import JobSpec
 from cotune.core.messages import GenerationRequest
 from cotune.tuning.policy import Decision
-
-_GIVEN_UP = Ending("failed", "its lead fell silent, and it was launched again", is_presumed=True)
 
 
 class Author:
@@ -27,9 +27,10 @@ class Author:
         self,
         links: Links,
         open_generation: Callable[[float, Job, GenerationRequest], Decision],
+        turns: Turns,
         has_store: bool,
     ) -> None:
-        self._links, self._has_store = links, has_store
+        self._links, self._turns, self._has_store = links, turns, has_store
         self._open_generation = open_generation
 
     def next_record(self, now: float, job: Job, write_s: float, frozen: bool) -> JobRecord | None:
@@ -73,6 +74,8 @@ class Author:
             return None
         step = job.progress.earliest_step(now, write_s)
         version = _version(job, newest.generation, step, decision, grant)
+        if _moves(newest, version):
+            self._turns.moved(now, spec)
         return _appended(job, "change", replace(version, undoes=undoes))
 
     def _generation(
@@ -96,23 +99,31 @@ class Author:
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
         grant = self._links.bounded(now, decision.grant, job, spec)
-        pending = job.pending
-        if pending and not self._links.lets_run(pending.grant, job, spec):
-            # Only the job's end lets it go unrun.
-            if job.live:
-                return _appended(job, "finish", pending, ending=job.ending or _GIVEN_UP)
-            pending = None
-        if newest and (pending or _is_same(newest, decision, grant)):
+        pending, withdrawn = job.pending, 0
+        # No round would run a version that a saving generation was given.
+        kept = newest if request.only_saves else pending
+        if pending and not request.only_saves and (why := why_withdrawn(pending, decision, spec)):
+            text = f"version {pending.version} is withdrawn, as {why}; {decision.reason.text}"
+            decision = replace(decision, reason=Reason("withdrawn", text))
+            version = _version(job, generation, step, decision, grant)
+            configuration, withdrawn = replace(version, undoes=pending.undoes), pending.version
+        elif kept:
+            # Others may have taken some of the room that it names.
+            grant = kept.grant.lowered(self._links.bounded(now, kept.grant, job, spec).ceiling)
+            configuration = replace(kept, generation=generation, effective_step=step, grant=grant)
+        elif newest and _is_same(newest, decision, grant) and _may_stay(newest, spec):
             configuration = replace(newest, generation=generation, effective_step=step)
-            if spec.needs_evidence(newest.setting) and not newest.warrant:
-                configuration = replace(configuration, warrant="pending")
         else:
             configuration = _version(job, generation, step, decision, grant)
         if not self._links.lets_start(configuration.grant, job, spec):
             return None
+        if newest and _moves(newest, configuration) and not self._turns.take(now, spec):
+            return None
         lost = given_up(job, request, origin)
         job.generation_opened(now, step)
-        record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
+        record = _appended(
+            job, "generation", configuration, carried=origin.carried, lost=lost, withdrawn=withdrawn
+        )
         record = replace(record, first_version=configuration.version)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
@@ -130,6 +141,14 @@ def switches(old: Configuration, new: Configuration | Decision) -> bool:
     """Whether more changes than the grant."""
     rewarranted = new.warrant is not None and new.warrant != old.warrant
     return old.setting != new.setting or old.risky != new.risky or rewarranted
+
+
+def _moves(old: Configuration, new: Configuration) -> bool:
+    return old.setting != new.setting or old.grant.priority != new.grant.priority
+
+
+def _may_stay(configuration: Configuration, spec: JobSpec) -> bool:
+    return spec.permits(configuration.setting, configuration.warrant)
 
 
 def _is_same(configuration: Configuration, decision: Decision, grant: Grant) -> bool:
@@ -162,8 +181,9 @@ def _appended(
     ending: Ending | None = None,
     carried: Position | None = None,
     lost: GivenUp | None = None,
+    withdrawn: int = 0,
 ) -> JobRecord:
     kept = checkpoints or job.latest.checkpoints
     checkpoint = kept[-1] if kept else None
     entry = Entry(job.number + 1, kind, configuration, checkpoint, ending, carried, lost)
-    return replace(job.latest, entry=entry, checkpoints=kept)
+    return replace(job.latest, entry=replace(entry, withdrawn=withdrawn), checkpoints=kept)

@@ -71,7 +71,7 @@ class Controller:
         if records.FLEET in stored:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
-        self._author = Author(self.links, self.tuner.open_generation, has_store)
+        self._author = Author(self.links, self.tuner.open_generation, self.tuner.turns, has_store)
         self._retention = Retention(stored, shared, fleet.ended_jobs_kept, has_store)
         self.era = stored.get(records.ERA, b"").decode()
         self._stamps = Stamps(self.era, self.jobs.values())

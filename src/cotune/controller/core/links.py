@@ -125,17 +125,13 @@ class Links:
         may_run = job.holds_share and job.ended_generation < job.generation
         return bool(spec and may_run and job.granted < self.unlimited(spec))
 
-    def lets_run(self, pending: Grant, job: Job, spec: JobSpec) -> bool:
-        """Others may have taken the room that it names, or a silent launch never heard of it."""
-        has_room = self._stays(job, spec) or self._fits(pending.ceiling, job, spec)
-        return has_room and pending.ceiling >= self._level_with_silent(job, spec)
-
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
         if self._stays(job, spec) or not self._capped(spec):
             return True
-        is_pending = job.pending and job.pending.grant == grant  # So it can be no higher.
-        asked = job.opening.grant.ceiling if job.opening and not is_pending else grant.ceiling
+        asked = job.opening.grant.ceiling if job.opening else grant.ceiling
+        if job.pending:  # It can be no higher than that.
+            asked = min(asked, job.pending.grant.ceiling)
         enough = _STARTING_ROOM * min(self._fair(job, spec), asked)
         return grant.ceiling > 0 and self._fits(max(grant.ceiling, enough), job, spec)
 

@@ -9,14 +9,14 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import origin_of
 from cotune.controller.core.records import FleetRecord, Memory
-from cotune.controller.core.rules import within_limits
+from cotune.controller.core.rules import FROZEN, within_limits
+from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.messages import GenerationRequest, Report
-from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.grants import GRANT_TOLERANCE, EqualGrants, is_stale
 from cotune.tuning.policy import Decision, JobView, Policy
 
-_FROZEN = Reason("frozen", "tuning is frozen")
 _OBSERVED = Reason("share", "the number of jobs on its links changed")
 _CAPPED = Reason("fleet-cap", "the link's cap on the fleet must hold all of its jobs")
 
@@ -38,6 +38,7 @@ class Tuner:
         self._fleet, self._name = fleet, fleet.policy
         self._links = links
         self._jobs = jobs
+        self.turns = Turns(jobs, fleet.control_interval)
         if shared.memory and shared.policy == fleet.policy:
             policy.restore_shared(now, shared.memory)
         for job in jobs.values():
@@ -82,8 +83,9 @@ class Tuner:
         self.has_lesson |= newest is not None
         job.books.restarts(now, cause, had_ended=not job.live)
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
-        if self.frozen and newest and cause != "diverged":
-            return keeping(newest, _FROZEN)
+        is_kept = self.frozen and cause != "diverged"
+        if is_kept and newest and newest.setting not in decision.failed:
+            return replace(keeping(newest, FROZEN), failed=decision.failed)
         return decision
 
     def plan(self, now: float) -> None:
@@ -93,6 +95,8 @@ class Tuner:
             if not (job.holds_share or job.request):
                 self.release(now, job)
         views = dict(_Views(self._jobs, self.frozen))
+        for each in views.values():
+            each.changeable &= not self.turns.are_taken(now, each.spec)
         for decision in self.policy.plan(now, views):
             view = views.get(decision.job)
             if view is None or not view.changeable or view.spec.mode == "observe":
@@ -119,6 +123,12 @@ class Tuner:
             if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
                 job.propose(replace(keeping(view.current, _OBSERVED), grant=due))
             job.propose(job.decision or self.correction(now, job))
+            # The policy lowers no floor while it is frozen, but other tenants' share must hold.
+            if self.frozen and job.changeable:
+                decision = job.decision or keeping(view.current, _OBSERVED)
+                floor = equal.of(view.spec).floor
+                if decision.grant.floor > floor * (1 + GRANT_TOLERANCE):
+                    job.propose(replace(decision, grant=replace(decision.grant, floor=floor)))
         for job, ceiling in self._links.cuts().items():
             assert job.newest
             decision = job.decision or keeping(job.newest, _CAPPED)

@@ -1,6 +1,7 @@
 """Workers run only saved configurations: every one, in order, from the step that each names."""
 
 from itertools import pairwise
+from math import inf
 
 from cotune.core.entries import Entry
 from cotune.history.check.evidence import JobEvidence
@@ -30,7 +31,11 @@ def _log_fault(earlier: Entry, later: Entry) -> str | None:
         return f"goes from version {old.version} to {new.version}"
     if new.generation != old.generation + (later.kind == "generation"):
         return f"({later.kind}) goes from generation {old.generation} to {new.generation}"
-    if new.version == old.version and (new.setting, new.grant) != (old.setting, old.grant):
+    if later.withdrawn and (later.kind, later.withdrawn) != ("generation", new.version - 1):
+        return f"withdraws version {later.withdrawn}, which no new generation replaces"
+    # A generation may keep a version under a lower ceiling.
+    grant = old.grant.lowered(new.grant.ceiling) if later.kind == "generation" else old.grant
+    if new.version == old.version and (new.setting, new.grant) != (old.setting, grant):
         return f"changes what version {old.version} means"
     return None
 
@@ -44,14 +49,14 @@ def check_switches(job: JobEvidence, verdict: Verdict) -> None:
             configuration = event.entry.configuration
             named[configuration.generation, configuration.version] = event
     versions_run = {event.stamp.version for event in job.rounds.values()}
-    # One that is still pending when the job ends need not run if the job is launched again.
-    versions_run |= {each.entry.configuration.version for each in job.log if each.entry.ending}
+    withdrawn = {event.entry.withdrawn for event in job.log}
+    first_skipped = min(job.versions.keys() - versions_run - withdrawn, default=inf)
 
     previous: RoundApplied | None = None
     for (generation, step), applied in job.rounds.items():
         verdict.evidence["never-guessed"] += 1
         saved = named.get((generation, applied.stamp.version))
-        if breach := _switch_fault(job, applied, previous, saved, versions_run):
+        if breach := _switch_fault(job, applied, previous, saved, first_skipped):
             promise, fault = breach
             text = f"step {step} of generation {generation} {fault}"
             verdict.breach(promise, applied.at, job.name, text)
@@ -64,7 +69,7 @@ def _switch_fault(
     applied: RoundApplied,
     previous: RoundApplied | None,
     saved: EntrySaved | None,
-    versions_run: set[int],
+    first_skipped: float,
 ) -> tuple[Promise, str] | None:
     stamp = applied.stamp
     ran = f"ran under version {stamp.version}"
@@ -80,8 +85,8 @@ def _switch_fault(
             return "saved-first", f"{ran}, going back from version {previous.stamp.version}"
     if job.exact_times and applied.at < saved.at:
         return "saved-first", f"{ran} before it was saved"
-    if stamp.version - 1 in job.versions and stamp.version - 1 not in versions_run:
-        return "saved-first", f"{ran}, skipping version {stamp.version - 1}"
+    if first_skipped < stamp.version:
+        return "saved-first", f"{ran}, skipping version {first_skipped}"
     if stamp.step != configuration.effective_step:
         return "never-guessed", f"first {ran}, which names step {configuration.effective_step}"
     return None

@@ -12,9 +12,13 @@ def check_harm(job: JobEvidence, verdict: Verdict) -> None:
         if (recipe := job.recipes.get(generation)) is None:
             continue
         verdict.evidence["no-harm"] += 1
-        if applied.warrant or applied.setting == recipe.default:
+        is_opening = applied.stamp.version == generation == 1
+        # Evidence can choose among a finite job's harmless settings, but can add none.
+        has_evidence = applied.warrant == "evidence"
+        has_evidence &= not recipe.finite or applied.setting in recipe.harmless
+        if has_evidence or applied.warrant in ("pin", "rival") or applied.setting == recipe.default:
             continue
-        if applied.stamp.version == generation == 1:
+        if is_opening:
             fault = f"not at its owner's {recipe.default}, from which a job starts"
         elif applied.setting not in recipe.harmless:
             fault = "with neither evidence nor anyone's word for it"

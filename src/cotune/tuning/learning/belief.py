@@ -73,12 +73,14 @@ class Belief:
     @property
     def has_free_exchange(self) -> bool:
         """It runs as written, nothing has failed, and a recent round's exchange cost no time."""
-        failures = self.memory.failures or self.family.heritage.failures
+        failures = self.hazards.failures or self.family.heritage.failures
         return self.timing.patience.value > 0 and not failures
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
         if index is None:
+            # An operator's pin. It is not ours to choose or to time, but it may be to blame.
+            self.family.news += self._observer.observe(step, step.setting.accumulation)
             return
         memory.timing.observe(step, self.spec)
         self.family.heritage.timings[self.spec.recipe] = memory.timing
@@ -89,10 +91,10 @@ class Belief:
             self._unseen += step.signals.counts_steps != was.counts_steps
         cooling = (step.signals.learning_rate or 0.0) / (memory.trace.highest_rate or math.inf)
         made = self._progress_made[index] * (cooling if 0 < cooling < 1 else 1.0)
+        was_held = self.trials.must_rest, self.hazards.doubts_recipe
         self.family.news += self._observer.observe(step, made)
-        was_resting = self.trials.must_rest
         self.trials.observe(step)
-        self._unseen += self.trials.must_rest != was_resting
+        self._unseen += (self.trials.must_rest, self.hazards.doubts_recipe) != was_held
         if (check := memory.check) and check.setting == step.setting:
             check.rounds_left -= 1
             if check.rounds_left <= 0:

@@ -18,14 +18,33 @@ from cotune.tuning.learning.trials import is_mild
 
 # A setting this likely to fail is named as a suspect.
 _SUSPECT = 0.8
+# Once so many settings have diverged short of one step, only the owner's can show what is to blame.
+_MOST_DIVERGED = 4
 
 
 class Hazards:
     def __init__(self, spec: JobSpec, grid: Grid, family: Family, memory: JobMemory) -> None:
         self._spec, self._grid, self._family, self._memory = spec, grid, family, memory
         self._checked_at = 0
-        for failure in memory.failures:
+        for failure in self.failures:
             family.blame(failure)
+
+    @property
+    def failures(self) -> list[Failure]:
+        """Those that count against a setting."""
+        return [each for each in self._memory.failures if not self._is_recipes(each)]
+
+    @property
+    def failed(self) -> tuple[Setting, ...]:
+        return tuple(each.setting for each in self.failures if each.kind != "interrupted")
+
+    @property
+    def doubts_recipe(self) -> bool:
+        """Its own recipe may be what diverges. It runs as written until it is past that point."""
+        memory = self._memory
+        diverged = (each for each in memory.failures if each.kind == "diverged")
+        ahead = [each for each in diverged if memory.step <= each.step + FEWEST_ROUNDS]
+        return len(ahead) >= _MOST_DIVERGED or any(map(self._is_recipes, ahead))
 
     @property
     def losses(self) -> Losses:
@@ -61,7 +80,8 @@ class Hazards:
                 is_retreat = (knobs([each]) <= knobs([culprit, last])).all()
                 # Nor is a sound mild setting to blame for the first step of a bold one.
                 is_excused = is_retreat or (each == last and not is_mild(culprit, spec))
-                if not (is_excused and is_mild(each, spec)):
+                # If the owner's own had a part, it will diverge by itself.
+                if each != spec.default and not (is_excused and is_mild(each, spec)):
                     self._fail(each, "diverged", loss)
             return self._fail(culprit, "diverged", loss)
         if cause == "lost-worker" and given and given.risky:
@@ -78,25 +98,33 @@ class Hazards:
         memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
         suspects = self._left_unproven() - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
-        for failure in memory.failures:
+        if self.doubts_recipe:
+            bars[[each != self._spec.default for each in self._grid.settings]] = 1.0
+        for failure in self.failures:
             # Only the bits can be to blame, and fewer of their kind would be no better.
             if failure.kind == "diverged" and self._differs_only_in_exchange(failure.setting):
                 alike = self._grid.streams == failure.setting.streams
                 bars[alike & (self._grid.bits <= failure.setting.bits)] = 1.0
-        for age, failure in enumerate(memory.failures):
+        for age, failure in enumerate(self.failures):
             if failure.kind != "interrupted" and failure.setting in index:
                 bars[index[failure.setting]] = 2 + age
         return bars
 
     def objections(self) -> Iterator[tuple[Setting, Reason]]:
         """Why each setting that is ruled out, or nearly so, is."""
-        failures = [*self._family.heritage.failures, *self._memory.failures]
+        failures = [*self._family.heritage.failures, *self.failures]
         direct = {each.setting: each.reason for each in failures if each.kind != "interrupted"}
         chance = self._family.suspicion_of(self._grid)
         why = f"may share the fault of {' and '.join(map(str, sorted(direct)))}"
+        if self.doubts_recipe:
+            why = "must wait until the owner's setting is past the step at which the job diverged"
         for index in np.flatnonzero(self.ruled_out() + (chance > _SUSPECT)):
             setting = self._grid.settings[index]
             yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
+
+    def _is_recipes(self, failure: Failure) -> bool:
+        """The script diverges so under DDP too. No other setting would cure that."""
+        return failure.kind == "diverged" and failure.setting == self._spec.default
 
     def _is_as_written(self, setting: Setting) -> bool:
         """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
@@ -143,5 +171,6 @@ class Hazards:
         failure = Failure(self._spec.name, setting, kind, memory.step, loss)
         others = [each for each in memory.failures if (each.setting, each.kind) != (setting, kind)]
         memory.failures, memory.check = [*others, failure], None
-        self._family.blame(failure)
+        if not self._is_recipes(failure):
+            self._family.blame(failure)
         return failure

@@ -74,6 +74,12 @@ class Timing(Struct, array_like=True):
         round_s, busy_s, sent = (mean.value for mean in self.latest)
         return (min(busy_s / round_s, 1.0), sent / round_s) if round_s > 0 else (0.0, 0.0)
 
+    @property
+    def crossing(self) -> tuple[float, float]:
+        """Of late: a crossing's time, and its bytes."""
+        _, busy_s, sent = self.latest
+        return (busy_s.value, sent.value) if sent.count else (0.0, 0.0)
+
     def observe(self, step: Measurement, spec: JobSpec) -> None:
         if step.attempts > 1:
             return

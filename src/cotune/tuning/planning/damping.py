@@ -8,9 +8,13 @@ from cotune.tuning.arrays import Grid, Mask, Reals
 
 # A move that undoes the last must gain this share more, which is forgotten over this long.
 _REVERSAL_GAIN, _REVERSAL_S = 0.1, 180.0
-# The share of a link's jobs that may move the same way in one interval, and the most that may where
-# jobs cannot wait: the goal for herding, and a little under its limit.
-_MOVING_SHARE, _URGENT_SHARE = 0.1, 0.2
+# The share of a link's jobs that may move the same way in one interval, if they are a herd.
+_MOVING_SHARE, _SMALLEST_HERD = 0.1, 7
+
+
+def most_moves(jobs: float) -> float:
+    """In one interval, on a link that has so many jobs."""
+    return max(math.floor(_MOVING_SHARE * jobs + 1e-9), 1) if jobs >= _SMALLEST_HERD else math.inf
 
 
 class Momentum:
@@ -31,28 +35,23 @@ class Momentum:
 class MoveBudget:
     """How many jobs on each link may still move in this interval: to send less, and more."""
 
-    def __init__(self, uses: Reals, restarting: Mask) -> None:
-        """Jobs that restart cannot wait, and may move either way."""
+    def __init__(self, uses: Reals) -> None:
         self._uses = uses
         self._taken: dict[int, tuple[bool, bool]] = {}
-        jobs = uses.sum(axis=0)
-        is_herd = jobs * _MOVING_SHARE >= 0.7
-        urgent = np.where(is_herd, np.floor(_URGENT_SHARE * jobs) - restarting @ uses, np.inf)
-        usual = np.where(is_herd, np.maximum(np.floor(_MOVING_SHARE * jobs + 1e-9), 1), np.inf)
-        self._allowed = np.minimum(usual, urgent), urgent
-        self._moved = np.zeros((2, len(jobs)))
+        self._allowed = np.array([most_moves(jobs) for jobs in uses.sum(axis=0).tolist()])
+        self._moved = np.zeros((2, len(self._allowed)))
 
     def has_room(self) -> Mask:
-        """For each job, whether it may move one way or the other, were it urgent."""
-        return np.asarray(((self._moved >= self._allowed[1]) @ self._uses.T == 0).any(axis=0))
+        """For each job, whether it may move one way or the other."""
+        return np.asarray(((self._moved >= self._allowed) @ self._uses.T == 0).any(axis=0))
 
-    def take(self, row: int, lighter: bool, heavier: bool, urgent: bool = False) -> bool:
+    def take(self, row: int, lighter: bool, heavier: bool) -> bool:
         """Let a job move to send less, more or both, if there is room. A job counts once a way."""
         had_lighter, had_heavier = self._taken.get(row, (False, False))
         added = np.outer(
             (lighter and not had_lighter, heavier and not had_heavier), self._uses[row]
         )
-        if (added * (self._moved + added > self._allowed[urgent])).any():
+        if (added * (self._moved + added > self._allowed)).any():
             return False
         self._moved += added
         self._taken[row] = lighter or had_lighter, heavier or had_heavier

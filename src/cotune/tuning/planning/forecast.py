@@ -49,11 +49,15 @@ class LinkForecast:
     def is_crowded(self, now: float) -> bool:
         return self.monitored(now) and self.memory.level < self._link.capacity / 2
 
+    @property
+    def least_capacity(self) -> float:
+        return min(_LEAST_FREE_SHARE * self._link.capacity, self._link.fleet_cap or math.inf)
+
     def capacity(self, now: float) -> float:
         link, free = self._link, self.memory.level
         if math.isnan(free):
             free = _USUAL_FREE_SHARE * link.capacity
-        return min(max(free, _LEAST_FREE_SHARE * link.capacity), link.fleet_cap or link.capacity)
+        return min(max(free, self.least_capacity), link.fleet_cap or link.capacity)
 
     def observe_transfers(self, now: float, implied: float, busy: float, seconds: float) -> None:
         """`busy` is the sum of the shares of their time that jobs spent crossing the link."""

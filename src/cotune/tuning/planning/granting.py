@@ -44,8 +44,9 @@ class Granter:
             # A version that is pending when a job diverges carries its setting into the restart.
             if not view or not view.changeable or belief.memory.first_skipped:
                 continue
-            held, setting = view.current, view.pinned or board.setting(row)
-            grant, reason = held.grant, moves.get(seat.name)
+            held, reason = view.current, moves.get(seat.name)
+            setting = view.pinned or (board.setting(row) if reason else held.setting)
+            grant = held.grant
             # Until a job has left a setting that blew its loss up, the way back stays open.
             failed = held.risky and belief.hazards.has_diverged(held.setting)
             undo = failed and setting != held.setting
@@ -57,7 +58,8 @@ class Granter:
             if reason is None and grant is not held.grant:
                 reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
-                yield Decision(seat.name, setting, grant, reason, risky, "evidence", undo)
+                barred = belief.hazards.failed
+                yield Decision(seat.name, setting, grant, reason, risky, "evidence", undo, barred)
 
 
 def priorities(value: Reals, sent_bytes: Reals) -> Reals:

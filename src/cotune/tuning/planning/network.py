@@ -7,7 +7,7 @@ import numpy as np
 
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
-from cotune.tuning.arrays import Reals
+from cotune.tuning.arrays import Mask, Reals
 from cotune.tuning.planning.forecast import LinkForecast, LinkMemory
 from cotune.tuning.planning.queueing import implied_capacity
 
@@ -15,6 +15,8 @@ from cotune.tuning.planning.queueing import implied_capacity
 _YIELD_MEMORY_S = 30.0
 _YIELD_BOUNDS = (0.3, 1.1)
 _FLOOR_MEMORY_S, _LEAST_HONOURED = 5.0, 0.01
+# A shorter crossing may be all round trip and scheduling, and seldom holds a job up.
+LONG_CROSSING_S = 0.02
 
 
 class Traffic(NamedTuple):
@@ -68,6 +70,16 @@ class Network:
     def is_crowded(self, now: float, uses: Reals) -> bool:
         """Whether a monitor shows that other tenants fill most of one of these links."""
         return bool(uses @ [forecast.is_crowded(now) for forecast in self._forecasts.values()])
+
+    def tells(self, now: float, uses: Reals, busy_s: Reals, sent_bytes: Reals) -> Mask:
+        """For each job, whether its crossings say how much of its links is free.
+
+        One that is brief, or would be on the fullest link, shows only that at least so much is.
+        """
+        least = [forecast.least_capacity for forecast in self._forecasts.values()]
+        longest_s = sent_bytes * (uses / least).max(axis=1, initial=0.0)
+        expected_s = sent_bytes * (uses / self.capacity(now)).max(axis=1, initial=0.0)
+        return np.asarray((np.minimum(busy_s, longest_s) > LONG_CROSSING_S) | (busy_s < expected_s))
 
     def observe_sample(self, now: float, sample: LinkSample) -> None:
         if sample.pod in self._forecasts:

@@ -25,11 +25,11 @@ class Move(NamedTuple):
 class Planner:
     """One planning pass. `board.choice` follows the moves that it makes."""
 
-    def __init__(self, board: Board, capacity: Reals, priced: bool, restarting: Mask) -> None:
+    def __init__(self, board: Board, capacity: Reals, priced: bool) -> None:
         self.board = board
         self.capacity, self._priced = capacity, priced
         self.congestion = board.congestion(capacity)
-        self.budget = MoveBudget(board.uses, restarting)
+        self.budget = MoveBudget(board.uses)
 
     def revalue(self, weights: Reals, trained_s: Reals) -> None:
         """The objective is a weighted mean of log times, so a second is worth weight / time."""
@@ -54,11 +54,11 @@ class Planner:
         jumps = (apart > 1) & (np.abs(batch - batch[present]) > np.log(2.01))
         return np.asarray(costs - costs[present] + jumps * RULED_OUT / 10)
 
-    def move(self, row: int, new: int, urgent: bool = False) -> bool:
+    def move(self, row: int, new: int) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""
         thrift = self.board.seats[row].grid.thrift
         ways = thrift[new] - thrift[self.board.choice[row]]
-        if not self.budget.take(row, bool((ways > 0).any()), bool((ways < 0).any()), urgent):
+        if not self.budget.take(row, bool((ways > 0).any()), bool((ways < 0).any())):
             return False
         self.board.choice[row] = new
         return True
@@ -94,7 +94,7 @@ class Planner:
         if streams[present] and not streams[new] and unproven[new]:
             # Going back to one model ends the generation, and would end a trial with it.
             new = int(np.where(streams | unproven, np.inf, net).argmin())
-        if least >= 0 or not self.move(row, new, urgent=bool(least < -np.log(1.5))):
+        if least >= 0 or not self.move(row, new):
             return None
         old = seat.grid.settings[present]
         seat.momentum.moved(now, seat.grid.thrift[new] - seat.grid.thrift[present])

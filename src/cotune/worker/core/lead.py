@@ -155,6 +155,7 @@ class Lead:
         doors: tuple[Address, ...] = (),
         stashed: Position | None = None,
         stashed_life: int = 0,
+        only_saves: bool = False,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -168,8 +169,9 @@ class Lead:
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
+        holds = self._holds or held[0]
         self._request = GenerationRequest(
-            after, token, spec, cause, *held, doors, stashed, self._holds or held[0], stashed_life
+            after, token, spec, cause, *held, doors, stashed, holds, stashed_life, only_saves
         )
         return self._follow_ledger(now) or self._report(now)
 
@@ -419,6 +421,8 @@ class Lead:
             self._left = max(self._left, generation)
         if self._request:
             if token == self._request.token:
+                if not self._request.only_saves and (why := self._objection(entry.configuration)):
+                    return work + self._stop(why)
                 work.append(self._begin(now, entry))
             else:
                 work += self._follow_ledger(now)
@@ -448,11 +452,20 @@ class Lead:
             work.append(Cut(offer.version, offer.grant))
         if offer.undoes == self._generation:
             return [*work, Regroup("undone", f"a trial is undone: {offer.reason.text}")]
+        if why := self._objection(offer):
+            return work + self._alarm(why)
         self._missed = offer.effective_step <= self._announced
         if self._missed:
             return work + self._report(now)
         self._taken = offer
         return work
+
+    def _objection(self, offer: Configuration) -> Reason | None:
+        assert self._spec
+        if self._spec.permits(offer.setting, offer.warrant):
+            return None
+        text = f"version {offer.version} is at {offer.setting}, which the job's options forbid"
+        return Reason("refused", text)
 
     def _begin(self, now: float, entry: Entry) -> Begin:
         configuration = entry.configuration

@@ -26,6 +26,7 @@ class SoloLead(Lead):
         doors: tuple[Address, ...] = (),
         stashed: Position | None = None,
         stashed_life: int = 0,
+        only_saves: bool = False,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

@@ -325,6 +325,7 @@ class JobLead:
             landmarks(place, answers),
             muster.stashed,
             muster.stashed_life,
+            muster.saving,
         )
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
@@ -352,7 +353,8 @@ class JobLead:
         elif carried and carried.in_doubt:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
-        self._recorder.record(RecipeDeclared, generation, muster.spec.default, muster.spec.harmless)
+        spec = muster.spec
+        self._recorder.record(RecipeDeclared, generation, spec.default, spec.harmless, spec.finite)
         if generation > 1:
             self._recorder.record(Regrouped, generation, roster.cause, roster.why, muster.absent)
         level = logging.INFO if roster.cause == "first" else logging.WARNING
