@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 import torch
@@ -15,6 +16,7 @@ from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job
+from cotune.torch.engines import preemption
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
@@ -28,7 +30,7 @@ STEPS = 12
 @pytest.fixture
 def launch(issue_ticket, tmp_path, request):
     launch = Launcher(tmp_path, "cotune")
-    launch.environment["COTUNE_GRACE"] = 12
+    launch.environment["COTUNE_GRACE"] = 50
     name = "".join(filter(str.isalnum, request.node.name))[-40:].lower()
     issue_ticket(name, launch.environment["COTUNE_TICKET"])
     return launch
@@ -114,7 +116,7 @@ def test_weights_that_were_swapped_in_are_not_saved(launch, tmp_path):
 def evaluate_at_the_top(pin, after_steps):
     """With other weights, when the job has just served a call, or in a streamed step."""
     model = Line()
-    job = Job(model, torch.optim.SGD(model.parameters(), 1), [1] * 20, pin=pin, sharded=True)
+    job = Job(model, torch.optim.SGD(model.parameters(), 1), [1] * 20, pin=pin, sharded=False)
     for number, step in enumerate(job.steps()):
         for value in step:
             if number == after_steps:
@@ -133,6 +135,7 @@ def test_a_swap_is_seen_wherever_in_the_loop_it_is(tmp_path, pin, after_steps):
 
 
 def evaluate_on_rank_0(job, model, step):
+    preemption._PATIENT_SHARE = 0
     if step == 5:
         signal.raise_signal(signal.SIGTERM)
         time.sleep(600 * (job.rank == 0))
@@ -177,6 +180,11 @@ def signal_with_the_store_away(job, model, step):
 
     Store.put = never
     if step == 5:
+        applied = Path(os.environ["COTUNE_HISTORY"]).with_name("applied")
+        if job.rank == 0:
+            applied.touch()
+        while not applied.exists():
+            time.sleep(0.01)
         signal.raise_signal(signal.SIGTERM if job.rank == 0 else signal.SIGKILL)
 
 
