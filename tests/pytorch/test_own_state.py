@@ -27,8 +27,8 @@ class Rank:
         for held, value in zip(self.objects.values(), values, strict=True):
             held.value = value
 
-    def part(self, interrupted=False):
-        facts = {"own": {"data": self.rank}, "interrupted": interrupted}
+    def part(self, **facts):
+        facts["own"] = {"data": self.rank}
         return snapshots.pack(facts | self.state.saved(OWN_EXTRA_BYTES))
 
     def shared(self, step, interrupted=False):
@@ -71,6 +71,13 @@ def test_an_interrupted_rank_takes_the_update_that_it_missed_from_one_that_made_
     own_state.check_alike(parts.values())
     assert Rank(0, 0).load(done.shared(9), parts) == ((0, 8), 9, 9, True)
     assert Rank(1, 0).load(late.shared(9, interrupted=True), parts) == ((1, 9), 9, 8, False)
+
+
+def test_a_rank_that_a_fault_kept_from_settling_takes_the_large_state_of_one_that_settled():
+    cut_short, settled = Rank(0, 9), Rank(1, 9)
+    cut_short.objects["large"].value += 1
+    parts = {(9, 0): cut_short.part(unsettled=True)}
+    assert cut_short.load(settled.shared(9), parts) == ((0, 9), 9, 9, True)
 
 
 def test_large_state_that_differs_for_no_such_reason_is_refused():

@@ -168,6 +168,7 @@ class Tuned:
             if self._streamed.owes_settling and isinstance(self._unserved, Ended):
                 self._end(self._unserved)
             self._is_between_steps = bool(result)
+            self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
                 self._trainer.soundness.confirm()
             return result

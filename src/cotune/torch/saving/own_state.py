@@ -87,7 +87,8 @@ class OwnState:
         for part in older, donor:
             self._likeness.add(part.get("samples", {}))
         own = {name for name in kept.keys() & shared.keys() if not self._is_outdone(name, donor)}
-        if foreign := [name for name in shared if name not in kept and not self._is_alike(name)]:
+        taken = shared.keys() - kept.keys() - (_left_out(donor).keys() if donor else set())
+        if foreign := [name for name in sorted(taken) if not self._is_alike(name)]:
             names = ", ".join(foreign)
             _log.warning("rank %d takes another's %s: its own was not saved", rank, names)
         if own:
@@ -127,9 +128,11 @@ class OwnState:
 
 def _misfits(tree: Any, part: Any) -> set[str]:
     """The objects that an own part has left to the shared state, though that has others."""
-    may_lag = tree.get("interrupted") or part.get("interrupted") or tree["progress"].get("parted")
+    may_lag = tree.get("interrupted") or part.get("interrupted") or part.get("unsettled")
+    if may_lag or tree["progress"].get("parted"):
+        return set()
     # Earlier releases noted no hashes there, and made those in own parts differently.
-    if may_lag or "digests" not in tree or "samples" not in part:
+    if "digests" not in tree or "samples" not in part:
         return set()
     return {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}
 

@@ -107,6 +107,8 @@ class TrainingState:
         )
         # It has been stopped there.
         self.is_interrupted = False
+        # A fault cut a settling short here, so the script saw other weights than some ranks' did.
+        self.saw_unsettled = False
         # By rank, the step and content of the newest own part that this process has seen.
         self.saved_parts: dict[int, tuple[int, bytes]] = {}
         self._recipe, self._buffers = recipe, buffers
@@ -135,6 +137,7 @@ class TrainingState:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         facts = {"own": own, "word": word, "interrupted": self.is_interrupted}
+        facts["unsettled"] = self.saw_unsettled
         return snapshots.pack(facts | self.extra.saved(room))
 
     def pack(self) -> tuple[bytes, bytes]:
