@@ -18,7 +18,7 @@ import msgspec
 from cotune.core.errors import CotuneError
 from cotune.transport.certificates import Key, context, identity_in
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 # Of a TLS record: its type, the two halves of its version, and its length.
 _RECORD = struct.Struct("!BBBH")
