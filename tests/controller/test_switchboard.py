@@ -2,10 +2,11 @@ import asyncio
 from unittest import mock
 
 import msgspec
+import pytest
 
 from cotune.controller import switchboard
 from cotune.controller.switchboard import Switchboard
-from cotune.core.messages import JOB, Report, Update, encode
+from cotune.core.messages import JOB, Presence, Report, Update, encode
 from cotune.transport import ChannelClosed
 from tests.controller.core.world import fleet_of
 from tests.controller.rig import synchronous
@@ -51,3 +52,13 @@ async def test_a_lead_is_told_which_field_of_its_report_cannot_be_read():
     await Switchboard(fleet_of(), int).handle(channel)
     answer = msgspec.msgpack.decode(channel.send.call_args.args[0], type=Update)
     assert "generation" in answer.refusal.text
+
+
+@pytest.mark.parametrize("was_repelled", [False, True])
+@synchronous
+async def test_a_reset_that_a_firewall_may_have_sent_is_no_exit(was_repelled):
+    board, channel = Switchboard(fleet_of(), int), calling(encode(Presence()), encode(Report()))
+    board.leader, channel.was_repelled = mock.Mock(term=mock.Mock(number=1)), was_repelled
+    with mock.patch.object(switchboard, "now", float):
+        await board.handle(channel)
+    assert board.leader.hung_up.called != was_repelled

@@ -5,15 +5,18 @@ from cotune.core.tickets import Address
 from cotune.transport import uplink
 
 
-def test_a_lead_is_cut_off_from_a_silent_replica_but_not_from_one_that_is_down(monkeypatch):
+def test_a_lead_is_cut_off_from_a_silent_replica_and_from_one_whose_port_refuses(monkeypatch):
     monkeypatch.setattr(uplink, "CUT_OFF_S", 0.3)
 
     async def run(*ends):
         down, silent = (uplink.Uplink([Address(*e.getsockname())], "job:a", b"") for e in ends)
         tasks = [asyncio.create_task(each.run()) for each in (down, silent)]
         async with asyncio.timeout(30):
-            while down.is_cut_off or not silent.is_cut_off:
+            while not (down.is_cut_off and silent.is_cut_off):
                 await asyncio.sleep(0.01)
+        for _ in range(100):
+            await asyncio.sleep(0.01)
+            assert down.is_cut_off
         for task in tasks:
             task.cancel()
 

@@ -1,12 +1,14 @@
 """Which doors a crew files, and what a later launch may conclude from them."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from cotune.core.tickets import Address, Ticket
+from cotune.worker.core.lead_work import Knock
 from cotune.worker.core.round_messages import Ports, Present
-from cotune.worker.membership import vacancy
+from cotune.worker.membership import liaison, vacancy
 from cotune.worker.placement import Placement
 from rigs.ports import free_port
 
@@ -35,3 +37,19 @@ def test_a_loopback_door_is_vacant_only_on_its_own_machine(monkeypatch, host, ma
 def test_the_doors_of_those_that_hold_the_state_are_filed_first_and_from_every_pod(monkeypatch):
     crew = [(rank // 8, Address(f"192.0.2.{rank}", rank), rank < 8) for rank in range(24)]
     assert [door.port for door in filed(monkeypatch, crew)] == [8, 16, 9, 10]
+
+
+@pytest.mark.parametrize(
+    ("host", "is_proof"),
+    [("192.0.2.1", True), ("127.0.0.1 on 192.0.2.1", True), ("192.0.2.2", False)],
+)
+def test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_crew(host, is_proof):
+    lead = mock.Mock(doors=(Address("192.0.2.1", 1),))
+
+    async def try_it():
+        context = mock.Mock(placement=mock.Mock(ticket=Ticket(job="job", key=b"key")))
+        await liaison.Liaison(context, lead, lambda _: None)._knock(Knock(1, Address(host, 2)))
+
+    with mock.patch.object(liaison, "knock", return_value="vacant"):
+        asyncio.run(try_it())
+    assert (lead.vacated.called, lead.unanswered.called) == (is_proof, not is_proof)

@@ -124,10 +124,10 @@ class Switchboard:
                 self.leader.disconnected(identity.removeprefix(JOB))
 
     def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
-        """A lead that had stopped hearing us hangs up too, and may well be training still."""
+        """A lead that had stopped hearing us, or is behind a firewall, may be training still."""
         last = caller.reports.pop(channel, None)
         heard_us = now() - caller.answered_at.get(channel, -inf) < 2 * messages.HEARTBEAT_S
-        if self.leader and last and heard_us:
+        if self.leader and last and heard_us and not channel.was_repelled:
             called_again = (
                 other.generation == last.generation for other in caller.reports.values()
             )

@@ -65,6 +65,8 @@ class GenerationRequest(Struct, frozen=True):
     stashed_life: int = 0
     # The generation is only to save their state, and will run no round.
     only_saves: bool = False
+    # In how many pods it leaves behind a worker that fell silent, and so may still be sending.
+    unheard_pods: int = 0
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

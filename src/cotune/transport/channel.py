@@ -32,6 +32,19 @@ class ChannelClosed(ConnectionError):
     """The channel has ended; the message says why."""
 
 
+class _Stream(asyncio.StreamReaderProtocol):
+    def __init__(self, reader: asyncio.StreamReader, sock: socket.socket) -> None:
+        super().__init__(reader)
+        self._socket = sock
+        self.was_repelled = False
+
+    def connection_lost(self, error: Exception | None) -> None:
+        # The socket is closed just after this.
+        if isinstance(error, ConnectionResetError):
+            self.was_repelled = tcp.unacknowledged(self._socket) > 0
+        super().connection_lost(error)
+
+
 class Channel:
     """Made by `connect` or `serve`. `identity` is the caller's, at both ends."""
 
@@ -40,9 +53,11 @@ class Channel:
         session: Session,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
+        stream: _Stream,
     ) -> None:
         self.identity = session.identity
-        self._reader, self._writer = reader, writer
+        self._reader, self._writer, self._stream = reader, writer, stream
+        self._socket = session.socket
         self._tls = session.tls
         # Kept here so that a `receive` that is cancelled halfway loses nothing.
         self._plain = bytearray()
@@ -54,7 +69,18 @@ class Channel:
         for name, value in _KEEPALIVE.items():
             if hasattr(socket, name):
                 session.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
-        return cls(session, *await asyncio.open_connection(sock=session.socket))
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
+        stream = _Stream(reader, session.socket)
+        transport, _ = await loop.create_connection(lambda: stream, sock=session.socket)
+        return cls(session, reader, asyncio.StreamWriter(transport, stream, reader, loop), stream)
+
+    @property
+    def was_repelled(self) -> bool:
+        """It ended with a reset in answer to what we sent, which a firewall may have given.
+
+        The host of a process that exits has acknowledged all, and closes of its own accord.
+        """
+        return self._stream.was_repelled
 
     @property
     def closed(self) -> bool:
@@ -68,6 +94,9 @@ class Channel:
             self.abort()
         if not self.closed:
             self._writer.write(self._tls.encrypt(_HEADER.pack(len(message)) + message))
+            # Sending has the kernel delay its acknowledgements, on which `was_repelled` rests.
+            with contextlib.suppress(OSError):
+                tcp.acknowledge_now(self._socket)
 
     async def receive(self) -> bytes:
         """The next message, or `ChannelClosed`. Safe to cancel."""

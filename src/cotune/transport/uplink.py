@@ -52,8 +52,8 @@ class Uplink:
         self._term: int | None = None
         self._refusals: dict[Address, Refused] = {}
         self._accepted = False
-        # When a leader was last heard; and each replica, or its host's word that it is not running.
         self._led_at = time.monotonic()
+        # Of each replica. A refused call says nothing, as a firewall may refuse it too.
         self._heard_at = dict.fromkeys(replicas, self._led_at)
         # The global generator belongs to the user's training.
         self._random = random.Random()
@@ -102,8 +102,6 @@ class Uplink:
             except Refused as refusal:
                 self._note_refusal(address, refusal)
                 waits = pauses(_REFUSED_PAUSE_S, _LONGEST_PAUSE_S, self._random)
-            except ConnectionRefusedError:
-                self._heard_at[address] = time.monotonic()
             except OSError:
                 pass
             else:

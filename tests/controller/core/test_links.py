@@ -1,7 +1,9 @@
 """Every job gets its share of each capped link that it uses, and waits for nothing else."""
 
+import pytest
 from msgspec.structs import replace
 
+from cotune.controller.core.lease import HOLDING_BACK_S
 from cotune.controller.core.status import fleet_status
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, LinkSpec
@@ -78,3 +80,17 @@ def test_a_launch_that_is_killed_while_it_waits_for_a_cap_leaves_the_policy():
     world.kill(again)
     run(world, 1)
     assert "job" not in world.policy.seen
+
+
+@pytest.mark.parametrize(
+    ("cap", "pods", "waits"), [(100, 2, True), (100, 1, False), (None, 2, False)]
+)
+def test_a_crew_waits_for_dropped_gateways_that_may_still_send_to_each_other(cap, pods, waits):
+    world = World(fleet_of(cap=cap))
+    job = world.start()
+    job.do(job.lead.request_generation(world.now, job.spec, "lost-worker", 9, 1, unheard_pods=pods))
+    world.settle()
+    run(world, HOLDING_BACK_S - 1, stepping=False)
+    assert job.configuration.generation == (1 if waits else 2)
+    run(world, 1, stepping=False)
+    assert job.configuration.generation == 2

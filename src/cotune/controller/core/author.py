@@ -91,6 +91,8 @@ class Author:
             if not job.has_halved(now):
                 return None
             job.fell_silent()
+        if self._links.may_have_strays(now, job, request):
+            return None
         opening = job.opening or job.propose_opening(self._open_generation(now, job, request))
         generation = job.generation + 1
         step = origin.step + 1

@@ -44,6 +44,9 @@ class Holders:
     def forget_request(self) -> None:
         self._asked_at = inf
 
+    def waited_s(self, now: float) -> float:
+        return now - self._asked_at
+
     def claimed(self, now: float) -> list[Position]:
         return [(of, step) for of, (step, until) in self._claims.items() if until > now]
 
@@ -52,7 +55,7 @@ class Holders:
 
     def may_answer(self, now: float, is_worth_waiting: bool) -> bool:
         """Whether to wait on for one that is not gone. Its door gets the time to be tried."""
-        waited_s = now - self._asked_at
+        waited_s = self.waited_s(now)
         if now < self._sighted_until:
             return waited_s < LONGEST_WAIT_S
         return waited_s < ANSWER_S or is_worth_waiting

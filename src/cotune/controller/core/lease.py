@@ -22,6 +22,8 @@ SILENCE_SAVED_EVERY_S = 2.0
 _MISSED_KEEPALIVES = 3
 # For a launch that is asked to give way to answer, or be found gone. It then leaves no half behind.
 ANSWER_S = 2.0
+# A lead may drop a gateway 3 s after it is cut off. That takes up to 10 s to hold back.
+HOLDING_BACK_S = 7.0
 # For a lead to tell its gateways.
 _TELLING_S = 1.0
 

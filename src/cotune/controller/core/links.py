@@ -7,9 +7,11 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
+from cotune.controller.core.lease import HOLDING_BACK_S
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
+from cotune.core.messages import GenerationRequest
 
 # A monitor that has been silent for this many control intervals is stale.
 STALE_INTERVALS = 3
@@ -124,6 +126,14 @@ class Links:
         spec = job.latest.spec
         may_run = job.holds_share and job.ended_generation < job.generation
         return bool(spec and may_run and job.granted < self.unlimited(spec))
+
+    def may_have_strays(self, now: float, job: Job, request: GenerationRequest) -> bool:
+        """Whether workers that a crew has dropped may still send, to each other or the store."""
+        spec = job.latest.spec
+        if not (spec and job.holds_share and job.granted < self.unlimited(spec)):
+            return False
+        uploads = self._links_used(spec.pod_sizes) != spec.pod_sizes.keys()
+        return request.unheard_pods + uploads > 1 and job.holders.waited_s(now) < HOLDING_BACK_S
 
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""

@@ -126,6 +126,10 @@ class Lead:
         return checkpoint_step_of(self._entry) if self._entry else 0
 
     @property
+    def doors(self) -> tuple[Address, ...]:
+        return self._doors
+
+    @property
     def holds_generation(self) -> bool:
         """Whether the ledger, as far as is known, has the job live in this lead's generation."""
         known = self._entry.configuration.generation if self._entry else None
@@ -156,6 +160,7 @@ class Lead:
         stashed: Position | None = None,
         stashed_life: int = 0,
         only_saves: bool = False,
+        unheard_pods: int = 0,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -169,10 +174,8 @@ class Lead:
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
-        holds = self._holds or held[0]
-        self._request = GenerationRequest(
-            after, token, spec, cause, *held, doors, stashed, holds, stashed_life, only_saves
-        )
+        rest = doors, stashed, self._holds or held[0], stashed_life, only_saves, unheard_pods
+        self._request = GenerationRequest(after, token, spec, cause, held[0], held[1], *rest)
         return self._follow_ledger(now) or self._report(now)
 
     def hold(self, now: float, step: Position | None, can_save: bool = True) -> list[Work]:

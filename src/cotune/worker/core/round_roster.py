@@ -67,6 +67,8 @@ class Roster:
         self._present: dict[int, Present] = {}
         # By rank of the crew, while a generation runs.
         self._starts: Mapping[int, Start] = {}
+        # Those of the last crew that have not hung up. One that does holds back at once.
+        self._senders = set(range(workers))
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self.leaving: dict[int, float] = {}
@@ -104,6 +106,11 @@ class Roster:
     def joiners(self) -> set[int]:
         """They wait for the next generation."""
         return self.connected - self._starts.keys() if self._starts else set()
+
+    @property
+    def unheard(self) -> set[int]:
+        """The ranks whose process of the last generation has neither answered nor hung up."""
+        return self._senders - {rank for rank, its in self._present.items() if not its.is_new}
 
     @property
     def may_lose_some(self) -> bool:
@@ -156,6 +163,7 @@ class Roster:
         if self.ending:
             return [(rank, self.ending)]
         stays = self._is_in_crew(hello)
+        self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
         self.leaving.pop(rank, None)
@@ -184,6 +192,8 @@ class Roster:
         self._present.pop(rank, None)
         self.leaving.pop(rank, None)
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
+        if not silent:
+            self._senders.discard(rank)
 
     def review(self, now: float) -> Mail:
         """Ends a generation that has lost a worker, if the others can go on."""
@@ -194,7 +204,7 @@ class Roster:
 
     def start(self, starts: Mapping[int, Start]) -> Mail:
         assert starts.keys() == self._present.keys(), "a generation needs all that have answered"
-        self._starts = starts
+        self._starts, self._senders = starts, set(starts)
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
     def ration(self, share: float) -> Mail:

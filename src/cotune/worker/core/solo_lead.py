@@ -27,6 +27,7 @@ class SoloLead(Lead):
         stashed: Position | None = None,
         stashed_life: int = 0,
         only_saves: bool = False,
+        unheard_pods: int = 0,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

@@ -326,6 +326,7 @@ class JobLead:
             muster.stashed,
             muster.stashed_life,
             muster.saving,
+            len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
         )
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 

@@ -11,7 +11,7 @@ from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Knock, Work
-from cotune.worker.membership.vacancy import knock
+from cotune.worker.membership.vacancy import is_on_machine_of, knock
 from cotune.worker.tasks import Tasks
 
 # A lead that was cut off is back for this long before it counts on not having been replaced.
@@ -80,7 +80,8 @@ class Liaison:
         if found == "silent":
             return self._perform(lead.unanswered(self._clock(), at.generation))
         if found == "vacant":
-            self._perform(lead.vacated(self._clock(), at.generation))
+            hear = lead.vacated if is_on_machine_of(lead.doors, at.door) else lead.unanswered
+            self._perform(hear(self._clock(), at.generation))
         self._perform(lead.found(self._clock(), at, None if found == "vacant" else found.holds))
 
     def _on_update(self, update: Update) -> None:

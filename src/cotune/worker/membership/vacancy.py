@@ -1,14 +1,15 @@
 """Evidence that an earlier launch has stopped, so that the next need not wait out its lease.
 
 A generation needs all its workers, and each keeps its door open for as long as it lives. So one
-door whose machine answers that nothing listens there shows that the generation is over. Behind a
-silent one it may be cut off and training, at half its rate, so the next launch takes the rest.
+door whose machine answers that nothing listens there shows that the generation is over. But a
+firewall gives that answer too, so it counts only from a machine that the new crew is on. Behind any
+other door it may be cut off and training, at half its rate, so the next launch takes the rest.
 That its steps are gone too takes every door: each is vacant, or has nothing later.
 """
 
 import contextlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from cotune.core.messages import MAX_DOORS
@@ -44,6 +45,10 @@ def _numeric(host: str, controller: Address) -> str:
         return machine
     is_private = is_loopback(address) or address == "::1"
     return address + _ON + machine if is_private and address != machine else address
+
+
+def is_on_machine_of(doors: Iterable[Address], door: Address) -> bool:
+    return any(each.host.rpartition(_ON)[2] == door.host.rpartition(_ON)[2] for each in doors)
 
 
 async def knock(ticket: Ticket, door: Address) -> Whereabouts | Literal["vacant", "silent"]:
