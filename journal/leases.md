@@ -1,5 +1,7 @@
 # Who holds a share of a capped link
 
+Silence no longer frees a share: see [the bug](bugs/silence-freed-a-share-in-use.md), which overrules much of this page.
+
 A job that had exited kept its share of `fleet_cap` for ever, so the next job never started. And a job launched
 again while its first lead was cut off from the controllers sent beside it: 1.73 times the grant for 38 s (live).
 

@@ -1,0 +1,97 @@
+"""What is still wrong on the spine. Each probe runs this file in a sandbox, and prints a figure."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from unittest import mock
+
+import psutil
+import pytest
+
+from cotune.history.check.rates import BURST_BYTES
+from cotune.lab.testbed import sandbox
+
+pytestmark = pytest.mark.usefixtures("namespaces")
+
+ROOT = Path(__file__).parents[3]
+KNOWN = b"known plaintext!"
+ALL_PROTOCOLS = 3
+
+
+def printed_by(*arguments):
+    done = subprocess.run(
+        [sys.executable, *arguments], cwd=ROOT, check=True, stdout=subprocess.PIPE
+    )
+    return json.loads(done.stdout)
+
+
+def probed(probe):
+    return printed_by("-m", "tests.lab.testbed.test_spine_gaps", probe.__name__)
+
+
+def unpaid_bytes():
+    """With one worker in each pod, all that passes between them crosses the spine."""
+    from cotune.transport.pacing import TokenBucket
+    from rigs.toy import Toy
+    from tests.worker.test_alone import places, run_all
+
+    with mock.patch.object(TokenBucket, "take", autospec=True, return_value=0.0) as take:
+        run_all(places([0, 1]), [Toy(rank, 2, 3) for rank in range(2)])
+    paid = sum(call.args[1] for call in take.call_args_list)
+    return psutil.net_io_counters(pernic=True)["lo"].bytes_sent - paid
+
+
+def broadcast_while_training():
+    import torch
+
+    from cotune.torch import Job
+
+    torch.distributed.init_process_group("gloo")
+    model = torch.nn.Linear(2, 1)
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), [torch.ones(1, 2)] * 2, max_steps=1)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).sum(), count=1)
+        step.commit()
+        torch.distributed.broadcast_object_list([KNOWN])
+
+
+def readable_packets():
+    from tests.pytorch.launching import Launcher
+
+    tap, count = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)), 0
+    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
+    with tempfile.TemporaryDirectory() as folder:
+        Launcher(Path(folder), "cotune").run(broadcast_while_training)
+    with tap, contextlib.suppress(BlockingIOError):
+        while True:
+            count += KNOWN in tap.recv(1 << 16, socket.MSG_DONTWAIT)
+    return count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass outside every pacer")
+def test_roll_calls_count_against_the_grant():
+    assert probed(unpaid_bytes) <= BURST_BYTES
+
+
+# Not strict: a kernel that keeps the tap's buffer small may drop the packet.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its sockets are PyTorch's own")
+def test_a_torch_group_between_pods_is_encrypted():
+    assert not probed(readable_packets)
+
+
+# Not strict: on a busy machine the tenants may fail to fill the link.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="TCP backs off at that loss")
+def test_the_fleet_gets_its_floor_of_a_flooded_link():
+    flood = "--jobs 2 --load 1.2 --kilobytes 20 --compute 0.01 --seconds 4 --json"
+    assert printed_by("benchmarks/sharing.py", *flood.split())["free_capacity_used"] > 0.9
+
+
+if __name__ == "__main__":
+    sandbox.enter()
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    print(globals()[sys.argv[1]]())
