@@ -63,3 +63,13 @@ def test_a_stranded_member_stops_only_if_a_cold_restart_can_finish():
 
 def test_empty_disks_never_start_an_empty_ledger():
     assert rejoin.decide(0, [Standing(Phase.STOPPED, 0)] * 3, None) == Wait("empty")
+
+
+def test_a_replica_with_no_room_seeds_only_if_it_is_fresher_and_not_excused():
+    def cramped(revision):
+        return Standing(Phase.STOPPED, 1, Position(1, revision), is_cramped=True)
+
+    others = [stopped(1, 5), stopped(1, 5)]
+    assert rejoin.decide(1, [cramped(5), *others], None) == Promise(4, claim=True)
+    assert rejoin.decide(1, [cramped(6), *others], None) == Wait("others", (0,))
+    assert rejoin.decide(1, [cramped(6), *others], None, excused=[0]) == Promise(4, claim=True)

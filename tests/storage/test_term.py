@@ -72,9 +72,9 @@ def test_a_deposed_leader_writes_nothing(rig):
 
 
 def test_a_write_that_is_sent_twice_is_applied_once(rig, monkeypatch):
-    async def twice(connections, old, new, changes):
-        await seat.move_seat(connections, old, new, changes)
-        return await seat.move_seat(connections, old, new, changes)
+    async def twice(*write):
+        await seat.move_seat(*write)
+        return await seat.move_seat(*write)
 
     async def test(ledger):
         leader = await ledger.campaign(0)

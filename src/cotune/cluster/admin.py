@@ -115,7 +115,7 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
     for node in lost:
         if node not in reports:
             raise InputError(f"nothing ever waits for {node}")
-        if isinstance(reports[node], NodeReport):
+        if not reports[node].can_be_excused:
             raise InputError(f"{node} answers, so there is nothing to override")
         if not can_go_on_without(node, reports):
             raise CotuneError(

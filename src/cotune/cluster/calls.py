@@ -11,6 +11,7 @@ from msgspec import Struct
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
+from cotune.core.tickets import Address
 from cotune.storage import rejoin
 from cotune.storage.checkpoints.witnesses import NAME_BYTES, Copy
 from cotune.transport import Channel, Server, ask, serve
@@ -66,12 +67,25 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     revoked: frozenset[str] = frozenset()
     # A replica whose set has once been completed from outside the replicas' disks.
     knows_revoked: bool = False
+    # Where its cluster file puts the supervisors of its kind.
+    addresses: tuple[Address, ...] = ()
+    # The other store nodes that its Garage does not reach.
+    out_of_touch: tuple[int, ...] = ()
+
+    @property
+    def can_be_excused(self) -> bool:
+        """A replica with no room cannot restart the ledger, however fresh its copy is."""
+        return bool(self.ledger and self.ledger.is_cramped)
 
 
 class Unreachable(Struct, frozen=True):
     why: str
     # Its host says that nothing listens. A silent node may only be stalled.
     is_stopped: bool = False
+
+    @property
+    def can_be_excused(self) -> bool:
+        return True
 
 
 class NotListening(CotuneError):
@@ -121,8 +135,10 @@ async def answer_calls(
     )
 
 
-async def call(cluster: Cluster, node: Node, request: Request, timeout: float) -> NodeReport:
-    address, identity = cluster.table(node).supervisor, _identity(node)
+async def call(
+    cluster: Cluster, node: Node, request: Request, timeout: float, at: Address | None = None
+) -> NodeReport:
+    address, identity = at or cluster.table(node).supervisor, _identity(node)
     try:
         async with asyncio.timeout(timeout):
             reply = await ask(address, identity, cluster.credentials(identity), _seal(request))

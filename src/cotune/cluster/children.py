@@ -29,7 +29,7 @@ class ProgramFailed(CotuneError):
 
     def __init__(self, name: str, status: int, last_words: str) -> None:
         # Otherwise it gave up by itself.
-        self.killed, self.status = status < 0, status
+        self.killed, self.status, self.last_words = status < 0, status, last_words
         how = f"was killed by signal {-status}" if self.killed else f"ended with status {status}"
         super().__init__(f"{name} {how}: {_shortened(last_words)}")
 

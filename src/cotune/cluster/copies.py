@@ -4,7 +4,9 @@ Each member that it runs gets a new folder. That folder becomes the copy when it
 and only then are older ones deleted, so a crash at any moment leaves a whole copy.
 """
 
+import errno
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -19,6 +21,9 @@ from cotune.core.errors import CotuneError
 from cotune.storage.rejoin import Position
 
 DISK_FORMAT = 1
+
+# etcd sets aside two files of its log.
+_LOG_BYTES = 2 * 64_000_000
 
 _log = structlog.get_logger()
 
@@ -36,6 +41,7 @@ class Copies:
     def __init__(self, disk: Path) -> None:
         self._disk = disk
         make_folder(disk)
+        self._condemned: Path | None = None
 
     @property
     def promised(self) -> int:
@@ -45,7 +51,31 @@ class Copies:
         return max(int(text) if text.isdigit() else 0, current[1].epoch if current else 0)
 
     def promise(self, epoch: int) -> None:
-        write_private(self._disk / "promised", str(epoch).encode())
+        path, text = self._disk / "promised", str(epoch).encode()
+        try:
+            write_private(path, text)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path.exists():
+                raise
+            # The others wait for this. It lies within one sector, which is written whole or not.
+            with path.open("r+b", buffering=0) as file:
+                file.write(text.zfill(path.stat().st_size))
+                os.fsync(file.fileno())
+
+    @property
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._disk).free
+
+    @property
+    def is_cramped(self) -> bool:
+        """Whether there is too little room to run a member beside the copy."""
+        database = self.database
+        size = database.stat().st_size if database and database.exists() else 0
+        return self.free_bytes < size + _LOG_BYTES
+
+    def condemn(self) -> None:
+        """Count the copy as none. It stays on the disk until another is sealed."""
+        self._condemned = current[0] if (current := self._current()) else None
 
     @property
     def empty(self) -> bool:
@@ -64,7 +94,7 @@ class Copies:
 
     async def position(self, series: str) -> Position | None:
         """Checks the whole copy. A damaged one counts as none."""
-        if (current := self._current()) is None:
+        if (current := self._current()) is None or current[0] == self._condemned:
             return None
         folder, seal = current
         try:
@@ -78,11 +108,14 @@ class Copies:
 
     def draft(self) -> Path:
         """A name for a new member's folder."""
+        self.drop_drafts()
         folders = self._folders()
-        for folder in folders:
+        return self._disk / str(int(folders[-1].name) + 1 if folders else 0)
+
+    def drop_drafts(self) -> None:
+        for folder in self._folders():
             if not (folder / "seal").exists():
                 shutil.rmtree(folder)
-        return self._disk / str(int(folders[-1].name) + 1 if folders else 0)
 
     def seal(self, folder: Path, epoch: int, blank: bool = False, restored: bool = False) -> None:
         """Make `folder` the copy. It must hold every saved write that the last one did."""

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Mapping
 from pathlib import Path
 
-from cotune.cluster.children import Child, output_of, running
+from cotune.cluster.children import Child, ProgramFailed, output_of, running
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import clean_environment, etcd_programs
+from cotune.storage.ledger.checksum import LedgerDamaged
 from cotune.storage.ledger.members import MAX_REQUEST_BYTES
 from cotune.transport.hosts import listening_address
 
@@ -43,6 +45,8 @@ _TLS_FILES = ("trusted-ca-file", "cert-file", "key-file")
 # Time for a member that leads etcd to hand over.
 _GRACE_S = 0.5
 _POLL_S = 0.05
+# A restore also fails for want of room, memory or a name, which says nothing of the copy.
+_DAMAGE = re.compile("unmarshal|panic: (?!.*(no space|quota|memory))|unexpected fault address")
 
 
 def member_name(replica: int) -> str:
@@ -65,7 +69,12 @@ class Etcd:
         """Make `folder` the only member of a new cluster that holds what `database` does."""
         flags = _flags(self._alone(folder, epoch) | {"skip-hash-check": "true"})
         tool = etcd_programs(self._series).snapshot_tool
-        await output_of(tool, "snapshot", "restore", str(database), *flags)
+        try:
+            await output_of(tool, "snapshot", "restore", str(database), *flags)
+        except ProgramFailed as error:
+            if _DAMAGE.search(error.last_words):
+                raise LedgerDamaged(f"its copy of the ledger is damaged: {error}") from None
+            raise
 
     def seed(self, folder: Path, epoch: int) -> contextlib.AbstractAsyncContextManager[Child]:
         return self._run(self._alone(folder, epoch))

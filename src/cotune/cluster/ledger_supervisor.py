@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any
 
 import grpc
+import msgspec
 import structlog
 from aetcd import rpc
 
@@ -22,6 +23,7 @@ from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage import rejoin
+from cotune.storage.ledger.checksum import LedgerDamaged, read_checked
 from cotune.storage.ledger.members import Members
 from cotune.storage.ledger.seat import DATA_PREFIX
 from cotune.storage.rejoin import Phase
@@ -34,6 +36,7 @@ _CALM_S = 3.0
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 5.0
 _OVERRIDE_LASTS_S = 30.0
+_NEARLY_FULL_BYTES = 8 << 20
 _READ = rpc.RangeRequest(key=b"probe", count_only=True)
 
 _log = structlog.get_logger()
@@ -49,6 +52,7 @@ class LedgerSupervisor:
         self._phase = Phase.STARTING
         self._epoch = self._copies.promised
         self._position: rejoin.Position | None = None
+        self._is_cramped = False
         self._claim: int | None = None
         self._etcd_cluster = 0
         self._excused: tuple[int, ...] = ()
@@ -63,9 +67,12 @@ class LedgerSupervisor:
         while True:
             try:
                 self._position = await self._copies.position(self._cluster.file.etcd)
+                self._copies.drop_drafts()
                 self._enter(Phase.STOPPED)
                 await self._run_member(await self._await_turn())
             except (CotuneError, OSError) as error:
+                if isinstance(error, LedgerDamaged):
+                    self._copies.condemn()
                 if not self._failure:
                     waits = pauses(_FIRST_RETRY_S, _LONGEST_RETRY_S)
                 pause = next(waits)
@@ -85,6 +92,7 @@ class LedgerSupervisor:
 
     async def _await_turn(self) -> rejoin.Seed | rejoin.Join:
         while True:
+            self._is_cramped = self._copies.is_cramped
             match decision := await self._decide():
                 case rejoin.Promise(epoch, claim):
                     self._promise(epoch)
@@ -125,10 +133,20 @@ class LedgerSupervisor:
             await self._etcd.restore(database, folder, self._epoch)
         async with self._etcd.seed(folder, self._epoch) as etcd:
             await _while_alive(etcd, self._await_quorum())
+            await _while_alive(etcd, self._check_copy())
             if self._copies.may_be_behind:
                 await _while_alive(etcd, self._begin_era())
             self._copies.seal(folder, self._epoch)
             yield etcd
+
+    async def _check_copy(self) -> None:
+        """Before the others take it in place of their own."""
+        access = self._cluster.ledger
+        alone = Members(msgspec.structs.replace(access, members=(access.members[self._replica],)))
+        try:
+            await read_checked(alone)
+        finally:
+            await alone.close()
 
     async def _begin_era(self) -> None:
         """No leader is elected before this, as the other members have yet to join."""
@@ -197,17 +215,23 @@ class LedgerSupervisor:
 
     def _report(self) -> rejoin.Standing:
         position = self._position if self._phase is Phase.STOPPED else None
-        return rejoin.Standing(self._phase, self._epoch, position)
+        is_cramped = self._is_cramped and self._phase in (Phase.STOPPED, Phase.STARTING)
+        return rejoin.Standing(self._phase, self._epoch, position, is_cramped)
 
     def _describe(self) -> NodeReport:
         fields: dict[str, Any] = {"ledger": self._report(), "etcd_cluster": self._etcd_cluster}
+        free, is_stuck = self._copies.free_bytes, self._failure and self._report().is_cramped
+        if free < _NEARLY_FULL_BYTES or is_stuck:
+            place = self._cluster.disk(Node("controller", self._replica))
+            detail = f"its disk is full: {free >> 20} MiB are free at {place}"
+            return NodeReport(state="failing", detail=detail, **fields)
         if self._phase is Phase.SERVING:
             return NodeReport(state="serving", **fields)
         if self._failure and self._resting:
             return NodeReport(state="failing", detail=self._failure, **fields)
         if self._phase is Phase.STARTING:
             return NodeReport(state="starting", detail="catching up", **fields)
-        needs = self._wait.replicas if self._wait.why == "missing" else ()
+        needs = tuple(n for n in self._wait.replicas if self._reports[n].can_be_excused)
         detail = self._explain_wait() + (self._failure and f" (its last try: {self._failure})")
         return NodeReport(state="waiting", detail=detail, needs=needs, **fields)
 

@@ -7,11 +7,14 @@ from collections.abc import Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from cotune.cluster.calls import NodeReport, Request, Revoke, answer_calls
 from cotune.cluster.files import hold_lock, make_folder, needing_room
 from cotune.cluster.folder import find_cluster
 from cotune.cluster.ledger_supervisor import LedgerSupervisor
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.places import Place
 from cotune.cluster.programs import ensure_programs
 from cotune.cluster.revoking import Register
 from cotune.cluster.store_supervisor import StoreSupervisor
@@ -39,6 +42,13 @@ async def _run(cluster: Cluster, node: Node) -> None:
     if node.kind == "monitor":
         return await _monitor(cluster, node.number)
     await ensure_programs_for(cluster, [node])
+    place = Place(cluster, node)
+    while True:
+        await place.await_vacant()
+        await race(_supervise(cluster, node, place), place.await_taken())
+
+
+async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
     register, vouch = Register(cluster, node), None
     supervisor: LedgerSupervisor | StoreSupervisor
     if node.kind == "controller":
@@ -49,7 +59,8 @@ async def _run(cluster: Cluster, node: Node) -> None:
 
     async def answer(request: Request) -> NodeReport:
         if not isinstance(request, Revoke):
-            return await supervisor.answer(request)
+            report = await supervisor.answer(request)
+            return msgspec.structs.replace(report, addresses=place.addresses)
         register.save(request.jobs)
         return NodeReport(
             state="serving", revoked=register.jobs, knows_revoked=register.is_informed

@@ -5,6 +5,7 @@ from msgspec import Struct
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.model import Cluster, Node
 from cotune.storage.ledger import Ledger, LedgerUnavailable
+from cotune.storage.rejoin import Phase
 
 _TIMEOUT_S = 2.0
 
@@ -49,10 +50,10 @@ async def health(cluster: Cluster) -> Health:
         if isinstance(report, NodeReport)
         for number in report.needs
     }
-    nodes = tuple(_summarise(cluster, node, report) for node, report in reports.items())
-    serving = [each.state == "serving" for each in nodes[: len(cluster.controllers)]]
+    nodes = tuple(_summarise(cluster, node, reports) for node in reports)
+    serving = [_has_quorum(reports[node]) for node in cluster.nodes_of("controller")]
     leader = await _leader(cluster) if 2 * sum(serving) > len(serving) else None
-    missing = [node for node in sorted(needed) if isinstance(reports[node], Unreachable)]
+    missing = [node for node in sorted(needed) if reports[node].can_be_excused]
     overridable = (node for node in missing if can_go_on_without(node, reports))
     return Health(nodes, leader, tuple(map(str, missing)), tuple(map(str, overridable)))
 
@@ -68,11 +69,22 @@ async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreac
     return dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
 
 
-def _summarise(cluster: Cluster, node: Node, report: NodeReport | Unreachable) -> NodeHealth:
-    address = str(cluster.table(node).address)
+def _has_quorum(report: NodeReport | Unreachable) -> bool:
+    standing = report.ledger if isinstance(report, NodeReport) else None
+    return standing is not None and standing.phase is Phase.SERVING
+
+
+def _summarise(
+    cluster: Cluster, node: Node, reports: dict[Node, NodeReport | Unreachable]
+) -> NodeHealth:
+    address, report = str(cluster.table(node).address), reports[node]
     if isinstance(report, Unreachable):
         return NodeHealth(str(node), address, "unreachable", report.why)
-    return NodeHealth(str(node), address, report.state, report.detail)
+    # A peer that is down says so itself.
+    peers = (Node(node.kind, number) for number in report.out_of_touch)
+    cut = [str(peer) for peer in peers if getattr(reports[peer], "state", "") == "serving"]
+    detail = report.detail or (f"is out of touch with {', '.join(cut)}" if cut else "")
+    return NodeHealth(str(node), address, report.state, detail)
 
 
 async def _leader(cluster: Cluster) -> int | None:

@@ -40,6 +40,8 @@ class Standing(Struct, frozen=True):
     epoch: int
     # Of its copy, while it is stopped. None: it has no copy.
     position: Position | None = None
+    # Its disk seems to lack the room to run a member, though it can still promise.
+    is_cramped: bool = False
 
 
 class Promise(Struct, frozen=True):
@@ -82,7 +84,7 @@ def decide(
     """What `replica` does next. Its own report is current; the others may be of any age.
 
     None is a replica that did not answer; the operator may have `excused` it, and then names a
-    `lowest_epoch` past any that it may have run.
+    `lowest_epoch` past any that it may have run. A cramped one may be excused its copy.
     """
     own = reports[replica]
     assert own is not None
@@ -97,7 +99,7 @@ def decide(
         return Wait("missing", missing)
     if running := tuple(n for n, report in present.items() if report.phase is not Phase.STOPPED):
         return Wait("others", running)
-    return _restart_cold(replica, present, len(reports), claim, lowest_epoch)
+    return _restart_cold(replica, present, len(reports), claim, excused, lowest_epoch)
 
 
 def _must_stop(own: Standing, present: Collection[Standing], missing: tuple[int, ...]) -> bool:
@@ -114,12 +116,21 @@ def _must_stop(own: Standing, present: Collection[Standing], missing: tuple[int,
 
 
 def _restart_cold(
-    replica: int, stopped: dict[int, Standing], replicas: int, claim: int | None, lowest_epoch: int
+    replica: int,
+    stopped: dict[int, Standing],
+    replicas: int,
+    claim: int | None,
+    excused: Collection[int],
+    lowest_epoch: int,
 ) -> Decision:
-    copies = [(r.position, -number) for number, r in stopped.items() if r.position is not None]
+    copies = [
+        (report.position, not report.is_cramped, -number)
+        for number, report in stopped.items()
+        if report.position is not None and not (report.is_cramped and number in excused)
+    ]
     if not copies:
         return Wait("empty")
-    freshest = -max(copies)[1]
+    freshest = -max(copies)[-1]
     highest = max(report.epoch for report in stopped.values())
     if freshest != replica:
         return Promise(highest) if highest > stopped[replica].epoch else Wait("others", (freshest,))

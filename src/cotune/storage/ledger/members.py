@@ -116,6 +116,9 @@ class Members:
         """The member that answered last."""
         return self.all[self._preferred]
 
+    def prefer_another(self) -> None:
+        self._preferred = (self._preferred + 1) % len(self.all)
+
     async def ask(self, call: Callable[[Member], Awaitable[T]]) -> T:
         """The first answer to a call that is safe to make many times, on any member."""
         asked: dict[asyncio.Future[T], int] = {}

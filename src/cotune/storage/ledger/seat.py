@@ -16,6 +16,7 @@ from cotune.storage.ledger.members import Members, Point
 
 LEDGER_FORMAT = 1
 DATA_PREFIX = b"data/"
+CHECKSUM_KEY = b"checksum"
 
 _SEAT_KEY = b"seat"
 
@@ -36,15 +37,23 @@ async def read_seat(members: Members) -> Seat | None:
 
 
 async def move_seat(
-    members: Members, old: Seat | None, new: Seat, changes: Mapping[str, bytes | None]
+    members: Members,
+    old: Seat | None,
+    new: Seat,
+    changes: Mapping[str, bytes | None],
+    checksum: int = 0,
 ) -> tuple[Point, Seat | None]:
-    """Write `new` and `changes` (None deletes) if the seat is `old`; return what it is now."""
+    """Write `new` and `changes` (None deletes) if the seat is `old`; return what it is now.
+
+    `checksum` is that of the ledger after the changes.
+    """
     response = await members.transact(
         rpc.TxnRequest(
             compare=[_seat_is(old)],
             success=[
                 _change(_SEAT_KEY, msgspec.json.encode(new)),
                 *(_change(DATA_PREFIX + key.encode(), value) for key, value in changes.items()),
+                *([_change(CHECKSUM_KEY, b"%d" % checksum)] if changes else []),
             ],
             failure=[rpc.RequestOp(request_range=rpc.RangeRequest(key=_SEAT_KEY))],
         )

@@ -6,8 +6,9 @@ from collections import deque
 from typing import NamedTuple
 
 from cotune.core.transactions import Outcome, Transaction
+from cotune.storage.ledger.checksum import checksum, read_checked
 from cotune.storage.ledger.members import MAX_REQUEST_BYTES, Members, Point
-from cotune.storage.ledger.seat import DATA_PREFIX, Seat, data_key, move_seat
+from cotune.storage.ledger.seat import Seat, move_seat
 
 HEARTBEAT_S = 0.2
 # A leader that can save nothing for this long steps down, so that its jobs look for another.
@@ -38,6 +39,7 @@ class Term:
         self.number = start.revision
         # The whole ledger, as saved. Callers only read it.
         self.values: dict[str, bytes] = {}
+        self._checksum = 0
         self._members, self._seat, self._cluster_id = members, seat, start.cluster_id
         self._waiting: deque[_Waiting] = deque()
         self._work = asyncio.Event()
@@ -46,8 +48,8 @@ class Term:
         self._writer.add_done_callback(self._depose_waiting)
 
     async def load(self) -> None:
-        _, items = await self._members.scan(DATA_PREFIX)
-        self.values = {data_key(item): item.value for item in items}
+        self.values = await read_checked(self._members)
+        self._checksum = checksum(self.values)
 
     def commit(self, transaction: Transaction) -> asyncio.Future[Outcome]:
         """After DEPOSED or UNKNOWN the term is over. Raises ValueError if it is too large."""
@@ -86,15 +88,18 @@ class Term:
         """Save what is waiting, or only a heartbeat. False if the term is over."""
         changes, verdicts = self._take_batch()
         seat = self._seat.next()
+        moved = checksum(changes) ^ checksum({key: self.values.get(key) for key in changes})
+        total = self._checksum ^ moved
         try:
             async with asyncio.timeout(STEP_DOWN_S):
-                point, now = await move_seat(self._members, self._seat, seat, changes)
+                point, now = await move_seat(self._members, self._seat, seat, changes, total)
                 if now != seat or point.cluster_id != self._cluster_id:
                     taken = now is not None and now.token != seat.token
                     self._why_ended = "another replica took over" if taken else "etcd restarted"
                     return False
                 await self._members.saved(point)
             self._seat = seat
+            self._checksum ^= moved
             self._remember(changes)
             for outcome, verdict in verdicts:
                 _settle(outcome, verdict)

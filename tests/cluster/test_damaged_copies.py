@@ -1,0 +1,54 @@
+"""One replica's bad disk neither spreads to the others nor keeps them from restarting."""
+
+import asyncio
+import errno
+from unittest.mock import Mock
+
+import pytest
+
+from cotune.cluster import copies
+from cotune.cluster.copies import Copies
+from cotune.core.transactions import Outcome, Transaction
+from cotune.storage.ledger import Ledger, term
+from rigs.cluster import Rig
+
+VALUE = b"a checkpoint of step 10"
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    with Rig(tmp_path_factory.mktemp("damaged"), "controller", scribes=False) as rig:
+        yield rig
+
+
+@pytest.mark.parametrize("damage", ["a bit", "zeros"])
+def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage, monkeypatch):
+    async def run():
+        await rig.start()
+        ledger = Ledger(rig.cluster.ledger)
+        leader = await ledger.campaign(0)
+        assert await leader.commit(Transaction(0, {}, {"key": VALUE}, ())) == Outcome.SAVED
+        leader.resign()
+        point, _ = await ledger._members.scan(b"seat")
+        await asyncio.gather(*(member.hold(point) for member in ledger._members.all))
+        for process in reversed(rig.processes):
+            process.kill()
+        database = Copies(rig[0].disk).database
+        field = b"*%c%b" % (len(VALUE), VALUE)
+        bad = field[:-1] + b"1" if damage == "a bit" else bytes(len(field))
+        content = database.read_bytes()
+        assert field in content
+        database.write_bytes(content.replace(field, bad))
+        await rig.start()
+        assert (await ledger.read("key", timeout=60)) == {"key": VALUE}
+        await ledger.close()
+
+    monkeypatch.setattr(term, "STEP_DOWN_S", 60.0)
+    asyncio.run(run())
+
+
+def test_a_replica_can_promise_on_a_full_disk(tmp_path, monkeypatch):
+    Copies(tmp_path).promise(9)
+    monkeypatch.setattr(copies, "write_private", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    Copies(tmp_path).promise(12)
+    assert Copies(tmp_path).promised == 12
