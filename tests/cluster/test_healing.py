@@ -56,6 +56,7 @@ class RestartedPeers:
 def test_a_new_jobs_key_is_made_only_once_every_connected_node_has_answered(tmp_path, monkeypatch):
     monkeypatch.setattr("cotune.cluster.buckets._buckets_of", AsyncMock(return_value=None))
     monkeypatch.setattr("cotune.cluster.store_supervisor._REACHING_S", 60)
+    monkeypatch.setattr("cotune.cluster.store_supervisor.fetch_jobs", AsyncMock())
     supervisor, garage = StoreSupervisor(create_cluster(tmp_path), 0, Mock()), RestartedPeers()
     supervisor._serving, supervisor._connected = garage, {0, 1, 2}
     supervisor._require_all_to_know_jobs = AsyncMock()

@@ -89,26 +89,23 @@ def block_file(process, data):
     return process.disk / "data" / name[:2] / name[2:4] / name
 
 
-def cut_short(processes, data):
+def cut_short(processes, data, left=b""):
     """As a full disk leaves a block. Garage acknowledges it, and never writes over it."""
     for path in (block_file(process, data) for process in processes):
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(b"")
+        path.write_bytes(left)
 
 
 def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
     async def run():
-        access = (await issue_ticket(rig.cluster, "mine")).store
+        access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(8_050_000)
         through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
         store = Store(through_third, patience=0)
         store._witnesses = Witnesses(access, None, 0)
+        # At its full length, or a supervisor's sweep might remove it before the block comes.
+        cut_short(rig.processes[:2], data[:BLOCK_BYTES], left=bytes(BLOCK_BYTES))
         with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
-            for _ in range(3):
-                data = os.urandom(8_050_000)
-                cut_short(rig.processes[:2], tail := data[BLOCK_BYTES:])
-                await store.put(2, 1, data)
-                # A supervisor's own sweep has removed the damage before the block came.
-                assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
+            await store.put(2, 1, data)
         assert await Store(access).get(await store.put(2, 1, data)) == data
 
         data = os.urandom(50_000)

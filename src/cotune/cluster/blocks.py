@@ -2,6 +2,8 @@
 
 import contextlib
 import re
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 import structlog
@@ -20,11 +22,15 @@ class Blocks:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._swept: set[tuple[str, int]] = set()
+        self._vouched: set[str] | None = None
+        self._lock = threading.Lock()
 
     def vouch(self, name: bytes) -> Copy:
         """A whole copy will outlast a power cut."""
-        text = name.hex()
-        path = self._folder / text[:2] / text[2:4] / text
+        path = self._path(name.hex())
+        with self._lock:
+            if self._vouched is not None:
+                self._vouched.add(path.name)
         try:
             if not _is_whole(path):
                 return "damaged"
@@ -34,6 +40,29 @@ class Blocks:
         except OSError:
             return "absent"
         return "whole"
+
+    def read(self, name: str) -> bytes | None:
+        with contextlib.suppress(OSError):
+            return self._path(name).read_bytes() if _NAME.fullmatch(name) else None
+        return None
+
+    @contextlib.contextmanager
+    def freeing(self) -> Iterator[None]:
+        """From finding that a block is unused until its `free`, as an upload may come between."""
+        self._vouched = set()
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._vouched = None
+
+    def free(self, name: str) -> None:
+        with self._lock:
+            if self._vouched is not None and name not in self._vouched:
+                self._path(name).unlink(missing_ok=True)
+
+    def _path(self, name: str) -> Path:
+        return self._folder / name[:2] / name[2:4] / name
 
     def sweep(self) -> list[str]:
         """The blocks that were cut short. Only short files are read, and each only once."""

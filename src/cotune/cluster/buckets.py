@@ -22,6 +22,10 @@ async def named_bucket(garage: Garage, access: StoreAccess) -> str | None:
     return min((each["id"] for each in buckets if each["localAliases"]), default=None)
 
 
+async def has_key(garage: Garage, access: StoreAccess) -> bool:
+    return await _buckets_of(garage, access) is not None
+
+
 async def make_bucket(garage: Garage, access: StoreAccess, job: str) -> None:
     if (buckets := await _buckets_of(garage, access)) is None:
         key = {"accessKeyId": access.key_id, "secretAccessKey": access.secret, "name": job}

@@ -64,6 +64,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     healed: bool = False
     missing_blocks: int = 0
     free_bytes: int = 0
+    # What uploads may still take on a store node.
+    spare_bytes: int | None = None
     revoked: frozenset[str] = frozenset()
     # A replica whose set has once been completed from outside the replicas' disks.
     knows_revoked: bool = False

@@ -56,14 +56,17 @@ class Child:
     async def raise_when_ended(self) -> None:
         raise await self.ended()
 
+    def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+
     async def stop(self, grace: float) -> None:
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
                 await asyncio.wait_for(self._process.wait(), grace)
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                self._process.kill()
+            self.kill()
             await self.ended()
 
     async def _copy_output(self) -> None:

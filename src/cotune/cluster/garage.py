@@ -15,6 +15,7 @@ from cotune.cluster.children import Child, running
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import GARAGE_REGION, Cluster, Node
 from cotune.cluster.programs import clean_environment, program
+from cotune.cluster.tasks import race
 from cotune.core.disk import sync
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.witnesses import BLOCK_BYTES
@@ -22,12 +23,17 @@ from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, lis
 
 _ADMIN_SOCKET, _S3_SOCKET = "admin.sock", "s3.sock"
 _ADMIN_TIMEOUT_S = 10.0
+_TICK_S = 1.0
 
 
 class GarageError(CotuneError):
     def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message)
         self.status = status
+
+
+class Hung(CotuneError):
+    pass
 
 
 class Garage:
@@ -48,6 +54,31 @@ class Garage:
         if not response.ok:
             raise GarageError(f"Garage refused {operation}: {answer['message']}", response.status)
         return answer
+
+    async def kill_when_hung(self, patience: int) -> None:
+        """Its peers wait long for a Garage that is silent, but not for one that is gone.
+
+        Ticks are counted, not time, so that a stall of the whole machine kills nothing.
+        """
+        silent_ticks: int | None = None
+
+        async def keep_asking() -> None:
+            nonlocal silent_ticks
+            while True:
+                with contextlib.suppress(GarageError):
+                    await self.call("GetClusterStatus")
+                    silent_ticks = 0
+                await asyncio.sleep(_TICK_S / 2)
+
+        async def count() -> None:
+            nonlocal silent_ticks
+            while silent_ticks is None or silent_ticks <= patience:
+                await asyncio.sleep(_TICK_S)
+                silent_ticks = None if silent_ticks is None else silent_ticks + 1
+
+        await race(keep_asking(), count())
+        self.child.kill()
+        raise Hung(f"Garage did not answer for {patience * _TICK_S:g} s, and was killed")
 
 
 def node_id(cluster: Cluster, number: int) -> str:

@@ -8,17 +8,22 @@ import asyncio
 import contextlib
 import http.client
 import io
+import re
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+from http import HTTPStatus
 from math import inf
 
 import yarl
 
+from cotune.cluster.blocks import Blocks
 from cotune.cluster.model import Cluster
+from cotune.cluster.room import Room
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints.signing import signed_headers
+from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER
 from cotune.transport import Revoked
 from cotune.transport.certificates import context, identity_in
 from cotune.transport.hosts import listening_address
@@ -26,13 +31,26 @@ from cotune.transport.revocations import Revocations
 from cotune.transport.sockets import BACKLOG, HANDSHAKE_TIMEOUT_S
 
 _PASSED_ON = ("Content-Length", "Content-MD5", "Content-Type", "Range")
+# Only one who has had a block, or may read its shard, knows its name.
+_BLOCK_READ = re.compile(rb"GET /[^/ ]+/%b(\w+)" % re.escape(BLOCK_FOLDER).encode())
 _PIECE_BYTES = 1 << 20
 # Far longer than the lowest grant holds up a piece.
 _SILENCE_S = 600.0
+# A leader's records and revocations may use the room that is kept.
+_RECORD_BYTES = 64 << 10
 
 
 class Gate:
-    def __init__(self, cluster: Cluster, address: Address, revocations: Revocations) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        address: Address,
+        revocations: Revocations,
+        blocks: Blocks,
+        room: Room,
+        has_quorum: Callable[[], bool],
+    ) -> None:
+        self._blocks, self._room, self._has_quorum = blocks, room, has_quorum
         self._cluster, self._address, self._revocations = cluster, address, revocations
         self._callers: dict[asyncio.StreamWriter, str] = {}
         revocations.watchers.append(self._hang_up)
@@ -68,17 +86,37 @@ class Gate:
                 head = await reader.readuntil(b"\r\n\r\n")
             self._revocations.check(identity)
             if identity.startswith((JOB, KEEPER)):
-                await self._pass_on(*self._signed(head, identity.partition(":")[2]), reader, caller)
-        except Revoked as refusal:
-            body = f"<Message>{refusal}</Message>".encode()
-            caller.write(
-                b"HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
-            )
+                head, size = self._signed(head, identity.partition(":")[2])
+                if answer := self._refusal(identity, head, size) or await self._block(head):
+                    caller.write(answer)
+                    # To hang up on a body that is still coming would lose the answer.
+                    async with asyncio.timeout(_SILENCE_S):
+                        while await reader.read(_PIECE_BYTES):
+                            pass
+                else:
+                    await self._pass_on(head, size, reader, caller)
+        except Revoked as revoked:
+            caller.write(_error(HTTPStatus.FORBIDDEN, str(revoked)))
         except (OSError, *bad_request):
             pass
         finally:
             del self._callers[caller]
             caller.close()
+
+    def _refusal(self, identity: str, head: bytes, size: int) -> bytes | None:
+        if not self._has_quorum():
+            return _error(HTTPStatus.SERVICE_UNAVAILABLE, "it reaches no other store node")
+        is_small = size <= (_RECORD_BYTES if identity.startswith(KEEPER) else 0)
+        if head.startswith(b"PUT") and not (is_small or self._room.takes(size)):
+            return _error(HTTPStatus.INSUFFICIENT_STORAGE, "its disk is full")
+        return None
+
+    async def _block(self, head: bytes) -> bytes | None:
+        if not (asked := _BLOCK_READ.match(head)):
+            return None
+        if block := await asyncio.to_thread(self._blocks.read, asked[1].decode()):
+            return _answer(HTTPStatus.OK, block)
+        return _error(HTTPStatus.NOT_FOUND, "it lacks that block")
 
     def _signed(self, head: bytes, job: str) -> tuple[bytes, int]:
         """The head of the request for Garage, and the size of its body."""
@@ -115,6 +153,15 @@ class Gate:
         finally:
             sending.cancel()
             garage.transport.abort()
+
+
+def _error(status: HTTPStatus, message: str) -> bytes:
+    return _answer(status, f"<Message>{message}</Message>".encode())
+
+
+def _answer(status: HTTPStatus, body: bytes) -> bytes:
+    first = f"HTTP/1.1 {status:d} {status.phrase}"
+    return f"{first}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
 
 async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, size: float) -> None:

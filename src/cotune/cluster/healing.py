@@ -35,13 +35,22 @@ async def learn_jobs(garage: Garage, node_ids: Collection[str]) -> None:
         await _fetch_rows(garage, node_ids, _JOB_TABLES)
 
 
+async def fetch_jobs(garage: Garage, node_ids: Collection[str]) -> None:
+    """Quicker still, as it only waits for as many keys and buckets as these nodes have."""
+    await _fetch_rows(garage, node_ids, _JOB_TABLES)
+
+
+async def answers(garage: Garage, node: str) -> bool:
+    with contextlib.suppress(GarageError):
+        await _on(garage, node, "GetNodeInfo")
+        return True
+    return False
+
+
 async def reach(garage: Garage, node_ids: Collection[str]) -> None:
     """Return once each has answered. The first write to a peer that has restarted is lost."""
     for node in node_ids:
-        while True:
-            with contextlib.suppress(GarageError):
-                await _on(garage, node, "GetNodeInfo")
-                break
+        while not await answers(garage, node):
             await asyncio.sleep(_POLL_S)
 
 
@@ -66,8 +75,15 @@ async def heal(garage: Garage, blocks: Blocks, node_ids: Collection[str]) -> lis
     return missing
 
 
-async def needs_mending(garage: Garage, blocks: Blocks) -> bool:
-    return bool(await asyncio.to_thread(blocks.sweep) or await _owners(garage, []))
+async def free_deleted(garage: Garage, blocks: Blocks) -> None:
+    """Garage frees a deleted block only if every peer answers, and lists it as failed otherwise."""
+    for error in await _on(garage, "self", "ListBlockErrors"):
+        if not error["refcount"]:
+            with blocks.freeing():
+                # A majority of the nodes say what uses it.
+                uses = await _uses(garage, error["blockHash"])
+                if uses and all(use["refDeleted"] for use in uses):
+                    await asyncio.to_thread(blocks.free, error["blockHash"])
 
 
 async def mend(garage: Garage, blocks: Blocks) -> list[str]:
@@ -102,15 +118,18 @@ async def _owners(garage: Garage, damaged: list[str]) -> list[str]:
     return [owner for block in sorted(lacking) if (owner := await _owner(garage, block))]
 
 
-async def _owner(garage: Garage, block: str) -> str | None:
-    """An upload that was cut short leaves a block that no node has, and no whole object needs."""
+async def _uses(garage: Garage, block: str) -> list[Any]:
     try:
-        info = await _on(garage, "self", "GetBlockInfo", {"blockHash": block})
+        return list((await _on(garage, "self", "GetBlockInfo", {"blockHash": block}))["versions"])
     except GarageError as error:
         if "NoSuchBlock" in str(error):
-            return None
+            return []
         raise
-    for use in info["versions"]:
+
+
+async def _owner(garage: Garage, block: str) -> str | None:
+    """An upload that was cut short leaves a block that no node has, and no whole object needs."""
+    for use in await _uses(garage, block):
         if not use["versionDeleted"] and (place := (use["backlink"] or {}).get("object")):
             versions = (await garage.call("InspectObject", **place))["versions"]
             whole = (v["uuid"] for v in versions if not (v["uploading"] or v["aborted"]))

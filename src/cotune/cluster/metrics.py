@@ -40,5 +40,6 @@ class NodeMetrics(Collector):
             family = GaugeMetricFamily(f"cotune_store_{name}", meaning, labels=["node"])
             for node, report in self._reports.items():
                 if node.kind == "store" and isinstance(report, NodeReport):
-                    family.add_metric([str(node)], getattr(report, name))
+                    is_cut_off = name == "healed" and report.out_of_touch
+                    family.add_metric([str(node)], 0 if is_cut_off else getattr(report, name))
             yield family

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
@@ -11,12 +12,13 @@ import msgspec
 import structlog
 
 from cotune.cluster.blocks import Blocks
-from cotune.cluster.buckets import give_bucket, make_bucket, named_bucket
+from cotune.cluster.buckets import give_bucket, has_key, make_bucket, named_bucket
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.garage import (
     Garage,
     GarageError,
+    Hung,
     block_folder,
     layout_file,
     node_id,
@@ -26,15 +28,18 @@ from cotune.cluster.garage import (
 )
 from cotune.cluster.gate import Gate
 from cotune.cluster.healing import (
+    answers,
     catch_up,
+    fetch_jobs,
+    free_deleted,
     heal,
     lacks_rows,
     learn_jobs,
     mend,
-    needs_mending,
     reach,
 )
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.room import Room
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
@@ -45,7 +50,12 @@ _POLL_S = 0.1
 _CALM_S = 1.0
 _RETRY_S = 1.0
 _AUDIT_S = 60.0
+# Audits of a large store take at most this part of its time.
+_AUDITING_PART = 20
 _COUNT_S = 5.0
+# In seconds. Well within a pre-empted job's grace; but a Garage that is only slow gets longer.
+_FIRST_PATIENCE = 6
+_FORGIVEN_AFTER_S = 600.0
 _REACHING_S = 3.0
 _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
@@ -60,7 +70,6 @@ _log = structlog.get_logger()
 class StoreSupervisor:
     def __init__(self, cluster: Cluster, number: int, revocations: Revocations) -> None:
         self._cluster, self._number, self._revocations = cluster, number, revocations
-        self._gate = Gate(cluster, cluster.file.stores[number].address, revocations)
         self._nodes = cluster.nodes_of("store")
         self._ids = [node_id(cluster, node.number) for node in self._nodes]
         self._layout_file = layout_file(cluster, number)
@@ -69,6 +78,10 @@ class StoreSupervisor:
         self._block_folder = block_folder(cluster, number)
         make_folder(self._block_folder)
         self._blocks = Blocks(self._block_folder)
+        self._room = Room(self._disk, self._block_folder)
+        address = cluster.file.stores[number].address
+        self._gate = Gate(cluster, address, revocations, self._blocks, self._room, self._has_quorum)
+        self._patience = _FIRST_PATIENCE
         # For each block that healing could not bring here, its shard.
         self._missing: list[str] = []
         self._found_damage = False
@@ -82,10 +95,29 @@ class StoreSupervisor:
         self._connected: set[int] = set()
         self._jobs_from, self._healed_with = {number}, {number}
         self._excused: set[int] = set()
+        # Peers that do not answer. Garage counts one as up for a minute more.
+        self._silent: set[int] = set()
         self._failure = ""
         self._admitting = asyncio.Lock()
 
     async def run(self) -> None:
+        await race(self._keep_running(), self._keep_room())
+
+    async def _keep_room(self) -> None:
+        peers = [node for node in self._nodes if node.number != self._number]
+        while True:
+            await asyncio.to_thread(self._room.tend)
+            reports = zip(peers, await gather_reports(self._cluster, peers), strict=True)
+            self._room.of_peers = {
+                node.number: report.spare_bytes
+                for node, report in reports
+                if isinstance(report, NodeReport) and report.spare_bytes is not None
+            }
+            await asyncio.sleep(_CALM_S)
+
+    async def _keep_running(self) -> None:
+        clock = asyncio.get_running_loop().time
+        hung_at = -math.inf
         while True:
             try:
                 while not self._caught_up:
@@ -99,6 +131,10 @@ class StoreSupervisor:
                 ):
                     await self._connected_while(garage, self._serve(garage))
             except (CotuneError, OSError) as error:
+                if isinstance(error, Hung):
+                    is_again = clock() < hung_at + _FORGIVEN_AFTER_S
+                    self._patience = 2 * self._patience if is_again else _FIRST_PATIENCE
+                    hung_at = clock()
                 self._failure = str(error)
                 _log.warning("garage_stopped", why=self._failure)
             self._caught_up = False
@@ -113,7 +149,7 @@ class StoreSupervisor:
             async with self._admitting:
                 await self._admit(request.job, request.spread)
             if request.spread and (garage := self._serving):
-                await learn_jobs(garage, [self._ids[number] for number in self._connected])
+                await learn_jobs(garage, self._connected_ids)
         return self._describe()
 
     async def vouch(self, names: list[bytes]) -> list[Copy]:
@@ -142,16 +178,22 @@ class StoreSupervisor:
             upkeep = (self._keep_connected(garage), self._keep_learning_jobs(garage))
             peers = set(range(len(self._nodes))) - {self._number}
             calling = (self._keep_calling(garage, number) for number in peers)
-            await race(work, *upkeep, *calling, garage.child.raise_when_ended())
+            ends = (garage.kill_when_hung(self._patience), garage.child.raise_when_ended())
+            await race(work, *upkeep, *calling, *ends)
         finally:
-            self._serving, self._connected = None, set()
+            self._serving, self._connected, self._silent = None, set(), set()
+
+    def _has_quorum(self) -> bool:
+        return len(self._connected) >= _QUORUM
 
     async def _keep_connected(self, garage: Garage) -> None:
         while True:
             with contextlib.suppress(GarageError):
                 status = await garage.call("GetClusterStatus")
                 up = {node["id"] for node in status["nodes"] if node["isUp"]}
-                self._connected = {n for n, each in enumerate(self._ids) if each in up}
+                self._connected = {
+                    n for n, each in enumerate(self._ids) if each in up
+                } - self._silent
             await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
 
     async def _keep_learning_jobs(self, garage: Garage) -> None:
@@ -165,12 +207,17 @@ class StoreSupervisor:
     async def _keep_calling(self, garage: Garage, number: int) -> None:
         """A peer may be frozen, or have lost its name; neither concerns the others."""
         while True:
+            if self._serving:
+                if await answers(garage, self._ids[number]):
+                    self._silent.discard(number)
+                else:
+                    self._silent.add(number)
             if number not in self._connected:
                 with contextlib.suppress(GarageError, OSError):
                     address = await asyncio.to_thread(peers_address, self._cluster, number)
                     async with asyncio.timeout(_CALM_S):
                         await garage.call("ConnectClusterNodes", [f"{self._ids[number]}@{address}"])
-            await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
+            await asyncio.sleep(_CALM_S if self._serving else _POLL_S)
 
     async def _catch_up(self, garage: Garage) -> None:
         """Returns early if there is a layout to borrow."""
@@ -182,9 +229,8 @@ class StoreSupervisor:
                         return
                     if self._number == 0 and set(layouts) == {b""}:
                         await self._lay_out(garage)
-                elif len(self._connected) >= _QUORUM:
-                    ids = [self._ids[number] for number in self._connected]
-                    self._missing = await catch_up(garage, self._blocks, ids)
+                elif self._has_quorum():
+                    self._missing = await catch_up(garage, self._blocks, self._connected_ids)
                     self._caught_up = True
 
     async def _lay_out(self, garage: Garage) -> None:
@@ -205,24 +251,28 @@ class StoreSupervisor:
 
         Garage may never report a pause or a cut, so also heal whenever this node lags.
         """
-        while len(self._connected) < _QUORUM or not self._revocations.current:
+        while not self._has_quorum() or not self._revocations.current:
             await asyncio.sleep(_POLL_S)
         self._serving, self._failure = garage, ""
         _log.info("serving")
         clock = asyncio.get_running_loop().time
         waits = pauses(_RETRY_S, _AUDIT_S)
         in_step, audited_at, pause = {self._number}, clock(), next(waits)
-        counted_at = clock()
+        counted_at, period = clock(), _AUDIT_S
         while True:
             in_step &= (nodes := self._connected)
             if nodes - in_step and len(nodes) >= _QUORUM:
+                self._healed_with -= nodes - in_step
                 with self._healing():
                     ids = [self._ids[number] for number in nodes]
                     self._missing = await heal(garage, self._blocks, ids)
                     self._healed_with |= nodes
+                    self._excused -= nodes
                     in_step = set(nodes)
-            elif clock() - audited_at > (pause if self._is_damaged else _AUDIT_S):
+            elif clock() - audited_at > (pause if self._is_damaged else period):
+                began = clock()
                 await self._audit(garage)
+                period = max(_AUDIT_S, _AUDITING_PART * (clock() - began))
                 waits = waits if self._is_damaged else pauses(_RETRY_S, _AUDIT_S)
                 audited_at, pause = clock(), next(waits)
             elif clock() - counted_at > _COUNT_S:
@@ -254,10 +304,14 @@ class StoreSupervisor:
         return self._found_damage or bool(self._missing)
 
     async def _audit(self, garage: Garage) -> None:
+        """Counts show neither a row that differs nor a file that is gone, so compare them all."""
         known, self._found_damage = self._is_damaged, False
         try:
-            if known or await needs_mending(garage, self._blocks):
+            if known:
                 self._missing = await mend(garage, self._blocks)
+            elif self._has_quorum():
+                self._missing = await heal(garage, self._blocks, self._connected_ids)
+            await free_deleted(garage, self._blocks)
         except GarageError:
             self._found_damage = True
 
@@ -273,8 +327,19 @@ class StoreSupervisor:
         # A node that missed the key would refuse the job for minutes. A frozen one is not awaited.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REACHING_S):
-                await reach(garage, [self._ids[number] for number in self._connected])
-        await make_bucket(garage, access, job)
+                await reach(garage, self._connected_ids)
+        # Another node may have made the bucket while this one was away. It is then on a majority.
+        if not self._has_quorum():
+            raise CotuneError("it reaches no other store node")
+        await fetch_jobs(garage, self._connected_ids)
+        if await has_key(garage, access) and not await named_bucket(garage, access):
+            await learn_jobs(garage, self._connected_ids)
+        if not await named_bucket(garage, access):
+            await make_bucket(garage, access, job)
+
+    @property
+    def _connected_ids(self) -> list[str]:
+        return [self._ids[number] for number in self._connected]
 
     async def _require_all_to_know_jobs(self) -> None:
         """Or the bucket might exist after all, and a second would hide its checkpoints."""
@@ -295,10 +360,18 @@ class StoreSupervisor:
             "healed": awaited <= self._healed_with and not self._missing,
             "missing_blocks": len(self._missing),
             "free_bytes": free,
+            "spare_bytes": self._room.spare,
+            "out_of_touch": tuple(sorted(self._silent - self._excused)),
         }
-        if shutil.disk_usage(self._disk).free < _NEARLY_FULL_BYTES or free < BLOCK_BYTES:
+        if (
+            shutil.disk_usage(self._disk).free < _NEARLY_FULL_BYTES
+            or self._room.spare < BLOCK_BYTES
+        ):
             detail = f"its disk is full: {free >> 20} MiB are free at {place}"
             return NodeReport(state="failing", detail=detail, **fields)
+        if self._serving and not self._has_quorum():
+            fields["healed"] = False
+            return NodeReport(state="waiting", detail="it reaches no other store node", **fields)
         if self._serving and self._missing:
             count, shard = len(self._missing), self._missing[0]
             detail = f"cannot finish healing: it lacks {count} blocks, such as one of {shard}"
@@ -310,7 +383,7 @@ class StoreSupervisor:
             return NodeReport(state="serving", detail=detail, **fields)
         if self._failure:
             return NodeReport(state="failing", detail=self._failure, **fields)
-        if not self._caught_up and (len(self._connected) < _QUORUM or not self._layout):
+        if not self._caught_up and (not self._has_quorum() or not self._layout):
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
         return NodeReport(state="starting", detail=f"catching up{self._setback}", **fields)

@@ -29,7 +29,7 @@ from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing, U
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
 from cotune.transport.metering import Meter, Pacer
-from cotune.transport.tcp import limit_unsent, received
+from cotune.transport.tcp import info, limit_unsent, received
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_S = 20.0
@@ -82,9 +82,13 @@ class Bucket:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
             opened: list[socket.socket] = []
-            body = self._pace(data, silence, opened)
-            async with self._request("PUT", key, {}, headers, body, opened):
-                pass
+            body = self._pace(data, silence, opened) if data else None
+            watching = asyncio.create_task(_note_sending(opened, silence))
+            try:
+                async with self._request("PUT", key, {}, headers, body, opened):
+                    pass
+            finally:
+                watching.cancel()
 
     async def byte_at(self, key: str, place: int) -> bytes:
         return await self.read(key, place, place + 1)
@@ -136,7 +140,7 @@ class Bucket:
         while True:
             page = await self._ask("GET", query)
             keys += _fields("Key", page)
-            if not (tokens := _fields("NextContinuationToken", page)):
+            if not any(tokens := _fields("NextContinuationToken", page)):
                 return keys
             query["continuation-token"] = tokens[0]
 
@@ -189,8 +193,10 @@ class Bucket:
         if not self._access.credentials:
             now = time.time() + ahead_s
             headers = signed_headers(self._access, method, url, headers, now)
+        # Buffers hold much of an upload after its last write, so `put` judges its silence.
+        read_s = None if method == "PUT" and body else SILENCE_S
         async with (
-            self._session([] if opened is None else opened) as session,
+            self._session([] if opened is None else opened, read_s) as session,
             session.request(
                 method, url, headers=headers, data=body, allow_redirects=False
             ) as reply,
@@ -229,12 +235,12 @@ class Bucket:
             records = math.ceil(piece / _RECORD_BYTES)
             await self._pacer.spend(piece + records * _TLS_RECORD_OVERHEAD_BYTES)
 
-    def _session(self, opened: list[socket.socket]) -> aiohttp.ClientSession:
+    def _session(self, opened: list[socket.socket], read_s: float | None) -> aiohttp.ClientSession:
         credentials = self._access.credentials
         tls = context(credentials, False) if credentials else True
         return aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(socket_factory=partial(self._socket, opened), ssl=tls),
-            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=SILENCE_S),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=read_s),
             read_bufsize=self._buffer_bytes(_UNREAD_BYTES),
         )
 
@@ -249,6 +255,18 @@ class Bucket:
             if (quantum := self._pacer.quantum) < PIECE_BYTES:
                 sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(quantum, _UNREAD_BYTES))
         return sock
+
+
+async def _note_sending(opened: list[socket.socket], silence: asyncio.Timeout) -> None:
+    """On a slow link one piece can take longer than the silence that is allowed."""
+    sent = 0
+    while True:
+        await asyncio.sleep(SILENCE_S / 10)
+        with contextlib.suppress(OSError, IndexError):  # It is not open, or no longer.
+            counts = info(_winner(opened))
+            before, sent = sent, counts.payload_bytes - counts.resent_bytes
+            if sent > before and silence.when() is not None and not silence.expired():
+                silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
 
 
 def _winner(opened: list[socket.socket]) -> socket.socket:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import logging
 import math
 import random
@@ -40,7 +41,7 @@ from cotune.storage.checkpoints.failures import (
     WrongClock,
 )
 from cotune.storage.checkpoints.wholeness import own_step_in, whole_shards
-from cotune.storage.checkpoints.witnesses import Witnesses, block_names
+from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, NAME_BYTES, Witnesses, block_names
 from cotune.transport.metering import Pacer
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
@@ -110,9 +111,10 @@ class Store:
                 await bucket.put(shard.key + SYNCED, b"")
                 raise
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
-            # could undo the newest write of all. Let that be one that nobody needs.
-            await bucket.put(shard.key + SYNCED, b"")
-            if self._witnesses and naming and (names := await naming):
+            # could undo the newest write of all. Let that be one that is only a spare.
+            names = await naming if naming else []
+            await bucket.put(shard.key + SYNCED, b"".join(names))
+            if self._witnesses and names:
                 await self._witnesses.prove(names)
             elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
                 raise Failure("it could not read back what it acknowledged")
@@ -137,23 +139,25 @@ class Store:
         is_slow = self._pacer and self._pacer.quantum < PIECE_BYTES
         async with self._turn if is_slow else contextlib.nullcontext():
             try:
-                return await self._get(
-                    shard.key, shard.digest, lambda b: b.get(shard.key, shard.size)
-                )
+                return await self._anywhere(f"read {shard.key}", lambda b: self._get_at(b, shard))
             except NoCopy as error:
                 raise NoCopy(f"{_NO_COPY} ({error})") from None
 
+    async def _get_at(self, bucket: Bucket, shard: Shard) -> bytes:
+        """Garage's rows have no checksum, and a read copies a damaged one to every node."""
+        try:
+            return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
+        except (Failure, aiohttp.ClientPayloadError):
+            if self._witnesses:
+                with contextlib.suppress(Failure, aiohttp.ClientError):
+                    return await _verified(await _get_by_blocks(bucket, shard), shard.digest)
+            raise
+
     async def get_record(self, keys: Iterable[str]) -> bytes:
         key, digest = min(hashed(keys).items())
-        return await self._get(key, digest, lambda bucket: bucket.read(key, 0, _MAX_RECORD_BYTES))
 
-    async def _get(
-        self, key: str, digest: str, read: Callable[[Bucket], Awaitable[bytes]]
-    ) -> bytes:
         async def get_verified(bucket: Bucket) -> bytes:
-            if await _digest(data := await read(bucket)) != digest:
-                raise Corrupt("its copy is corrupt")
-            return data
+            return await _verified(await bucket.read(key, 0, _MAX_RECORD_BYTES), digest)
 
         return await self._anywhere(f"read {key}", get_verified)
 
@@ -247,6 +251,19 @@ class Store:
 
 async def is_intact(shard: Shard, data: bytes | memoryview) -> bool:
     return len(data) == shard.size and await _digest(data) == shard.digest
+
+
+async def _verified(data: bytes, digest: str) -> bytes:
+    if await _digest(data) != digest:
+        raise Corrupt("its copy is corrupt")
+    return data
+
+
+async def _get_by_blocks(bucket: Bucket, shard: Shard) -> bytes:
+    listed, data = await bucket.get(shard.key + SYNCED, 0), io.BytesIO()
+    for start in range(0, len(listed), NAME_BYTES):
+        data.write(await bucket.get(BLOCK_FOLDER + listed[start : start + NAME_BYTES].hex(), 0))
+    return data.getvalue()
 
 
 def _most_are(kind: type[Failure], failures: dict[str, Failure]) -> bool:

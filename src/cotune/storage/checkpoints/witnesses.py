@@ -21,6 +21,8 @@ from cotune.transport.metering import Pacer
 # Garage stores an object in blocks of this size, each in a file named by its hash.
 BLOCK_BYTES = 8_000_000
 NAME_BYTES = 32
+# A store node answers a GET of this and a block's name from its own disk, without Garage.
+BLOCK_FOLDER = ".blocks/"
 
 _COPIES = 2
 # A smaller object is kept in Garage's database, whose failed writes are never acknowledged.
@@ -38,7 +40,7 @@ def block_name(block: bytes | memoryview) -> bytes:
 
 def block_names(data: bytes) -> list[bytes]:
     starts = range(0, len(data), BLOCK_BYTES) if len(data) >= _INLINE_BYTES else ()
-    return sorted({block_name(memoryview(data)[start : start + BLOCK_BYTES]) for start in starts})
+    return [block_name(memoryview(data)[start : start + BLOCK_BYTES]) for start in starts]
 
 
 class Witnesses:
@@ -49,6 +51,7 @@ class Witnesses:
 
     async def prove(self, names: list[bytes]) -> None:
         """Return as soon as each of these blocks is whole on two disks."""
+        names = sorted(set(names))
         copies: Counter[bytes] = Counter()
         asking = [asyncio.create_task(self._ask(each, names, copies)) for each in self._addresses]
         try:

@@ -1,0 +1,151 @@
+"""A store node that is hung, full or damaged says so, and holds up no other."""
+
+import asyncio
+import os
+import re
+import signal
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from cotune.cluster import create_cluster, healing, issue_ticket, room, status, store_supervisor
+from cotune.cluster.blocks import Blocks
+from cotune.cluster.calls import NodeReport
+from cotune.cluster.gate import Gate
+from cotune.cluster.store_supervisor import StoreSupervisor
+from cotune.storage.checkpoints import Store
+from cotune.storage.checkpoints.witnesses import block_name
+from rigs.cluster import Rig, eventually, is_alive
+from tests.cluster.test_stores import block_file, cut_short
+
+MB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    with Rig(tmp_path_factory.mktemp("faults"), "store") as rig:
+        asyncio.run(rig.start())
+        yield rig
+
+
+def test_a_garage_that_hangs_is_replaced(rig):
+    async def run():
+        (hung := rig[2].family[1]).send_signal(signal.SIGSTOP)
+        await eventually(lambda: asyncio.sleep(0, not is_alive(hung)))
+        await rig.settle()
+
+    asyncio.run(run())
+
+
+def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(50_000)
+        shard, name = await Store(access).put(1, 1, data), block_name(data)
+        row = re.compile(rb"(FirstBlock.{20,300}?\xc4\x20)" + re.escape(name), re.S)
+        files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in rig]
+        await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))
+        for process, file in zip(rig, files, strict=True):
+            process.kill()
+            file.write_bytes(row.sub(lambda found: found[1] + bytes(32), file.read_bytes()))
+        await rig.start()
+        assert await Store(access, patience=0).get(shard) == data
+
+    asyncio.run(run())
+
+
+def test_a_node_that_reaches_no_other_does_not_read_serving(rig):
+    async def waits():
+        return getattr((await rig.reports())[2], "state", "") == "waiting"
+
+    async def run():
+        await rig.start()
+        rig[0].kill()
+        rig[1].kill()
+        await eventually(waits, timeout=30)
+
+    asyncio.run(run())
+
+
+def test_status_names_a_cut_between_two_nodes_that_both_serve(tmp_path):
+    cluster = create_cluster(tmp_path)
+    first, second, third = cluster.nodes_of("store")
+    reports = {
+        first: NodeReport(state="serving", out_of_touch=(2,)),
+        second: NodeReport(state="serving"),
+        third: NodeReport(state="serving", out_of_touch=(0,)),
+    }
+    details = [status._summarise(cluster, node, reports).detail for node in reports]
+    assert details == ["is out of touch with store:2", "", "is out of touch with store:0"]
+
+
+@pytest.fixture
+def disk(monkeypatch):
+    usage = SimpleNamespace(total=40 * MB, free=30 * MB)
+    monkeypatch.setattr(room, "shutil", Mock(disk_usage=lambda _: usage))
+    return usage
+
+
+def test_an_upload_is_refused_while_there_is_still_room_to_delete(tmp_path, disk):
+    kept = room.Room(tmp_path, tmp_path)
+    gate = Gate(Mock(), Mock(), Mock(), Mock(), kept, lambda: True)
+    assert gate._refusal("job:a", b"PUT /", 29 * MB) is None
+    assert gate._refusal("job:a", b"PUT /", 29 * MB + 1).startswith(b"HTTP/1.1 507")
+    kept.of_peers = {1: 0, 2: 0}
+    assert gate._refusal("job:a", b"PUT /", MB).startswith(b"HTTP/1.1 507")
+    assert gate._refusal("keeper:a", b"PUT /", 1000) is None
+    assert gate._refusal("job:a", b"POST /", 1000) is None
+
+
+def test_a_disk_that_fills_anyway_gets_its_reserve(tmp_path, disk):
+    room.Room(tmp_path, tmp_path).tend()
+    assert (tmp_path / "reserve").stat().st_size == MB
+    disk.free = 0
+    room.Room(tmp_path, tmp_path).tend()
+    assert not (tmp_path / "reserve").exists()
+
+
+def test_deleted_blocks_are_freed_without_the_third_node_unless_they_are_in_use_again(tmp_path):
+    node, blocks = SimpleNamespace(disk=tmp_path), Blocks(tmp_path / "data")
+    deleted = {b"deleted": [True], b"shared": [True, False], b"new": [], b"uploaded": [True]}
+    contents = {block_name(data).hex(): data for data in deleted}
+    for data in deleted:
+        cut_short([node], data, left=data)
+
+    async def call(operation, body=None, *, node):
+        answer = [{"blockHash": name, "refcount": 0} for name in contents]
+        if operation == "GetBlockInfo":
+            if (data := contents[body["blockHash"]]) == b"uploaded":
+                blocks.vouch(block_name(data))
+            answer = {"versions": [{"refDeleted": each} for each in deleted[data]]}
+        return {"error": {}, "success": {node: answer}}
+
+    asyncio.run(healing.free_deleted(Mock(call=call), blocks))
+    assert [data for data in deleted if not block_file(node, data).exists()] == [b"deleted"]
+
+
+def test_an_audit_compares_rows_and_blocks_even_if_nothing_seems_amiss(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_supervisor, "heal", AsyncMock(return_value=["a shard"]))
+    monkeypatch.setattr(store_supervisor, "free_deleted", AsyncMock())
+    supervisor = StoreSupervisor(create_cluster(tmp_path), 0, Mock())
+    supervisor._connected = {0, 1, 2}
+    asyncio.run(supervisor._audit(Mock()))
+    assert supervisor._describe().missing_blocks == 1
+
+
+def test_a_node_that_missed_a_jobs_bucket_makes_no_second(tmp_path, monkeypatch):
+    known = []
+    stand_ins = {
+        "named_bucket": AsyncMock(side_effect=lambda *_: "".join(known)),
+        "has_key": AsyncMock(side_effect=lambda *_: bool(known)),
+        "fetch_jobs": AsyncMock(side_effect=lambda *_: known.append("the first")),
+        "reach": AsyncMock(),
+        "make_bucket": AsyncMock(),
+    }
+    for name, value in stand_ins.items():
+        monkeypatch.setattr(store_supervisor, name, value)
+    supervisor = StoreSupervisor(create_cluster(tmp_path), 0, Mock())
+    supervisor._serving, supervisor._connected = Mock(), {0, 1}
+    supervisor._require_all_to_know_jobs = AsyncMock()
+    asyncio.run(supervisor._admit("job"))
+    stand_ins["make_bucket"].assert_not_awaited()

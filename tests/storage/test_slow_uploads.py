@@ -1,0 +1,34 @@
+"""An upload ends on silence, never on duration."""
+
+import asyncio
+import socket
+
+from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints import bucket
+
+SIZE, SIP = 1 << 20, 8 << 10
+
+
+def test_an_upload_goes_on_while_its_last_piece_trickles_out(monkeypatch):
+    async def sip(listener):
+        loop, taken = asyncio.get_running_loop(), 0
+        with (await loop.sock_accept(listener))[0] as caller:
+            while taken < SIZE and (piece := await loop.sock_recv(caller, SIP)):
+                taken += piece.count(0)
+                await asyncio.sleep(0.04)
+            await loop.sock_sendall(caller, b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+        return taken
+
+    async def run():
+        with socket.socket() as listener:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SIP)
+            listener.bind(("127.0.0.1", 0))
+            listener.listen()
+            listener.setblocking(False)
+            url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+            access = StoreAccess(endpoints=(url,), bucket="b", region="r", key_id="i", secret="s")
+            putting = bucket.Bucket(access, url, None, 0).put("key", bytes(SIZE))
+            assert await asyncio.gather(putting, sip(listener)) == [None, SIZE]
+
+    monkeypatch.setattr(bucket, "SILENCE_S", 3.0)
+    asyncio.run(run())
