@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core.holders import LONGEST_WAIT_S
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Grant, Setting
 from cotune.core.entries import GivenUp
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
 from cotune.storage.checkpoints import StoreRefused
@@ -128,7 +128,10 @@ def test_no_step_is_saved_or_stashed_once_the_workers_weights_differ(monkeypatch
 
 
 @pytest.mark.parametrize("cut_s", [4, 10, 60])
-def test_a_second_launch_waits_for_a_first_that_only_the_controller_cannot_reach(cut_s):
+def test_a_second_launch_waits_for_a_first_that_only_the_controller_cannot_reach(
+    monkeypatch, cut_s
+):
+    monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e8, 1e5))  # No cap holds it back.
     world = unsaved(steps=400)
     world.at(2, world.network.cut, blocks := lambda *ends: set(ends) == {0, CONTROLLER})
     world.at(2 + cut_s, world.network.heal, blocks)
