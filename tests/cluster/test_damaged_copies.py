@@ -8,8 +8,11 @@ import pytest
 
 from cotune.cluster import copies
 from cotune.cluster.copies import Copies
+from cotune.cluster.etcd import Etcd
+from cotune.cluster.joining import Joining
 from cotune.core.transactions import Outcome, Transaction
 from cotune.storage.ledger import Ledger, term
+from cotune.storage.ledger.members import Members
 from rigs.cluster import Rig
 
 VALUE = b"a checkpoint of step 10"
@@ -44,6 +47,28 @@ def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage
         await ledger.close()
 
     monkeypatch.setattr(term, "STEP_DOWN_S", 60.0)
+    asyncio.run(run())
+
+
+def test_a_new_member_takes_no_id_from_a_list_that_has_only_its_old_self(rig, tmp_path):
+    async def run():
+        await rig.start()
+        rig[2].kill()
+        members = Members(rig.cluster.ledger)
+        etcd_cluster = (await rig.reports())[0].etcd_cluster
+        await members.range(key=b"seat")
+        one, other = [
+            await Joining(rig.cluster, 2, members.all[0], etcd_cluster).enrol() for _ in range(2)
+        ]
+        await members.close()
+        assert one != other
+        # To the first, the peers' lists hold another member of its name and address.
+        async with Etcd(rig.cluster, 2).join(tmp_path, one) as etcd:
+            await asyncio.wait_for(etcd.ended(), 60)
+        assert (
+            "error validating peerURLs" in (rig.cluster.home(rig.nodes[2]) / "etcd.log").read_text()
+        )
+
     asyncio.run(run())
 
 

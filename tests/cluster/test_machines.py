@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from cotune.cluster import create_cluster, garage
+from cotune.cluster import create_cluster, garage, programs
 from cotune.cluster.children import running
 from cotune.cluster.gate import Gate
 from cotune.cluster.model import read_s3_key
@@ -66,6 +66,12 @@ def test_a_generated_cluster_takes_its_machines_series(install, tmp_path, releas
     assert create_cluster(tmp_path / "cluster").file.etcd == series
 
 
+@pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")
+def test_the_fetched_etcd_is_one_that_would_be_taken_from_path():
+    series, _, patch = programs._PACKAGES[0].removeprefix("etcd=").rpartition(".")
+    assert int(patch) >= programs.LOWEST_ETCD[series]
+
+
 def test_a_crash_is_told_by_its_cause_and_not_by_its_stack(tmp_path):
     async def crash():
         script = "echo starting; echo 'panic: no such member'; seq 100; exit 2"
@@ -100,7 +106,7 @@ def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
     monkeypatch, named, listens
 ):
     async def run():
-        async with Gate(Mock(), Address("a", 1), Mock()).opened("unused"):
+        async with Gate(Mock(), Address("a", 1), *[Mock()] * 4).opened("unused"):
             assert start_server.call_args.args[1:] == (listens, 1)
 
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(socket.AF_INET, (named, 0))])

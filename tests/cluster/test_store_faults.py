@@ -15,6 +15,7 @@ from cotune.cluster.calls import NodeReport
 from cotune.cluster.gate import Gate
 from cotune.cluster.store_supervisor import StoreSupervisor
 from cotune.storage.checkpoints import Store
+from cotune.storage.checkpoints.contents import SYNCED
 from cotune.storage.checkpoints.witnesses import block_name
 from rigs.cluster import Rig, eventually, is_alive
 from tests.cluster.test_stores import block_file, cut_short
@@ -38,10 +39,31 @@ def test_a_garage_that_hangs_is_replaced(rig):
     asyncio.run(run())
 
 
-def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig):
+@pytest.mark.xfail(reason="the other Garages may wait for it in each request, for a minute")
+def test_a_frozen_machine_holds_up_no_upload(rig):
+    async def run():
+        store = Store((await issue_ticket(rig.cluster, "hurried")).store)
+        rig[2].pause()
+        try:
+            # Less than Garage's own timeout.
+            await asyncio.wait_for(store.put(1, 1, b"weights"), 9)
+        finally:
+            rig[2].resume()
+            await rig.settle()
+
+    asyncio.run(run())
+
+
+UNLISTED = pytest.mark.xfail(strict=True, reason="0.3.0 did not list a shard's blocks")
+
+
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=UNLISTED)])
+def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed):
     async def run():
         access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(50_000)
         shard, name = await Store(access).put(1, 1, data), block_name(data)
+        if not is_listed:
+            await Store(access).delete([shard.key + SYNCED])
         row = re.compile(rb"(FirstBlock.{20,300}?\xc4\x20)" + re.escape(name), re.S)
         files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in rig]
         await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))

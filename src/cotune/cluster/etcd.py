@@ -95,7 +95,7 @@ class Etcd:
         return {
             "name": self._name,
             "data-dir": folder,
-            "initial-advertise-peer-urls": self._url,
+            "initial-advertise-peer-urls": peer_urls[self._name],
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         }
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import re
+import secrets
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -45,7 +47,10 @@ class Joining:
         await self._remove_nameless()
         for member in filter(self._is_ours, await self._members()):
             await self._remove(member.ID)
-        request = rpc.MemberAddRequest(peerURLs=[self._url], isLearner=True)
+        # etcd takes its ID from any peer's list, by its URL. So a list that still has our old
+        # member must not match.
+        unique_url = self._url.replace("//", f"//{secrets.token_hex(4)}@")
+        request = rpc.MemberAddRequest(peerURLs=[unique_url], isLearner=True)
         members = await self._change(
             self._through.cluster.MemberAdd,
             request,
@@ -53,7 +58,7 @@ class Joining:
             before=self._await_other_learner,
         )
         ours = next(filter(self._is_ours, members))
-        if not ours.isLearner or ours.name:
+        if unique_url not in ours.peerURLs:
             raise JoinFailed("the list of members was out of date")
         self._id = ours.ID
         return {
@@ -134,12 +139,12 @@ class Joining:
 
     async def _is_joining(self, learner: Any) -> bool:
         nodes = self._cluster.nodes_of("controller")
-        owners = [n for n in nodes if peer_url(self._cluster, n.number) in learner.peerURLs]
+        owners = [n for n in nodes if peer_url(self._cluster, n.number) in _urls(learner)]
         reports = await gather_reports(self._cluster, owners)
         return any(isinstance(each, NodeReport) and each.state == "starting" for each in reports)
 
     def _is_ours(self, member: Any) -> bool:
-        return member.name == self._name or self._url in member.peerURLs
+        return member.name == self._name or self._url in _urls(member)
 
     async def _members(self) -> list[Any]:
         listed = await self._call(self._through.cluster.MemberList, rpc.MemberListRequest())
@@ -157,6 +162,11 @@ class Joining:
         if response.header.cluster_id != self._etcd_cluster:
             raise JoinFailed("the ledger has restarted meanwhile")
         return response
+
+
+def _urls(member: Any) -> list[str]:
+    """Without the part that makes each unique."""
+    return [re.sub("//.*@", "//", url) for url in member.peerURLs]
 
 
 async def _resolves(url: str) -> bool:

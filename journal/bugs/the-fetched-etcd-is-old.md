@@ -1,0 +1,11 @@
+# The etcd that is fetched lacks later security fixes
+
+Ids: K45. State: open.
+
+A model noted this from etcd's releases. With no etcd on `PATH`, 3.4.16 is fetched from conda-forge, and serves between hosts too.
+
+conda-forge was searched again, and has nothing later. Debian 12 has 3.4.23, which is taken from `PATH` if it is installed, but
+installing it needs root and differs by distribution. To refuse the old one between hosts would leave such a host with no cluster.
+Only holders of the cluster's certificates get past etcd's TLS handshake.
+
+Test: `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.
