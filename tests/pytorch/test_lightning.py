@@ -380,3 +380,21 @@ class OwnUpdate(Module):
 def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
     with hosting.ticket(tmp_path), pytest.raises(InputError, match=name):
         fit(tmp_path, "early", **options)
+
+
+def crash_before_a_validation(folder):
+    def crash(step):
+        if step == 4:
+            raise hosting.Crash
+
+    stock = fit(folder / "stock", stock=True)
+    with on_cluster(folder, "pl-crashed"), pytest.raises(hosting.Crash):
+        fit(folder / "crashed", after_batch=crash)
+    with on_cluster(folder, "pl-crashed"):
+        return fit(folder / "crashed"), stock
+
+
+def test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run(on_two_workers):
+    (ours, stock), _ = on_two_workers("pl-", ["crashed"], crash_before_a_validation)
+    assert ours["heard"]["before_optimizer_step"] == 8
+    assert_alike(ours, stock)

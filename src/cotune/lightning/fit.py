@@ -161,13 +161,14 @@ class FitLoop(_FitLoop):
         validate = steps.val_loop.run
 
         def validate_and_report() -> None:
+            steps.has_validated = True
             validate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
         self.held.enter_context(job.before_updates(steps.before_update))
         with signals.ending_all(lambda: job.is_waiting), self.held:
-            steps.finish_validation()
+            steps.finish_validation(job)
             self._before_step()
             while step := job.next_step(ends=self._before_step):
                 result = steps.train(job, step)

@@ -1,7 +1,7 @@
 """Lightning's hooks around one step of a job. `global_step` counts the owner's own batches."""
 
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from typing import Any
 
 from lightning.pytorch import callbacks
@@ -37,6 +37,8 @@ class StepLoop(_TrainingEpochLoop):
         self.has_ended_epoch = False
         # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
+        # Its loop has begun since the last commit, and so has drawn its loader's seed.
+        self.has_validated = False
         self._is_committing = False
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
@@ -119,11 +121,12 @@ class StepLoop(_TrainingEpochLoop):
             return min(own, whole - number // own * own)
         return self.batch_idx % own + 1 + len(self.step.peek(own)) if self._job.step_is_own else own
 
-    def finish_validation(self) -> None:
+    def finish_validation(self, job: Hosted) -> None:
         """Begins it again, if the checkpoint was taken when a signal interrupted it."""
         if self.is_validating:
             self._passed, self._first_batch = range(0), self._batches_so_far() - 1
-            self._validate_if_due(None)
+            with nullcontext() if self.has_validated else job.drawing_on():
+                self._validate_if_due(None)
 
     def _validate_if_due(self, fetcher: Any) -> None:
         """Every validation during training begins here, on all ranks alike."""
@@ -149,7 +152,7 @@ class StepLoop(_TrainingEpochLoop):
             self._result = self.step.commit()
         if self._result.outcome == "aborted":
             return
-        self.is_validating = True
+        self.is_validating, self.has_validated = True, False
         self._outdate_books()
         if not self._result.applied:
             job.fill_gradients(self._result)

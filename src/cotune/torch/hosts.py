@@ -105,6 +105,10 @@ class Hosted(Stepper[Any]):
         """In the batches that `progress.own_steps` counts, which a checkpoint may have chosen."""
         return self._learner.goal.max_steps
 
+    def drawing_on(self) -> AbstractContextManager[None]:
+        """For what was still to do after the checkpoint's step. Other draws are taken back."""
+        return self._learner.batches.drawing_on()
+
     def stop_in_step(self) -> None:
         """Ends the job, and drops what the step under way has done so far."""
         assert self._step

@@ -4,6 +4,7 @@ import math
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
+from contextlib import contextmanager
 from copy import copy, deepcopy
 from itertools import chain, cycle, islice, repeat, starmap
 from typing import Any, Generic, NamedTuple, TypeVar, cast
@@ -275,6 +276,19 @@ class Batches(Generic[Batch]):
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded_is_own &= state == self._loaded
         self._loaded = state or {"bookmark": None}
+
+    @contextmanager
+    def drawing_on(self) -> Iterator[None]:
+        """In here the script draws on from a checkpoint, as it would have after that step."""
+        packed = self._loaded and self._loaded["bookmark"]
+        mark = Bookmark.unpack(packed) if packed else None
+        if not mark or mark.layout.rank != self._rank:
+            yield
+            return
+        self._generators.restore(mark.generators)
+        yield
+        mark.generators |= self._generators.capture()
+        self.load_state_dict({"bookmark": mark.freeze()()})
 
     def _can_go_on(self, epoch: int, position: int) -> bool:
         """Whether the open order serves the state that was loaded, with no replay."""
