@@ -19,7 +19,7 @@ of the finder's seeds, at 0.35 bits:
 A row's mean takes one byte, so it has its turn far sooner than single values do. A row whose mean is to rise gets the difference added, and one whose mean is to fall is scaled.
 Moving every value toward the other pod's mean ended lower still, at 0.1613, but that is no longer the script's optimizer. A matrix counts as a table if a quarter of its rows have no gradient in a step.
 The method was chosen on this seed. At the finder's other three it ended 1.9% below, 2.3% above and 1.8% below.
-The finder's live script went from 9% to 0.5%. Six other models with tables, at two seeds each, ended 0.0 to 1.0% above exact training.
+The finder's live script went from 9% to 0.5% and 1.4% in two runs, as means of four seeds. Single seeds lay between -3.3 and 4.8%. Six other models with tables, at two seeds each, ended 0.0 to 1.0% above exact training.
 
 Cost: up to an eighth of the bits of a model with tables. The format between workers changed.
 
