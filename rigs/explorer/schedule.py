@@ -263,7 +263,8 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     # Another launch has every rank, and a process that never trained may yet belong to it.
     others = (it for it in world.workers if it is not worker and it.born_at <= worker.ended_at)
     rivals = [it for it in others if it.rank == worker.rank and it.ended_at > worker.born_at]
-    fair += (FENCED,) if (rivals or world.launch) and worker.model.has_joined else ()
+    is_rivalled = (rivals or world.launch) and worker.model.has_joined
+    fair += (FENCED,) if is_rivalled or worker.launch < world.launch else ()
     return isinstance(worker.error, CotuneError) and any(text in str(worker.error) for text in fair)
 
 

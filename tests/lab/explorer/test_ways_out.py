@@ -6,14 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core.holders import LONGEST_WAIT_S
-from cotune.core.configuration import Grant, Setting
+from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import GivenUp
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
 from cotune.storage.checkpoints import StoreRefused
+from cotune.tuning.policy import Decision
 from rigs.explorer.cluster import Restless, Store
-from rigs.explorer.network import CONTROLLER
+from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import Worker
+from rigs.toy import JOB
 from tests.lab.explorer.test_losses import assert_no_step_again, streaming
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
 
@@ -190,6 +192,23 @@ def test_a_job_that_fails_and_cannot_save_leaves_its_step_on_disk(monkeypatch, t
     world.at(3, lambda: world.ranks[0 if trouble == "the lead fails" else 3].model.crash())
     assert world.run(deadline=20)
     assert last_step(world) in stashed(world)
+
+
+def test_a_trial_that_is_undone_while_a_failing_job_saves_is_not_kept(monkeypatch):
+    trial = Decision(JOB, Setting(16, 1), Grant(1e7, 1e7), Reason("trial", ""), risky=True)
+    undo = replace(trial, setting=Setting(32, 1), risky=False, undo=True)
+
+    def plan(_, now, jobs):
+        return [undo if world.of(Regrouped) else trial] if JOB in jobs else []
+
+    monkeypatch.setattr(Restless, "plan", plan)
+    monkeypatch.setattr(Restless, "start", lambda *args: undo if args[3] != "pre-empted" else trial)
+    world = unsaved()
+    world.at(4, lambda: world.ranks[3].model.crash())
+    cut_off(world, STORE, 4, 4)
+    assert world.run(deadline=30)
+    assert [each.cause for each in given_up(world)] == ["undone"]
+    assert 0 < world.saved_step < last_step(world)
 
 
 def test_a_job_that_gives_up_on_a_rank_saves_first():

@@ -306,7 +306,9 @@ class Job:
             self._missed_entry = report.witnessed
         manifest, kept = report.checkpoint, self.checkpoint
         kept_step = kept.step if kept else 0
-        is_undone = report.phase != "finished" and newest.undoes == newest.generation
+        has_failed = report.ending and report.ending.outcome == "failed"
+        has_ended_well = report.phase == "finished" and not has_failed
+        is_undone = newest.undoes == newest.generation and not has_ended_well
         if (
             manifest
             and is_undone

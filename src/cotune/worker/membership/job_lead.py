@@ -451,7 +451,7 @@ class JobLead:
                     self._liaison.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
-                case ledger_side.Regroup("undone", why):
+                case ledger_side.Regroup("undone", why) if not self._saving:
                     self._regroup = "undone", why
                 case ledger_side.Regroup(cause, why) if self._roster.running:
                     self._end_generation(cause, why)
