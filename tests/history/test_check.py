@@ -195,6 +195,19 @@ def test_a_lost_gateways_ceiling_ends_with_its_generation():
     assert any("ran ahead" in each.text for each in judge(events).violations)
 
 
+def test_a_version_that_a_generation_begins_under_a_lower_ceiling_is_held_to_that():
+    def lowered(event):
+        if not (isinstance(event, ev.EntrySaved) and event.entry.number == 5):
+            return event
+        configuration = event.entry.configuration
+        configuration = replace(configuration, grant=configuration.grant.lowered(1e4))
+        return replace(event, entry=replace(event.entry, configuration=configuration))
+
+    events = [*sound(), ev.GrantHeard(6, "job", 0, 0, 2, 1.0, generation=2)]
+    assert not judge(events).violations
+    assert any("ran ahead" in each.text for each in judge(map(lowered, events)).violations)
+
+
 @pytest.mark.parametrize(("digest", "breaches"), [(101, 0), (7, 1)])
 def test_the_weights_of_a_save_for_a_signal_are_compared(digest, breaches):
     events = [

@@ -64,6 +64,15 @@ class JobEvidence:
         configurations = (event.entry.configuration for event in reversed(self.log))
         return {configuration.version: configuration for configuration in configurations}
 
+    def ceiling(self, generation: int, version: int) -> float:
+        """A generation may begin with an earlier version, under a lower ceiling."""
+        return self._ceilings.get((generation, version), self.versions[version].grant.ceiling)
+
+    @cached_property
+    def _ceilings(self) -> dict[tuple[int, int], float]:
+        configurations = (event.entry.configuration for event in reversed(self.log))
+        return {(each.generation, each.version): each.grant.ceiling for each in configurations}
+
 
 def gather(events: Iterable[Event]) -> list[JobEvidence]:
     jobs: dict[str, JobEvidence] = defaultdict(JobEvidence)

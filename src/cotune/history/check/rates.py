@@ -27,7 +27,7 @@ class Ceilings:
             if event.generation > generation:  # Its gateways take the place of all earlier ones.
                 generation, by_gateway = event.generation, {}
             if event.version in job.versions and event.generation in (0, generation):
-                by_gateway[event.rank] = job.versions[event.version].grant.ceiling
+                by_gateway[event.rank] = job.ceiling(event.generation, event.version)
                 self._times.append(event.at)
                 self._ceilings.append(max(by_gateway.values()))
 
@@ -103,14 +103,14 @@ def _check_hearing(job: JobEvidence, all_heard: list[GrantHeard], verdict: Verdi
             # What it obeyed when this round began. The commit before may have brought a raise.
             index = bisect_right(heard, before.at, key=lambda event: event.at) - 1
             replaced = index + 1 < len(heard) and heard[index + 1].at <= applied.at
-            in_force = job.versions.get(applied.stamp.version)
-            if index < 0 or replaced or in_force is None:
+            in_force = applied.stamp.version
+            if index < 0 or replaced or in_force not in job.versions:
                 continue
-            obeyed = job.versions[heard[index].version]
-            if obeyed.grant.ceiling > in_force.grant.ceiling:
+            obeyed = heard[index].version
+            if job.ceiling(generation, obeyed) > job.ceiling(generation, in_force):
                 text = (
-                    f"rank {rank} ran step {applied.stamp.step} under version {in_force.version}, "
-                    f"but with the higher ceiling of version {obeyed.version}"
+                    f"rank {rank} ran step {applied.stamp.step} under version {in_force}, "
+                    f"but with the higher ceiling of version {obeyed}"
                 )
                 verdict.breach("send-rate", applied.at, job.name, text)
                 return
