@@ -89,7 +89,7 @@ def test_a_listener_of_the_first_release_is_refused():
 def test_another_version_is_refused_by_number(monkeypatch):
     async def run():
         async with echoing() as server:
-            with pytest.raises(Refused, match="versions 3 and 9"):
+            with pytest.raises(Refused, match=f"versions {tls.PROTOCOL_VERSION} and 9"):
                 await connect(server.address, "bob", KEYS["bob"])
 
     async def say(sock, end, greeting):
