@@ -119,3 +119,16 @@ def test_a_resume_keeps_what_the_script_set_on_its_sampler_in_this_epoch():
     second.load_state_dict(first.state_dict())
     second.seek(0, 4)
     assert sampler.hardest == 9
+
+
+def test_a_rank_that_missed_steps_takes_the_generators_that_all_hold_alike():
+    alike, apart = ([random.Random(seed) for seed in seeds] for seeds in ((7, 7), (0, 1)))
+    loader = DataLoader(range(SAMPLES), 2)
+    ranks = [Batches(loader, r, 2, 0, None, [[alike[r], apart[r]]]) for r in range(2)]
+    for batches in ranks:
+        batches.seek(0, 0)
+        batches.step_done()
+    alike[0].random(), apart[0].random()
+    ranks[1].load_state_dict(ranks[0].state_dict())
+    ranks[1].seek(0, 8)
+    assert (alike[1].random(), apart[1].random()) == (alike[0].random(), random.Random(1).random())

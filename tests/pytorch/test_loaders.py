@@ -14,6 +14,7 @@ from torch.utils.data import (
     DistributedSampler,
     IterableDataset,
     Subset,
+    SubsetRandomSampler,
 )
 
 from cotune.core.errors import InputError
@@ -60,6 +61,12 @@ class Reversed(DistributedSampler):
         return (SAMPLES - 1 - index for index in super().__iter__())
 
 
+class Advancing(DistributedSampler):
+    def __iter__(self):
+        order, self.epoch = super().__iter__(), self.epoch + 1
+        return order
+
+
 class Grouped:
     def __init__(self, size):
         self.size = size
@@ -72,6 +79,10 @@ class Grouped:
 SAMPLERS = {
     "blocks": lambda rank, workers, size: Blocks(range(SAMPLES), workers, rank),
     "reversed": lambda rank, workers, size: Reversed(range(SAMPLES), workers, rank),
+    "advancing": lambda rank, workers, size: Advancing(range(SAMPLES), workers, rank),
+    "dropping": lambda rank, workers, size: DistributedSampler(
+        range(SAMPLES - 1), workers, rank, drop_last=True
+    ),
     "grouped": lambda rank, workers, size: Grouped(size),
     "if distributed": lambda rank, workers, size: (
         DistributedSampler(range(SAMPLES), workers, rank) if workers > 1 else None
@@ -108,10 +119,19 @@ def test_a_resume_at_a_size_that_has_another_order_is_refused(kind, first, then)
 
 @pytest.mark.parametrize(
     ("kind", "first", "then"),
-    [("reversed", (2, 4), (3, 5)), ("blocks", (2, 4), (2, 5)), ("grouped", (2, 4), (3, 4))],
+    [
+        ("reversed", (2, 4), (3, 5)),
+        ("blocks", (2, 4), (2, 5)),
+        ("grouped", (2, 4), (3, 4)),
+        ("advancing", (2, 4), (3, 4)),
+    ],
 )
 def test_a_resume_at_a_size_that_keeps_the_order_has_each_sample_once(kind, first, then):
     assert resumed_samples(kind, first, then) == list(range(SAMPLES))
+
+
+def test_a_sampler_that_drops_its_tail_resumes_on_other_workers_near_its_end():
+    assert len(set(resumed_samples("dropping", (2, 15), (4, 15)))) == 92
 
 
 class Wrapped:
@@ -185,11 +205,23 @@ def test_generators_made_in_set_epoch_or_held_by_a_helper_are_resumed(tmp_path):
     assert list(draws(None))[1:] == list(draws(tmp_path))
 
 
+def test_a_generator_that_many_modules_share_is_saved_once():
+    helper, layers = Helper(), [Line() for _ in range(9)]
+    for layer in layers:
+        layer.helper = helper
+    assert len(Batches([1], 0, 1, None, None, layers).bookmark().generators) == 3 + 1
+
+
 def with_loops_of_their_own():
     dist.init_process_group("gloo")
     outcomes = []
     for data in range(8), range(dist.get_rank(), 16, 2):
-        for loader in Prefetching(data, 4, shuffle=True), Wrapped(DataLoader(data, 4)):
+        subset = DataLoader(range(16), 4, sampler=SubsetRandomSampler(data))
+        for loader in (
+            Prefetching(data, 4, shuffle=True),
+            Wrapped(DataLoader(data, 4)),
+            Wrapped(subset),
+        ):
             os.environ["COTUNE_PORT"] = agreed_port()
             try:
                 outcomes.append(line_updates(loader, {"sharded": None})[-1][0].samples_seen)
@@ -201,7 +233,7 @@ def with_loops_of_their_own():
 @pytest.mark.parametrize("engine", ["cotune", "ddp"])
 def test_a_loader_with_its_own_loop_is_refused_if_nothing_splits_it(tmp_path, engine):
     outcomes = Launcher(tmp_path, engine).run(with_loops_of_their_own)
-    assert outcomes == [["refused", "refused", 16, 16]] * 2
+    assert outcomes == [["refused"] * 3 + [16] * 3] * 2
 
 
 class Sequences(IterableDataset):

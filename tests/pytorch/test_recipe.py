@@ -1,5 +1,7 @@
 import logging
+import os
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -127,11 +129,13 @@ def test_other_rows_in_any_kind_of_dataset_are_refused(kind):
         ("data", "one and a log", True),
         ("other", "two", False),
         ("data", "two", False),
+        ("data", "two, longer", False),
     ],
 )
 def test_a_dataset_that_names_a_file_is_known_by_its_bytes(tmp_path, name, text, same):
     def written(name, text):
         (tmp_path / name).write_text(text)
+        os.utime(tmp_path / name, (0, 0))
         return {"data": Holds(str(tmp_path / name))}
 
     with nullcontext() if same else pytest.raises(InputError, match="reads other bytes"):
@@ -156,3 +160,20 @@ def test_another_function_for_the_rate_is_refused(first, second):
 def test_a_dataset_that_differs_only_in_a_name_is_refused():
     with pytest.raises(InputError):
         admit({"data": Holds("english")}, lambda: {"data": Holds("german")})
+
+
+def test_a_file_that_the_launch_has_written_is_no_part_of_the_dataset(tmp_path):
+    def written(text):
+        (tmp_path / "log").write_text(text)
+        return {"data": Holds(str(tmp_path / "log"))}
+
+    assert not admit(written("one"), lambda: written("two"))
+
+
+def test_a_global_that_is_named_as_an_attribute_is_no_number_of_the_rate(monkeypatch):
+    def launch(at):
+        monkeypatch.setitem(globals(), "start", at)
+        warm = SimpleNamespace(start=0.1)
+        return {"lr": lambda seen: warm.start}
+
+    assert not admit(launch(1), lambda: launch(2))

@@ -11,9 +11,12 @@ from torch.utils.data import (
     IterableDataset,
     RandomSampler,
     SequentialSampler,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
 )
 
 OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
+_WHOLE = SequentialSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 
 def is_stock(loader: object) -> bool:
@@ -71,12 +74,10 @@ def inner_parts(parts: Mapping[str, object]) -> list[Any]:
     return found
 
 
-def whole_loader_within(parts: Mapping[str, object]) -> DataLoader[Any] | None:
-    """A loader that reads all of its dataset, where the script wraps it or overrides its loop."""
+def whole_loaders_within(parts: Mapping[str, object]) -> list[DataLoader[Any]]:
+    """Those that the script wraps or overrides, if none has a sampler that splits."""
     loader = parts["loader"]
     if is_stock(loader) or isinstance(loader, IterableDataset):
-        return None
+        return []
     loaders = [part for part in parts.values() if isinstance(part, DataLoader)]
-    if len(loaders) != 1 or not has_stock_samplers(inner := loaders[0]):
-        return None
-    return None if isinstance(inner.sampler, DistributedSampler) else inner
+    return loaders if all(type(_batched_sampler(it)) in _WHOLE for it in loaders) else []

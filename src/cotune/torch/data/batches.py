@@ -22,7 +22,7 @@ from cotune.torch.data.loading import Loading, Processes, counting
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded, Order
 from cotune.torch.data.places import Places
 from cotune.torch.data.refit import Refit
-from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset
+from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
 from cotune.torch.data.tape import Tape
 
 Batch = TypeVar("Batch")
@@ -84,9 +84,7 @@ class Batches(Generic[Batch]):
         self._dealt = not self._sharded and workers > 1
         self._guessed = sharded is None
         # It is taken to hold this worker's own part, unless it turns out to hold the lead's.
-        self._doubted = (
-            anatomy.whole_loader_within(parts) if self._guessed and workers > 1 else None
-        )
+        self._doubted = anatomy.whole_loaders_within(parts) if self._guessed and workers > 1 else []
         self._doubted_digest: int | None = None
         strided = self._indexed and dealing.is_strided(loader, rank, workers)
         # Any worker can load any batch.
@@ -242,8 +240,9 @@ class Batches(Generic[Batch]):
         self._next_opening = opening
 
     def offer_doubted(self) -> int | None:
-        if self._doubted is not None and self._doubted_digest is None:
-            self._doubted_digest = digest_dataset(self._doubted, [], self._generators)
+        if self._doubted and self._doubted_digest is None:
+            each = (digest_whole(it, self._generators, self._origins) for it in self._doubted)
+            self._doubted_digest = mix(*each)
         return self._doubted_digest
 
     def compare_doubted(self, leads: int | None) -> None:
@@ -254,7 +253,7 @@ class Batches(Generic[Batch]):
     @property
     def disagreement(self) -> str:
         """What it means if the workers' fingerprints differ."""
-        return OTHER_DATA if self._doubted is None else UNSPLIT_DATA
+        return UNSPLIT_DATA if self._doubted else OTHER_DATA
 
     def state_dict(self) -> Mapping[str, Any]:
         if self._loaded is not None:
@@ -307,7 +306,8 @@ class Batches(Generic[Batch]):
         )
 
     def _go_on(self, position: int) -> None:
-        self._loaded, self._loaded_is_own = None, False
+        assert self._loaded
+        packed, self._loaded, self._loaded_is_own = self._loaded["bookmark"], None, False
         self._data_digest, self._deal_is_stale = None, True
         if self._tape and (opening := self._opening) and opening.position == position:
             self._tape.undo_step()
@@ -316,6 +316,9 @@ class Batches(Generic[Batch]):
                 self._loading.restart(opening.processes.copy())
         else:
             self._mark = self._opening = None
+            if (mark := Bookmark.unpack(packed)).layout.rank != self._rank:
+                # It has missed steps, which moved on the generators that all ranks hold alike.
+                self._generators.restore(mark.seeded_alike(self._origins))
 
     def _begin_step(self, position: int, before: Bookmark | None) -> None:
         """`before` is given if nothing has been drawn since."""

@@ -57,6 +57,11 @@ class Bookmark(msgspec.Struct):
         changed = self.attributes.items()
         return {key: value for key, value in changed if replayed.get(key) == at_opening.get(key)}
 
+    def seeded_alike(self, origins: dict[str, int]) -> States:
+        """Its generators that began as those of a rank with these origins did."""
+        held = self.generators.items()
+        return {name: it for name, it in held if origins.get(name, -1) == self.origins.get(name)}
+
     def lend(self, generators: Generators, origins: dict[str, int], rank: int) -> set[str]:
         """Adapts it to a rank that saved none; returns the generators that it cannot give back.
 

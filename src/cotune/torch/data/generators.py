@@ -41,10 +41,12 @@ class Generators:
         self.add(parts)
 
     def add(self, parts: Mapping[str, object]) -> None:
-        """One that is found where another was takes its place."""
+        """Each is kept once. One that is found where another was takes its place."""
         for path, part in parts.items():
             has_state = isinstance(part, Generator) and not isinstance(part, random.SystemRandom)
-            if has_state and part is not torch.default_generator:
+            if has_state and (
+                path in self._all or all(part is not it for it in self._all.values())
+            ):
                 self._all[path] = part
 
     def of_torch(self) -> "Generators":

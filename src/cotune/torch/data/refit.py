@@ -32,11 +32,13 @@ class Refit:
             head = earlier = list(islice(samples := iter(batching.sampler), reads * size))
         else:
             most = max(reads * size * self.then.workers, self.position) + self.now.workers
-            before = generators.capture()
-            with _unsplit(self.splitter):
-                whole = list(islice(batching.sampler, most))
+            # It reads a little further, to learn whether a split would drop any of those.
+            spare, before = self.then.workers + self.now.workers, generators.capture()
+            with _unsplit(self.splitter, batching.sampler):
+                whole = list(islice(batching.sampler, most + spare))
             generators.restore(before)
-            ends = self.splitter.drop_last if len(whole) < most else None
+            ends = self.splitter.drop_last if len(whole) < most + spare else None
+            whole = whole[:most] if ends is None else whole
             earlier = whole if self.was_dealt else _part(whole, self.then, ends)
             expected = _part(whole, self.now, ends)
             head = list(islice(samples := iter(batching.sampler), len(expected)))
@@ -68,12 +70,13 @@ def _part(whole: list[Any], layout: Layout, drops: bool | None) -> list[Any]:
 
 
 @contextmanager
-def _unsplit(sampler: Any) -> Iterator[None]:
-    size = len(sampler.dataset)
-    alone = {"num_replicas": 1, "rank": 0, "num_samples": size, "total_size": size}
-    before = {name: getattr(sampler, name) for name in alone}
-    vars(sampler).update(alone)
+def _unsplit(splitter: Any, sampler: object) -> Iterator[None]:
+    """Afterwards both are as they were, even if they count their readings."""
+    size = len(splitter.dataset)
+    before = [(vars(each), dict(vars(each))) for each in (splitter, sampler)]
+    vars(splitter).update(num_replicas=1, rank=0, num_samples=size, total_size=size)
     try:
         yield
     finally:
-        vars(sampler).update(before)
+        for attributes, values in before:
+            attributes.update(values)

@@ -6,7 +6,7 @@ from itertools import chain, islice
 from typing import Any
 
 import torch
-from torch.utils.data import DataLoader, get_worker_info
+from torch.utils.data import DataLoader, WeightedRandomSampler, get_worker_info
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import digest
@@ -51,6 +51,17 @@ def digest_dataset(loader: DataLoader[Any], batches: list[Any], generators: Gene
     if None in found:
         raise InputError(f"the workers' samples cannot be compared: {SAY_IF_SHARDED}")
     return mix(size, found)
+
+
+def digest_whole(loader: Any, generators: Generators, origins: dict[str, int]) -> int:
+    """Equal on workers whose loaders go through the same samples."""
+    sampler = loader.batch_sampler.sampler
+    indices = list(getattr(sampler, "indices", ()))
+    # Workers that are seeded apart are meant to draw their own.
+    draws = isinstance(sampler, WeightedRandomSampler) or getattr(sampler, "replacement", False)
+    own = (it for name, it in origins.items() if name == "torch" or name.startswith("loader"))
+    samples = digest_dataset(loader, [indices or [0]], generators)
+    return mix(samples, digest(indices), draws and list(own))
 
 
 def _start(user_start: Callable[[int], None] | None, process: int) -> None:

@@ -1,6 +1,7 @@
 """Tells datasets apart. It reads no sample, as that may be slow, or change the dataset."""
 
 import os
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from itertools import islice
@@ -8,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+import psutil
 import torch
 import xxhash
 from torch import Tensor
@@ -19,6 +21,8 @@ from cotune.torch.saving.functions import as_text
 # attributes of each object, and bytes from each of `_ITEMS` places in a file.
 _VALUES, _ITEMS, _ATTRIBUTES, _BYTES = 256, 8, 64, 4096
 _DEPTH = 4
+# A process's start is known to this.
+_TICK_S = 0.01
 
 
 class File(NamedTuple):
@@ -26,10 +30,21 @@ class File(NamedTuple):
     size: int
     digest: str
 
-    def differs(self, other: "File") -> bool:
-        """One that has grown in place may be a log or a cache."""
-        has_grown = self.path == other.path and self.size != other.size
-        return self.digest != other.digest and not has_grown
+    def differs(self, now: "File") -> bool:
+        """One that has only been added to may be a log."""
+        if self.path == now.path and self.size < now.size:
+            return self.digest != _sampled(Path(now.path), self.size)
+        return self.digest != now.digest
+
+    @property
+    def is_input(self) -> bool:
+        """Nothing has written it since this process began, as it would a log, a cache or a copy."""
+        began = psutil.Process().create_time() - psutil.boot_time()
+        age = time.clock_gettime(time.CLOCK_BOOTTIME) - began
+        try:
+            return os.stat(self.path).st_mtime < time.time() - age + _TICK_S
+        except OSError:
+            return False
 
 
 def size(data: Any) -> str:
@@ -69,7 +84,7 @@ def files(data: object) -> dict[str, File]:
             with suppress(OSError, ValueError):  # Most strings name no file.
                 if (file := Path(value)).is_file() and (length := file.stat().st_size):
                     found[path] = File(str(file.absolute()), length, _sampled(file, length))
-    return found
+    return {path: file for path, file in found.items() if file.is_input}
 
 
 def _sampled(path: Path, length: int) -> str:
@@ -77,7 +92,7 @@ def _sampled(path: Path, length: int) -> str:
     with path.open("rb") as file:
         for place in range(0, length, max(length // _ITEMS, _BYTES)):
             file.seek(place)
-            hasher.update(file.read(_BYTES))
+            hasher.update(file.read(min(_BYTES, length - place)))
     return hasher.hexdigest()
 
 

@@ -24,9 +24,13 @@ _SIGNS = {"+", "-", "*", "/", "//", "**"}
 _MATHS = {"cos", "sin", "tanh", "exp", "sqrt", "pow", "floor", "ceil", "min", "max", "abs"}
 
 
-def numbers_in(function: object) -> list[float]:
-    """Those that it spells out or refers to. Edits that leave these alone go unseen."""
-    return sorted(filterfalse(math.isnan, map(float, _numbers(function, frozenset(), {}, _DEPTH))))
+def numbers_in(function: object, exact: bool = False) -> list[float]:
+    """Those that it spells out or refers to. Edits that leave these alone go unseen.
+
+    Unless `exact`, a global counts if an attribute has its name: checkpoints hold such lists.
+    """
+    found = _numbers(function, frozenset(), {}, _DEPTH, exact)
+    return sorted(filterfalse(math.isnan, map(float, found)))
 
 
 def as_text(value: object) -> str:
@@ -65,7 +69,7 @@ def ignores_argument(function: Callable[[int], float]) -> bool:
 
 
 def _numbers(
-    value: Any, names: frozenset[str], seen: dict[object, object], depth: int
+    value: Any, names: frozenset[str], seen: dict[object, object], depth: int, exact: bool
 ) -> Iterator[Real]:
     """`seen` holds on to what it has met, so that no id is used twice."""
     function, owner = (value.__func__, value.__self__) if inspect.ismethod(value) else (value, None)
@@ -75,18 +79,19 @@ def _numbers(
         yield value
     elif depth and (key := (id(function), id(owner), names)) not in seen:
         seen[key] = value
-        for held in _held(value, names):
-            yield from _numbers(held, names, seen, depth - 1)
+        for held in _held(value, names, exact):
+            yield from _numbers(held, names, seen, depth - 1, exact)
 
 
-def _held(value: Any, names: frozenset[str]) -> list[object]:
+def _held(value: Any, names: frozenset[str], exact: bool) -> list[object]:
     """Of an object or a mapping, only what the code on the way to it has named."""
     match value:
         case FunctionType() if str(value.__module__).partition(".")[0] in _LIBRARIES:
             return list(map(_contents, value.__closure__ or ()))
         case FunctionType():
             cells = map(_contents, value.__closure__ or ())
-            named = (value.__globals__.get(name) for name in sorted(_names(value.__code__)))
+            used = (_globals if exact else _names)(value.__code__)
+            named = (value.__globals__.get(name) for name in sorted(used))
             defaults = value.__defaults__, *(value.__kwdefaults__ or {}).values()
             return [*set(_constants(value.__code__)), *cells, *named, *defaults]
         case MethodType():
@@ -121,6 +126,12 @@ def _names(code: CodeType) -> frozenset[str]:
     inner = (_names(each) for each in code.co_consts if isinstance(each, CodeType))
     keys = (each for each in code.co_consts if isinstance(each, str))
     return frozenset(code.co_names).union(keys, *inner)
+
+
+def _globals(code: CodeType) -> frozenset[str]:
+    inner = (_globals(each) for each in code.co_consts if isinstance(each, CodeType))
+    loaded = (each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL")
+    return frozenset(loaded).union(*inner)
 
 
 def _contents(cell: CellType) -> object:

@@ -42,13 +42,13 @@ class Recipe:
         self._opening = self._facts()
         # Kept apart from those, by which the tuner has always known a recipe.
         functions = self._functions | {"lr": schedule.lr}
-        self._forms = {_RATE: as_text(numbers_in(schedule.lr))} | {
+        self._forms = {_RATE: as_text(numbers_in(schedule.lr, exact=True))} | {
             f"{name}'s arithmetic": as_text(operations_in(each)) for name, each in functions.items()
         }
 
     def state_dict(self) -> dict[str, Any]:
         facts = {"opening": self._opening, "latest": self._facts()}
-        files = {where: list(file) for where, file in self._files.items()}
+        files = {where: list(file) for where, file in self._files.items() if file.is_input}
         held = {"forms": self._forms, "tables": self._tables, "files": files}
         return {"place": self._place, "data": self._data, **facts, **held}
 
@@ -102,7 +102,7 @@ class Recipe:
                 yield f"the dataset{where} holds other rows"
         for where, values in saved.get("files", {}).items():
             file = datasets.File(*values)
-            if (now := self._files.get(where, file)).differs(file):
+            if file.differs(now := self._files.get(where, file)):
                 yield f"the dataset read {file.path}, and now reads other bytes, in {now.path}"
 
     def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
