@@ -6,7 +6,7 @@ Models found these, testing from outside. One rank was stopped before it had upd
 streaming job's last settling was given such a state too.
 
 PyTorch's error for a dead loader threw the script out at any line, and a busy script was interrupted after 3 s wherever it was. Now that error is held back with the signal. A script that may have objects to update gets half of the grace to reach
-`next_step`. A rank that is interrupted all the same says so in its part: another makes the shard with the script's objects, and at a load it takes from another those that all ranks keep changing alike. A stash is tried before it is offered, and gives
+`next_step`. A rank that is interrupted all the same says so in its part: another makes the shard with the script's objects, and at a load it takes from another those that the other has updated from the very same. A stash is tried before it is offered, and gives
 way to the checkpoint. The last `commit` returns before a new generation hands the script's objects on.
 
 Cost: such a script is interrupted after 12.5 s, not 3. If every rank that can upload is interrupted, or an object is one rank's alone, it lacks one update, and the next launch warns of that: the new state does not exist yet, and the old weights are gone.

@@ -7,6 +7,8 @@ Models found these, testing from outside. A large `state` with a slice of a tens
 Loading hashed the state again, in a form that depended on strides and on dictionaries' order. The hash now ignores both, and the header notes it, so nothing is hashed at a load. Subclasses and enums are saved by name, and found again among
 the classes that the script has defined. `model.safetensors` takes empty and complex tensors from the header.
 
-Cost: a mapping that is not a `dict`, a `defaultdict` with a factory of the script's, and a subclass with slots are now refused at the start. They had come back as plain values. Earlier releases cannot read the new kinds.
+A `defaultdict` with a function of the script's gets it from the one that it replaces. A mapping that is not a `dict`, or a subclass whose attributes cannot be stored, still comes back plain: refusing them broke scripts that ran, as a model found.
+
+Cost: Earlier releases cannot read the new kinds.
 
 Test: `tests/pytorch/test_round_trips.py`.

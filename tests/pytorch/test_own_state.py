@@ -11,15 +11,21 @@ from tests.pytorch.test_round_trips import Held
 
 
 class Rank:
-    """After step N, `own` holds its rank and N, and the others N. `best` is rank 0's alone."""
+    """After step N, `own` holds its rank and N, and the others N. Rank 0 alone sets `best`.
+
+    A generation ends after step 6.
+    """
 
     def __init__(self, rank, step):
         self.objects = {name: Held() for name in ("own", "alike", "large", "best")}
         self.rank, self.state, self.step = rank, OwnState(self.objects, rank), 0
         for self.step in range(1, step + 1):
             self.update()
+            self.state.follow()
             if self.step in (1, 2, 4):
                 self.state.sample(self.step)
+            if self.step == 6:
+                self.state.end_generation()
 
     def update(self):
         large = torch.full([OWN_EXTRA_BYTES], self.step)
@@ -71,6 +77,15 @@ def test_an_interrupted_rank_takes_the_update_that_it_missed_from_one_that_made_
     own_state.check_alike(parts.values())
     assert Rank(0, 0).load(done.shared(9), parts) == ((0, 8), 9, 9, True)
     assert Rank(1, 0).load(late.shared(9, interrupted=True), parts) == ((1, 9), 9, 8, False)
+
+
+@pytest.mark.parametrize("how", ["interrupted", "paused", "killed"])
+def test_what_a_rank_has_just_added_to_an_object_that_was_alike_is_not_lost(how):
+    late, donor = Rank(0, 8 if how == "interrupted" else 6), Rank(1, 9)
+    late.objects["alike"].value = "evaluated"
+    saved = {"interrupted": {(9, 0): late.part(interrupted=True)}, "killed": {(6, 0): late.part()}}
+    parts = {(9, 1): donor.part()} | saved.get(how, {})
+    assert (late if how == "paused" else Rank(0, 0)).load(donor.shared(9), parts)[1] == "evaluated"
 
 
 def test_a_rank_that_a_fault_kept_from_settling_takes_the_large_state_of_one_that_settled():

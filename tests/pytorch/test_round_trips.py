@@ -78,8 +78,6 @@ LEAVES = [
 ]
 UNSTORABLE = [
     object,
-    lambda: defaultdict(lambda: 1),
-    lambda: types.MappingProxyType({}),
     lambda: np.array([None]),
     lambda: torch.eye(2).to_sparse(),
     lambda: torch.ones(2, device="meta"),
@@ -203,6 +201,17 @@ def test_shards_of_ranks_that_hold_different_tensors_are_told_apart():
     assert len(set(map(snapshots.layout_of, shards))) == 2
     with pytest.raises(InputError, match="do not fit together"):
         snapshots.unpack(shards)
+
+
+def test_a_defaultdict_gets_its_factory_from_the_script_and_any_mapping_is_saved(tmp_path):
+    def job(held, **options):
+        model = nn.Linear(1, 1)
+        return Job(model, optim.SGD(model.parameters()), [0], state={"held": held}, **options)
+
+    fixed = types.MappingProxyType({"a": 1})
+    job(Held({"sums": defaultdict(lambda: 7, a=1), "fixed": fixed})).export(tmp_path)
+    job(held := Held({"sums": defaultdict(lambda: 7)}), resume=tmp_path)
+    assert held.value == {"sums": {"a": 1}, "fixed": {"a": 1}} and held.value["sums"]["b"] == 7
 
 
 def test_a_class_that_the_script_no_longer_has_comes_back_plain(caplog):

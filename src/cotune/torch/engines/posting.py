@@ -219,6 +219,7 @@ class PostingTrainer:
     def stand_by(self) -> None:
         self.streamed.drop_step()
         self._learner.resume()
+        self._learner.state.extra.end_generation()
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob]) -> None:

@@ -1,9 +1,11 @@
 """Which of the script's objects are the same on all ranks, by their hashes after some steps.
 
 A rank whose own copy is out of date needs to know. If the object is the same everywhere, as a
-moving average is, another rank's copy is the right one. If not, it is the wrong one.
+moving average is, another rank's copy is the right one. If not, it is the wrong one. So it takes
+another's only if that rank once held just what it holds, and nothing of its own can be lost.
 """
 
+from collections import deque
 from collections.abc import Mapping
 
 Digests = Mapping[str, int]
@@ -13,6 +15,8 @@ Samples = dict[int, dict[int, Digests]]
 # One more than a comparison needs, as a replacement begins with another rank's samples.
 _RANKS_KEPT = 3
 _STEPS_KEPT = 96
+# A rank that a generation leaves behind is at most so many steps from its end.
+_LAST_STEPS, _FORMS_KEPT = 4, 256
 
 
 class Likeness:
@@ -36,3 +40,23 @@ class Likeness:
         )
         compared = [each for each in seen if len(each) > 1]
         return None if any(len(set(each)) > 1 for each in compared) else [it[0] for it in compared]
+
+
+class Trail:
+    """The forms that this rank's objects have had wherever another rank may have stopped."""
+
+    def __init__(self) -> None:
+        # Hashes by name, the oldest first.
+        self.kept: dict[str, list[int]] = {}
+        self._recent: deque[Digests] = deque(maxlen=_LAST_STEPS)
+
+    def step(self, digests: Digests) -> None:
+        self._recent.append(digests)
+
+    def keep(self, now: Digests) -> None:
+        """At a save, and when a generation ends."""
+        for digests in *self._recent, now:
+            for name, digest in digests.items():
+                earlier = (it for it in self.kept.get(name, ()) if it != digest)
+                self.kept[name] = [*earlier, digest][-_FORMS_KEPT:]
+        self._recent.clear()

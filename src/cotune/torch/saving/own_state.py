@@ -6,12 +6,14 @@ from typing import Any, Protocol
 
 from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
-from cotune.torch.saving.likeness import Likeness
+from cotune.torch.saving.likeness import Likeness, Trail
 from cotune.torch.saving.trees import fingerprint
 from cotune.worker.trainer import ANY_STEP, Blob
 
 # Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
+# An object with more than this outside its tensors takes too long to hash at every step.
+_FOLLOWED_TEXT_BYTES = 16 * 1024
 
 # Ranks' own parts, by step and rank.
 Parts = Mapping[tuple[int, int], bytes]
@@ -30,7 +32,20 @@ class OwnState:
 
     def __init__(self, objects: Mapping[str, Stateful], rank: int) -> None:
         self.objects, self._rank = objects, rank
-        self._likeness = Likeness()
+        self._likeness, self._trail = Likeness(), Trail()
+        self._followed = set(objects)
+
+    def follow(self) -> None:
+        """After each step, once the script has updated its objects."""
+        digests = {}
+        for name in sorted(self._followed):
+            digests[name], size, text_size = fingerprint(self.objects[name].state_dict(), name)
+            if size > OWN_EXTRA_BYTES or text_size > _FOLLOWED_TEXT_BYTES:
+                self._followed.remove(name)
+        self._trail.step(digests)
+
+    def end_generation(self) -> None:
+        self._trail.keep({})
 
     def sample(self, step: int) -> None:
         """All ranks must call it after the same steps."""
@@ -49,13 +64,15 @@ class OwnState:
         """All objects by their hash, and as many as fit in full."""
         digests, fitting = self._survey(room)
         copies = {name: snapshots.pack({"copy": state}) for name, state in fitting.items()}
-        return {"digests": digests, "copies": copies, "samples": self._likeness.samples}
+        self._trail.keep({name: digests[name] for name in fitting})
+        past = {"samples": self._likeness.samples, "trail": self._trail.kept}
+        return {"digests": digests, "copies": copies, **past}
 
     def _survey(self, room: float) -> tuple[dict[str, int], dict[str, Any]]:
         digests, fitting = {}, {}
         for name in sorted(self.objects):
             state = self.objects[name].state_dict()
-            digests[name], size = fingerprint(state, f"state {name}")
+            digests[name], size, _ = fingerprint(state, f"state {name}")
             if size <= room:
                 fitting[name], room = state, room - size
         return digests, fitting
@@ -73,21 +90,30 @@ class OwnState:
                 raise refuse_differing_state(misfits)
             self._likeness.forget_after(0)
             self._likeness.add(mine.get("samples", {}))
+            self._trail.kept = mine.get("trail", {})
             states = shared | self._copies(mine)
-            if mine.get("interrupted"):
-                states |= self._updates_missed(_donor(parts, step))
+            if mine.get("interrupted") and not (donor := _donor(parts, step)).get("interrupted"):
+                self._likeness.add(donor.get("samples", {}))
+                later = self._copies(donor).items()
+                states |= {n: it for n, it in later if self._is_outdone(n, mine["digests"], donor)}
             return states, mine
         # A keepsake holds a rank's data alone, so the rest comes from another.
         donor = _donor(parts, step)
         earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
         older = _tree_of(parts[earlier, rank]) if earlier is not None else {}
         is_in_memory = left_at > 0 and (left_at <= step or "digests" not in older)
+        # The hashes in a part of an earlier release cannot be compared.
+        older = older if "trail" in older else {}
         kept = dict.fromkeys(self.objects) if is_in_memory else self._copies(older)
+        digests = self.digests() if is_in_memory else older.get("digests", {})
         self._likeness.forget_after(step)
         for part in older, donor:
             self._likeness.add(part.get("samples", {}))
-        own = {name for name in kept.keys() & shared.keys() if not self._is_outdone(name, donor)}
-        taken = shared.keys() - kept.keys() - (_left_out(donor).keys() if donor else set())
+        small = shared.keys() - (_left_out(donor).keys() if donor else set())
+        own = {name for name in kept.keys() & small if not self._is_outdone(name, digests, donor)}
+        trail = self._trail.kept if is_in_memory else older.get("trail", {})
+        self._trail.kept = donor.get("trail", {}) | {n: trail[n] for n in own & trail.keys()}
+        taken = small - kept.keys()
         if foreign := [name for name in sorted(taken) if not self._is_alike(name)]:
             names = ", ".join(foreign)
             _log.warning("rank %d takes another's %s: its own was not saved", rank, names)
@@ -108,22 +134,10 @@ class OwnState:
     def _is_alike(self, name: str) -> bool:
         return bool(self._likeness.history(name))
 
-    def _is_outdone(self, name: str, donor: Any) -> bool:
-        """Whether the donor has a later form of an object that no two ranks have held apart."""
-        history = self._likeness.history(name)
-        return history is not None and history[-1:] != [donor.get("digests", {}).get(name)]
-
-    def _updates_missed(self, donor: Any) -> dict[str, Any]:
-        """Of objects that all ranks keep changing alike, from one that was not interrupted."""
-        if donor.get("interrupted"):
-            return {}
-        self._likeness.add(donor.get("samples", {}))
-        histories = {name: self._likeness.history(name) or [] for name in self.objects}
-        return {
-            n: it
-            for n, it in self._copies(donor).items()
-            if len(set(histories.get(n, [])[-2:])) > 1
-        }
+    def _is_outdone(self, name: str, own: Mapping[str, int], donor: Any) -> bool:
+        """Whether the donor has gone on from this very copy, and no two ranks' have differed."""
+        has_held_it = own.get(name) in donor.get("trail", {}).get(name, ())
+        return has_held_it and self._likeness.history(name) is not None
 
 
 def _misfits(tree: Any, part: Any) -> set[str]:

@@ -16,6 +16,7 @@ from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState, Parts, is_w
 from cotune.torch.saving.own_state import Stateful as Stateful
 from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.saving.recipe import Recipe
+from cotune.torch.saving.trees import with_factories
 from cotune.worker.trainer import Blob
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
@@ -178,6 +179,8 @@ class TrainingState:
         _load("model", parts.pop("model"), saved)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
+            if name in extra or (name.startswith("shared ") and name != _TRAINERS):
+                saved[name] = with_factories(saved[name], part.state_dict())
             _load(name, part, saved)
         self._buffers.load_state_dict(tree.get("buffers", {}))
         if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.

@@ -4,7 +4,7 @@ import json
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Mapping
 from enum import Enum
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -31,7 +31,10 @@ def flatten(value: object, tensors: dict[str, Tensor], where: str) -> Any:
     plain = _flatten_plain(value, tensors, where)
     if not (base := subclasses.base_of(value)):
         return plain
-    attributes = flatten(subclasses.attributes_of(value, base, where), tensors, where)
+    try:
+        attributes = flatten(subclasses.attributes_of(value, base, where), tensors, where)
+    except InputError:  # Without them it would be no sound instance, but its items still serve.
+        return plain
     return {"subclass": [*subclasses.name_of(value), plain, attributes]}
 
 
@@ -53,7 +56,7 @@ def _flatten_plain(value: object, tensors: dict[str, Tensor], where: str) -> Any
             return {"parameter": [flatten(value.detach(), tensors, where), value.requires_grad]}
         case Tensor() if value.layout == torch.strided and not value.is_quantized:
             return _flatten_tensor(value, tensors, where)
-        case dict():
+        case Mapping():
             return _flatten_dict(value, tensors, where)
         case deque():
             return {"deque": [flatten(list(value), tensors, where), value.maxlen]}
@@ -80,7 +83,7 @@ def _flatten_tensor(value: Tensor, tensors: dict[str, Tensor], where: str) -> An
     return {"strided": [where, torch.empty_like(value, device="meta").stride()]}
 
 
-def _flatten_dict(value: dict[Any, Any], tensors: dict[str, Tensor], where: str) -> Any:
+def _flatten_dict(value: Mapping[Any, Any], tensors: dict[str, Tensor], where: str) -> Any:
     items = [
         [flatten(key, tensors, where), flatten(item, tensors, f"{where}.{key}")]
         for key, item in value.items()
@@ -88,13 +91,9 @@ def _flatten_dict(value: dict[Any, Any], tensors: dict[str, Tensor], where: str)
     if isinstance(value, OrderedDict):
         # A module's versions, without which it takes the state for that of an old release.
         return {"ordered": [items, flatten(subclasses.own_attributes(value), tensors, where)]}
-    if not isinstance(value, defaultdict):
-        return {"counter" if isinstance(value, Counter) else "dict": items}
-    if value.default_factory not in _FACTORIES.values():
-        raise InputError(
-            f"{where} is a defaultdict whose factory a checkpoint cannot hold; give a plain dict"
-        )
-    return {"default": [items, getattr(value.default_factory, "__name__", None)]}
+    if isinstance(value, defaultdict) and value.default_factory in _FACTORIES.values():
+        return {"default": [items, getattr(value.default_factory, "__name__", None)]}
+    return {"counter" if isinstance(value, Counter) else "dict": items}
 
 
 def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
@@ -141,8 +140,15 @@ def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
     return Counter(items) if kind == "counter" else items
 
 
-def fingerprint(value: object, where: str) -> tuple[int, int]:
-    """A hash that is the same for equal values, and about the bytes that they take in a shard."""
+class Fingerprint(NamedTuple):
+    # The same for equal values.
+    digest: int
+    # About the bytes that it takes in a shard; and those of them that are not in tensors.
+    size: int
+    text_size: int
+
+
+def fingerprint(value: object, where: str) -> Fingerprint:
     tensors: dict[str, Tensor] = {}
     tree = flatten(value, tensors, where)
 
@@ -164,8 +170,17 @@ def fingerprint(value: object, where: str) -> tuple[int, int]:
                 return f"{content[1]} {text_of({'dict': content[0]})}"
         return f"{kind}({text_of(content)})"
 
-    size = len(json.dumps(tree)) + sum(tensor.nbytes for tensor in tensors.values())
-    return xxh3_64_intdigest(text_of(tree).encode()), size
+    text_size = len(json.dumps(tree))
+    size = text_size + sum(tensor.nbytes for tensor in tensors.values())
+    return Fingerprint(xxh3_64_intdigest(text_of(tree).encode()), size, text_size)
+
+
+def with_factories(saved: Any, present: object) -> Any:
+    """No checkpoint holds a function, so a `defaultdict` gets that of the one that it replaces."""
+    if type(saved) is not dict or not isinstance(present, dict):
+        return saved
+    items = {key: with_factories(item, present.get(key)) for key, item in saved.items()}
+    return defaultdict(present.default_factory, items) if type(present) is defaultdict else items
 
 
 def as_tensor(content: bytes) -> Tensor:
