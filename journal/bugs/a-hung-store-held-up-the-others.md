@@ -9,7 +9,7 @@ The supervisor never noticed that its Garage was silent, and remembered a peer a
 silent Garage, but not at all for one that is gone.
 
 A Garage that is silent for 6 s is now killed and started again, with twice the patience if that repeats. Each node asks each peer
-every second, and heals again when one is back. With no peer it reads `waiting` and turns callers away at once. `status` names a cut
+every 5 s, and heals again when one is back. With no peer it reads `waiting` and turns callers away at once. `status` names a cut
 between two nodes that both serve. It costs those calls, and a restart for a Garage that was only slow.
 
 vault/4 is fixed, and vault/3 for a Garage that hangs. If a whole machine freezes or is cut off, the other Garages can still wait 10 s

@@ -7,6 +7,7 @@ import signal
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
 from cotune.cluster import create_cluster, healing, issue_ticket, room, status, store_supervisor
@@ -42,14 +43,17 @@ def test_a_garage_that_hangs_is_replaced(rig):
 @pytest.mark.xfail(reason="the other Garages may wait for it in each request, for a minute")
 def test_a_frozen_machine_holds_up_no_upload(rig):
     async def run():
-        store = Store((await issue_ticket(rig.cluster, "hurried")).store)
-        rig[2].pause()
-        try:
-            # Less than Garage's own timeout.
-            await asyncio.wait_for(store.put(1, 1, b"weights"), 9)
-        finally:
-            rig[2].resume()
-            await rig.settle()
+        access = (await issue_ticket(rig.cluster, "hurried")).store
+        store = Store(msgspec.structs.replace(access, endpoints=access.endpoints[:1]))
+        # Garage asks one peer first, and which one is its own choice.
+        for peer in rig.processes[1:]:
+            peer.pause()
+            try:
+                # Less than Garage's own timeout.
+                await asyncio.wait_for(store.put(1, 1, b"weights"), 9)
+            finally:
+                peer.resume()
+                await rig.settle()
 
     asyncio.run(run())
 
@@ -148,7 +152,6 @@ def test_deleted_blocks_are_freed_without_the_third_node_unless_they_are_in_use_
 
 def test_an_audit_compares_rows_and_blocks_even_if_nothing_seems_amiss(tmp_path, monkeypatch):
     monkeypatch.setattr(store_supervisor, "heal", AsyncMock(return_value=["a shard"]))
-    monkeypatch.setattr(store_supervisor, "free_deleted", AsyncMock())
     supervisor = StoreSupervisor(create_cluster(tmp_path), 0, Mock())
     supervisor._connected = {0, 1, 2}
     asyncio.run(supervisor._audit(Mock()))

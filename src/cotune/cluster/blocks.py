@@ -41,6 +41,9 @@ class Blocks:
             return "absent"
         return "whole"
 
+    def holds(self, name: str) -> bool:
+        return self._path(name).exists()
+
     def read(self, name: str) -> bytes | None:
         with contextlib.suppress(OSError):
             return self._path(name).read_bytes() if _NAME.fullmatch(name) else None

@@ -65,9 +65,10 @@ class Garage:
         async def keep_asking() -> None:
             nonlocal silent_ticks
             while True:
-                with contextlib.suppress(GarageError):
-                    await self.call("GetClusterStatus")
-                    silent_ticks = 0
+                # Any answer will do, and this needs no token, which is costly to check.
+                with contextlib.suppress(aiohttp.ClientError, OSError):
+                    async with self._session.get("http://garage/health"):
+                        silent_ticks = 0
                 await asyncio.sleep(_TICK_S / 2)
 
         async def count() -> None:

@@ -78,7 +78,7 @@ async def heal(garage: Garage, blocks: Blocks, node_ids: Collection[str]) -> lis
 async def free_deleted(garage: Garage, blocks: Blocks) -> None:
     """Garage frees a deleted block only if every peer answers, and lists it as failed otherwise."""
     for error in await _on(garage, "self", "ListBlockErrors"):
-        if not error["refcount"]:
+        if not error["refcount"] and blocks.holds(error["blockHash"]):
             with blocks.freeing():
                 # A majority of the nodes say what uses it.
                 uses = await _uses(garage, error["blockHash"])

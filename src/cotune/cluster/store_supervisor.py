@@ -53,6 +53,7 @@ _AUDIT_S = 60.0
 # Audits of a large store take at most this part of its time.
 _AUDITING_PART = 20
 _COUNT_S = 5.0
+_FREEING_S = 20.0
 # In seconds. Well within a pre-empted job's grace; but a Garage that is only slow gets longer.
 _FIRST_PATIENCE = 6
 _FORGIVEN_AFTER_S = 600.0
@@ -175,7 +176,11 @@ class StoreSupervisor:
 
     async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
         try:
-            upkeep = (self._keep_connected(garage), self._keep_learning_jobs(garage))
+            upkeep = (
+                self._keep_connected(garage),
+                self._keep_learning_jobs(garage),
+                self._keep_freeing(garage),
+            )
             peers = set(range(len(self._nodes))) - {self._number}
             calling = (self._keep_calling(garage, number) for number in peers)
             ends = (garage.kill_when_hung(self._patience), garage.child.raise_when_ended())
@@ -204,6 +209,13 @@ class StoreSupervisor:
                     self._jobs_from |= nodes
             await asyncio.sleep(_POLL_S)
 
+    async def _keep_freeing(self, garage: Garage) -> None:
+        while True:
+            await asyncio.sleep(_FREEING_S)
+            if self._serving:
+                with contextlib.suppress(GarageError, OSError):
+                    await free_deleted(garage, self._blocks)
+
     async def _keep_calling(self, garage: Garage, number: int) -> None:
         """A peer may be frozen, or have lost its name; neither concerns the others."""
         while True:
@@ -215,9 +227,10 @@ class StoreSupervisor:
             if number not in self._connected:
                 with contextlib.suppress(GarageError, OSError):
                     address = await asyncio.to_thread(peers_address, self._cluster, number)
-                    async with asyncio.timeout(_CALM_S):
+                    async with asyncio.timeout(_REACHING_S):
                         await garage.call("ConnectClusterNodes", [f"{self._ids[number]}@{address}"])
-            await asyncio.sleep(_CALM_S if self._serving else _POLL_S)
+            pause = _COUNT_S if number in self._connected - self._silent else _CALM_S
+            await asyncio.sleep(pause if self._serving else _POLL_S)
 
     async def _catch_up(self, garage: Garage) -> None:
         """Returns early if there is a layout to borrow."""
@@ -310,8 +323,8 @@ class StoreSupervisor:
             if known:
                 self._missing = await mend(garage, self._blocks)
             elif self._has_quorum():
-                self._missing = await heal(garage, self._blocks, self._connected_ids)
-            await free_deleted(garage, self._blocks)
+                # Each node's own audit sends its rows to the others.
+                self._missing = await heal(garage, self._blocks, [self._ids[self._number]])
         except GarageError:
             self._found_damage = True
 
