@@ -1,0 +1,18 @@
+# What the fixes of 0.4.0 cost
+
+Each bug's file in [bugs/](bugs) has its own cost. These are the largest. No benchmark was run again on a quiet machine.
+
+| fix | cost | how it is known |
+| --- | --- | --- |
+| a job with a budget sums at 16 bits by default | the headline fleet took 26 s streamed, 195 s at 8 bits, and 392 s or more at 16 | single live runs of 0.3.0 |
+| streaming keeps a pod's own weights apart, and can take an update back | three fp32 copies of the weights, not one; an emulated step of 17M weights took 183 and 215 ms, against 166 and 184 | two runs each, on a busy machine |
+| pods settle before each periodic checkpoint, and vote only once a step is known | about eleven steps' link time for each checkpoint | by arithmetic |
+| jobs take turns to move | a fleet follows a change about half as fast | simulated |
+| a trainer's workers keep their micro-batches | a slow worker slows the job, as under DDP | by design |
+| every way out saves | a failing job ends up to two minutes later | its limit |
+| going back is a decision | a relaunch beside silent machines waits up to 120 s | its limit |
+| silence frees no share | machines that die unseen strand half their job's share until `release`; capped jobs run at half rate while the controllers are stopped | by design |
+| stores keep a reserve, and compare every row | 5% of the disk, at most 128 MiB; up to 5% of a node's time | their limits |
+| an aborted step's batches are kept | a stream's batches are copied once | not timed |
+
+The protocol's number went from 3 to 4, so a cluster is upgraded all at once. Every new field of stored data is optional.
