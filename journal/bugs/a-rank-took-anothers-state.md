@@ -5,7 +5,7 @@ Ids: crew/2, record/2, K21, crew/3, record/1, job/8. State: fixed.
 Models found these, testing from outside. A rank that was paused, or pre-empted and saved, came back with another rank's `state` and generators. With a loader that the script splits, a replacement crashed the job.
 
 A rank that lacked the last step was given a donor's part, whatever it had itself; and a lone keepsake was checked as if it were a whole part. Now a rank takes its part of that step from the checkpoint, or else keeps what it has in memory, or else takes its
-part of the last checkpoint, which carries on the parts of absent ranks. An out-of-date copy is wrong for an object that all ranks keep alike, such as an average. So a rank takes the donor's copy only if the donor once held just what it holds, and no two ranks have been seen to differ
+part of the last checkpoint, into which the lead copies the parts of absent ranks from the one before. An out-of-date copy is wrong for an object that all ranks keep alike, such as an average. So a rank takes the donor's copy only if the donor once held just what it holds, and no two ranks have been seen to differ
 (`torch/saving/likeness.py`). The first fix went by hashes after steps 1, 2, 4, 8 and so on alone, and a model that tested it lost what rank 0 had added since the last. A stash holds all ranks' keepsakes, so one machine's is enough.
 
 Cost: a replacement reads one shard from the store, for which the job waits at most 5 s. A killed rank's `state` is as old as the last checkpoint, and is another's if there is none. Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.

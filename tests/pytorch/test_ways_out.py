@@ -174,6 +174,21 @@ def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_
     assert (first, second) == ([STEPS] * 3, [own, STEPS, STEPS])
 
 
+def lose_the_lead(job, model, step):
+    """It is saved for a signal. The other rank saves a later step, and ends the launch."""
+    if (step, job.rank) == (5, 0):
+        signal.raise_signal(signal.SIGTERM)
+    if job.rank == 1 and job._learner.shift.crew == (1,):
+        job.stop()
+
+
+def test_a_rank_that_is_away_keeps_its_state_through_a_new_leads_checkpoint(launch, tmp_path):
+    run_out(launch, script, lose_the_lead, {"max_steps": 1000})
+    left_at, last = saved_steps(tmp_path)
+    ends = launch.run(script, None, {"max_steps": last + 1})
+    assert [held[0] for _, _, held in ends] == [left_at + 1, 2 * (last + 1)]
+
+
 def signal_with_the_store_away(job, model, step):
     async def never(*_):
         await asyncio.Event().wait()

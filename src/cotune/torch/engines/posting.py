@@ -2,7 +2,7 @@
 
 import asyncio
 from asyncio import Future
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from queue import SimpleQueue
@@ -184,22 +184,20 @@ class PostingTrainer:
         return snapshots.bundle(step if step == ANY_STEP else self._part_step, parts)
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
-        state, ranks = self._learner.state, range(self._learner.workers)
+        state = self._learner.state
         if state.extra.objects and not state.progress.parted:
             own_state.check_alike(parts.values())
-        fresh = {(self._part_step, rank): part for rank, part in parts.items()}
-        state.note_saved(fresh)
-        newest = {(at, rank): it for rank, (at, it) in state.saved_parts.items() if rank in ranks}
-        return snapshots.bundle_of_steps(fresh | newest)
+        return snapshots.bundle(self._part_step, parts)
+
+    def carry_on(self, last_shard: bytes, earlier: bytes, ranks: Collection[int]) -> bytes:
+        parts = snapshots.own_parts_in(last_shard) | _whole_parts(earlier, ranks)
+        return snapshots.bundle_of_steps(parts)
 
     def wants_saved_part(self, is_of_same_step: bool) -> bool:
         return is_of_same_step or bool(self._learner.state.extra.objects)
 
     def part_in(self, last_shard: bytes) -> bytes | None:
-        parts = snapshots.own_parts_in(last_shard).items()
-        mine = {
-            at: it for at, it in parts if at[1] == self._learner.rank and own_state.is_whole(it)
-        }
+        mine = _whole_parts(last_shard, [self._learner.rank])
         return snapshots.bundle_of_steps(mine) if mine else None
 
     async def vouch(self) -> None:
@@ -268,3 +266,8 @@ class PostingTrainer:
         answer: Future[T] = Future()
         self.requests.put(Call(work, self._shift, answer))
         return await answer
+
+
+def _whole_parts(last_shard: bytes, ranks: Collection[int]) -> dict[tuple[int, int], bytes]:
+    parts = snapshots.own_parts_in(last_shard).items()
+    return {at: part for at, part in parts if at[1] in ranks and own_state.is_whole(part)}

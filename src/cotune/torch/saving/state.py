@@ -12,7 +12,7 @@ from torch import Tensor
 from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.hashed import Hashed
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState, Parts, is_whole
+from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
 from cotune.torch.saving.own_state import Stateful as Stateful
 from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.saving.recipe import Recipe
@@ -110,8 +110,6 @@ class TrainingState:
         self.is_interrupted = False
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
-        # By rank, the step and content of the newest own part that this process has seen.
-        self.saved_parts: dict[int, tuple[int, bytes]] = {}
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
 
@@ -145,12 +143,6 @@ class TrainingState:
         """A checkpoint with this rank's own part alone."""
         own = self.own_part(room=math.inf)
         return self.shared_shard(), snapshots.bundle(self.progress.step, {self._rank: own})
-
-    def note_saved(self, parts: Parts) -> None:
-        """A rank that is away from the next checkpoint keeps its `state` through these."""
-        for (step, rank), part in sorted(parts.items()) if self.extra.objects else ():
-            if is_whole(part):
-                self.saved_parts[rank] = step, part
 
     def export(self, folder: Path) -> None:
         snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
@@ -194,7 +186,6 @@ class TrainingState:
             progress.schedule_batch = schedule.own_batch
             schedule.replay(progress.batches_seen)
         self.progress = progress
-        self.note_saved(own_parts)
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
         return tree.get("stream")

@@ -1,13 +1,12 @@
 """Brings one worker to the state that a generation starts from, and serves it to the others."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.history.events import PodWeightsHeld
-from cotune.storage.checkpoints import Pacer, StoreError
+from cotune.storage.checkpoints import Pacer
 from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
 from cotune.worker.core.round_messages import Held, Start, Stashed
@@ -15,11 +14,6 @@ from cotune.worker.saving import landing
 from cotune.worker.saving.relay import Relay
 from cotune.worker.saving.shards import Shards
 from cotune.worker.trainer import ANY_STEP, Arrivals, Blob, ChecksState, HasOwnPart, Streams
-
-# The whole job stands still while a new process waits for its own part of a checkpoint.
-_OWN_PART_S = 5.0
-
-_log = logging.getLogger(__name__)
 
 
 class Opening:
@@ -91,14 +85,9 @@ class Opening:
             found.append(trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]}))
         if not (start.carried and saved and start.sources[-1]) or self._holdings.live:
             return found
-        if trainer.wants_saved_part(saved.step == start.carried.position[1]):
-            try:
-                async with asyncio.timeout(_OWN_PART_S):
-                    part = trainer.part_in(await shards.download(saved.shards[-1]))
-                found += [part] if part else []
-            except (TimeoutError, StoreError) as error:
-                why = str(error) or f"the store took over {_OWN_PART_S:g} s"
-                _log.error("rank %d goes without its part of the checkpoint: %s", rank, why)
+        is_wanted = trainer.wants_saved_part(saved.step == start.carried.position[1])
+        if is_wanted and (last := await shards.saved_parts()) and (part := trainer.part_in(last)):
+            found.append(part)
         return found
 
     def opened(self, keeps_copy: bool) -> None:

@@ -18,6 +18,8 @@ from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.trainer import ChecksState, HasOwnPart, Unsavable
 
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 30.0
+# The whole job, or a signal's save, waits while own parts are read from the store.
+_OWN_PARTS_S = 5.0
 
 _log = logging.getLogger(__name__)
 
@@ -55,7 +57,8 @@ class Shards:
         pacer: Pacer | None,
         report: Callable[[Uploaded], None],
     ) -> None:
-        self._crew = plan.ranks
+        self._crew, self._checkpoint = plan.ranks, start.checkpoint
+        self._saved_parts: bytes | None = None
         self._absent = {r: part for r, part in start.keepsakes.items() if r not in plan.ranks}
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self._report = context.tasks, pacer, report
@@ -90,6 +93,17 @@ class Shards:
 
     async def download(self, shard: Shard) -> bytes:
         return await self._source.get(shard)
+
+    async def saved_parts(self) -> bytes | None:
+        """The last shard of the checkpoint that this generation began with, if it can be had."""
+        if self._checkpoint and self._saved_parts is None:
+            try:
+                async with asyncio.timeout(_OWN_PARTS_S):
+                    self._saved_parts = await self.download(self._checkpoint.shards[-1])
+            except (TimeoutError, StoreError) as error:
+                why = str(error) or f"the store took over {_OWN_PARTS_S:g} s"
+                _log.error("going on without the ranks' own parts of the checkpoint: %s", why)
+        return self._saved_parts
 
     def candidacy(self) -> bytes | None:
         """An offer to make shard 0, which has the script's objects, in a generation that saves."""
@@ -129,10 +143,16 @@ class Shards:
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, part.content
         if is_news and len(parts) == len(self._crew):
-            last = {self._trainer.shards - 1: self._trainer.bundle_all(parts | self._absent)}
-            self._uploading.append(
-                self._tasks.start(self._upload(*newest, last, self._trainer.own_step))
-            )
+            last, own_step = self._trainer.bundle_all(parts | self._absent), self._trainer.own_step
+            self._uploading.append(self._tasks.start(self._upload_own(*newest, last, own_step)))
+
+    async def _upload_own(self, generation: int, step: int, last: bytes, own_step: int) -> None:
+        """A rank that is away keeps the part that it had in the checkpoint before."""
+        trainer, away = self._trainer, set(range(self._placement.workers)) - set(self._crew)
+        assert isinstance(trainer, HasOwnPart)
+        if away and trainer.wants_saved_part(False) and (earlier := await self.saved_parts()):
+            last = trainer.carry_on(last, earlier, away)
+        await self._upload(generation, step, {trainer.shards - 1: last}, own_step)
 
     def insist(self) -> None:
         """No snapshot follows the next, so that one waits for room in a full store."""
