@@ -67,6 +67,20 @@ def test_an_end_saved_without_an_outcome_reads_as_finished(world):
     assert status(world).state == "finished"
 
 
+@pytest.mark.parametrize(("unsaved", "state"), [(0, "stopped"), (2, "failed")])
+def test_a_job_whose_lead_has_exited_has_failed_only_if_a_step_is_lost(world, unsaved, state):
+    job = world.start()
+    job.step(3)
+    job.lead.hurry()
+    job.upload()
+    world.settle()
+    run(world, unsaved)
+    world.kill(job)
+    for seconds in EXIT_GRACE_S + 1, 600:
+        run(world, seconds)
+        assert status(world).state == state
+
+
 def test_a_killed_job_holds_no_share_even_after_a_failover_and_ends_as_failed(world):
     world.kill(world.start())
     following = world.submit("next")
