@@ -39,11 +39,16 @@ spec:
             - { name: WORLD_SIZE, value: "4" }
             - { name: MASTER_ADDR, value: train-0.train }
             - { name: COTUNE_TICKET, value: /ticket/ticket }
+            - { name: COTUNE_STASH, value: /stash }
             - { name: OMP_NUM_THREADS, value: "8" }
           resources:
             requests: { cpu: "8" }
           volumeMounts:
             - { name: ticket, mountPath: /ticket, readOnly: true }
+            - { name: stash, mountPath: /stash }
       volumes:
         - name: ticket
           secret: { secretName: train-ticket }
+        # It must outlive the Pod, and the image's user must be able to write to it.
+        - name: stash
+          hostPath: { path: /var/lib/cotune/stash, type: DirectoryOrCreate }

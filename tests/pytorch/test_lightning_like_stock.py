@@ -48,6 +48,20 @@ class ReadsGlobalStep(Module):
         return [optimizer], [{"scheduler": schedule, "interval": "step"}]
 
 
+class KeepsGradients(Module):
+    kept = ()
+
+    def on_before_optimizer_step(self, _):
+        weight = self.net[0].weight
+        self.kept = *self.kept[-3:], weight.grad.detach()
+        weight.grad = sum(self.kept)
+
+
+class ClampsGradients(Module):
+    def on_fit_start(self):
+        self.net[0].weight.register_hook(lambda gradient: gradient.clamp(-0.01, 0.01))
+
+
 class Endless(IterableDataset):
     def __len__(self):
         return 12
@@ -71,8 +85,13 @@ def fit(kind, module, loader, resume=None, **options):
 
 @pytest.mark.parametrize(
     ("module", "loader"),
-    [(Module, unlabelled), (Module, lambda: DataLoader(Endless(), 4)), (ReadsGlobalStep, points)],
-    ids=["a batch with no label", "a stream longer than its length", "a schedule by global_step"],
+    [
+        pytest.param(Module, unlabelled, id="a batch with no label"),
+        pytest.param(Module, lambda: DataLoader(Endless(), 4), id="a stream beyond its length"),
+        pytest.param(ReadsGlobalStep, points, id="a schedule by global_step"),
+        pytest.param(KeepsGradients, points, id="a hook that keeps gradients"),
+        pytest.param(ClampsGradients, points, id="a hook on a gradient"),
+    ],
 )
 def test_it_ends_as_the_stock_trainer(tmp_path, module, loader):
     stock = fit(pl.Trainer, module(), loader(), accumulate_grad_batches=2)
@@ -127,6 +146,36 @@ def test_a_validation_that_was_due_after_an_interrupted_hook_is_made(
 ):
     module, _ = relaunched(tmp_path, monkeypatch, step, lambda: points(8))
     assert module.validated == validated
+
+
+class CountsBatches(pl.LightningDataModule):
+    batches = 0
+
+    def train_dataloader(self):
+        return points(16)
+
+    def on_after_batch_transfer(self, batch, _):
+        self.batches += 1
+        return batch
+
+    def state_dict(self):
+        return {"batches": self.batches}
+
+    def load_state_dict(self, state):
+        self.batches = state["batches"]
+
+
+def test_a_data_module_is_saved_without_the_batch_of_an_unfinished_step(tmp_path, monkeypatch):
+    class InterruptsAStep(Interrupts):
+        on_train_batch_start = Interrupts.on_train_batch_end
+        on_train_batch_end = pl.Callback.on_train_batch_end
+
+    with hosting.ticket(tmp_path), suppress(hosting.Crash):
+        first = Trainer(**QUIET, max_epochs=1, callbacks=[InterruptsAStep(tmp_path / "export", 2)])
+        first.fit(Module(), datamodule=CountsBatches())
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    Trainer(**QUIET, max_epochs=1).fit(Module(), datamodule=(data := CountsBatches()))
+    assert data.batches == 4
 
 
 class GoesOn:

@@ -14,7 +14,7 @@ from cotune.core.errors import InputError
 from cotune.transformers.books import Books
 from cotune.transformers.data import unprepare
 from tests.pytorch import hosting
-from tests.pytorch.test_transformers import assert_alike, build, texts, train
+from tests.pytorch.test_transformers import assert_alike, build, summed, texts, train
 
 
 class Endless(torch.utils.data.IterableDataset):
@@ -54,6 +54,58 @@ def test_it_ends_as_the_stock_trainer(tmp_path, options):
     assert_alike(ours, stock)
     assert ours["heard"] == stock["heard"]
     assert ours["logs"] == [pytest.approx(log, rel=1e-4) for log in stock["logs"]]
+
+
+def counting(total):
+    """Tokens by a mask, in `get_batch_samples`. `total` makes the number of this worker's."""
+
+    def subclass(kind):
+        class Counting(kind):
+            def get_batch_samples(self, *arguments):
+                batches, _ = super().get_batch_samples(*arguments)
+                own = sum(batch["attention_mask"][:, 2:].sum() for batch in batches)
+                return batches, total(self.accelerator, own)
+
+        return Counting
+
+    def loss(*given, num_items_in_batch):
+        return summed(*given) / (num_items_in_batch or 1)
+
+    return {"subclass": subclass, "loss": loss}
+
+
+def clamping(kind):
+    """At a bound that the stock trainer's gradients stay within."""
+
+    def make(**options):
+        for parameter in options["model"].parameters():
+            parameter.register_hook(lambda gradient: gradient.clamp(-2, 2))
+        return kind(**options)
+
+    return make
+
+
+ON_TWO = {
+    "own-count": counting(lambda accelerator, own: accelerator.gather(own).sum()),
+    "clamped": {"subclass": clamping},
+}
+
+
+def beside_stock(folder):
+    runs = {}
+    for name, options in ON_TWO.items():
+        stock = train(folder / f"stock-{name}", "still", stock=True, **options)
+        with hosting.on_cluster(folder, f"hf-{name}"):
+            runs[name] = train(folder / name, "still", **options), stock
+    options = counting(lambda accelerator, own: 3 * accelerator.gather(own).sum())
+    with hosting.on_cluster(folder, "hf-odd-count"), pytest.raises(InputError, match="this count"):
+        train(folder / "odd", "still", **options)
+    return runs
+
+
+def test_on_two_workers_a_count_or_a_hook_of_its_own_gives_the_stock_weights(on_two_workers):
+    for ours, stock in on_two_workers("hf-", [*ON_TWO, "odd-count"], beside_stock)[0].values():
+        assert_alike(ours, stock)
 
 
 def test_a_hook_that_changes_the_clipping_is_refused(tmp_path):

@@ -3,16 +3,19 @@
 import io
 import pickle
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from copy import copy, deepcopy
 from typing import Any
 
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
 from lightning.pytorch.trainer import call
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
 from cotune.core.errors import InputError
+from cotune.torch.hosts import swapped
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart
 
@@ -34,6 +37,8 @@ class Books:
         self._counters: dict[str, Any] = {}
         self._latest: dict[str, Any] | None = None
         self._is_checked = self.is_frozen = False
+        # The data module's state before a step that has yet to be committed.
+        self._data_state: dict[str, Any] | None = None
         self.asker = _Asker(self)
 
     def outdate(self) -> None:
@@ -46,6 +51,24 @@ class Books:
         self._latest = None
         self._latest, self.is_frozen = deepcopy(self.state_dict()), True
 
+    def thaw(self) -> None:
+        self.is_frozen, self._latest, self._data_state = False, None, None
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        if self.is_frozen:
+            yield
+            return
+        self.freeze()
+        yield
+        self.is_frozen, self._latest = False, None
+
+    def note_data_module(self) -> None:
+        """Before a step. If that is given up for a save, the next launch has its batches again."""
+        data = self._trainer.datamodule
+        if data is not None and is_overridden("state_dict", data):
+            self._data_state = deepcopy(data.state_dict())
+
     def state_dict(self) -> dict[str, Any]:
         """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
         if self._latest is None and self.has_begun:
@@ -53,7 +76,7 @@ class Books:
             self._latest = {
                 "format": FORMAT,
                 "step": trainer.global_step,
-                "checkpoint": self._pack(trainer._checkpoint_connector.dump_checkpoint(False)),
+                "checkpoint": self._pack(self._dump()),
                 "should_stop": trainer.should_stop,
                 "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
                 "is_validating": loop.epoch_loop.is_validating,
@@ -83,7 +106,8 @@ class Books:
         stops = (_has_converged(each, saved.get("metrics", {})) for each in trainer.callbacks)
         has_converged = self._own_step is None and any(stops)
         trainer.should_stop = saved["should_stop"] and (self.has_begun or has_converged)
-        self.was_restored, self.is_frozen, self._latest = True, False, None
+        self.was_restored = True
+        self.thaw()
         if self.has_begun:
             self.restore_counters()
             loop.forget_restart()
@@ -95,6 +119,11 @@ class Books:
             connector.restore_precision_plugin_state()
             connector.restore_loops()
         connector._loaded_checkpoint = {}
+
+    def _dump(self) -> dict[str, Any]:
+        trainer, noted = self._trainer, self._data_state
+        with nullcontext() if noted is None else swapped(trainer.datamodule, state_dict=noted.copy):
+            return dict(trainer._checkpoint_connector.dump_checkpoint(False))
 
     def _restore(self, checkpoint: dict[str, Any]) -> None:
         """The job has restored the model, the optimizer and the schedulers, and they stay so."""

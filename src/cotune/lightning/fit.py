@@ -9,7 +9,6 @@ from typing import Any
 from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback
 from lightning.pytorch.loops.fit_loop import _FitLoop
-from lightning.pytorch.utilities.exceptions import SIGTERMException
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.seed import isolate_rng
 
@@ -17,7 +16,8 @@ from cotune.core.errors import InputError
 from cotune.lightning.books import Books
 from cotune.lightning.loaders import LoaderStates, as_one
 from cotune.lightning.meeting import Meeting
-from cotune.lightning.steps import StepLoop
+from cotune.lightning.signals import terminated
+from cotune.lightning.steps import AVERAGING, StepLoop
 from cotune.torch.hosts import Hosted, refuse, require_same_workers, swapped
 
 
@@ -162,15 +162,18 @@ class FitLoop(_FitLoop):
 
         def validate_and_report() -> None:
             steps.has_validated = True
-            validate()
+            with books.frozen():  # If a signal interrupts it, the next launch begins it again.
+                validate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
         self.held.enter_context(job.before_updates(steps.before_update))
-        with signals.ending_all(lambda: job.is_waiting), self.held:
+        sharing = job.sharing_signals(lambda: not books.is_frozen, self._swap_average)
+        with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
             self._before_step()
             while step := job.next_step(ends=self._before_step):
+                books.note_data_module()
                 result = steps.train(job, step)
                 # Now, so that a checkpoint after this step holds it.
                 if result and (job.progress.epoch != result.epoch or job.progress.finished):
@@ -178,9 +181,16 @@ class FitLoop(_FitLoop):
                     books.freeze()
                 books.outdate()
                 if trainer.received_sigterm:
-                    raise SIGTERMException
+                    raise terminated()
         self._end_epoch()
         self.on_run_end()
+
+    def _swap_average(self) -> None:
+        """As Lightning's callback does at each end of a validation."""
+        trainer: Any = self.trainer
+        for each in trainer.callbacks:
+            if isinstance(each, AVERAGING) and each._average_model is not None:
+                each._swap_models(trainer.lightning_module)
 
     def forget_restart(self) -> None:
         """The job knows its place, so Lightning need not guess."""

@@ -16,8 +16,10 @@ from cotune.lightning.meeting import Meeting
 from cotune.torch import Step, StepResult
 from cotune.torch.hosts import Hosted, swapped
 
+# Lightning 2.5 has none.
+AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
 # Even on a worker that had no batch. These meet in the process group, or keep an average.
-_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, getattr(callbacks, "WeightAveraging", Timer)
+_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, AVERAGING
 
 
 class StepLoop(_TrainingEpochLoop):
@@ -110,9 +112,12 @@ class StepLoop(_TrainingEpochLoop):
                 logger.log_metrics(self._job.metrics(), step=due - 1)
 
     def backward(self, loss: Tensor) -> None:
-        self.step.backward(self._job.judged_by_gradient(loss, 1), count=1)
+        """Lightning has divided by the owner's accumulation, and weighs all batches alike. So an
+        epoch's short last step has a smaller gradient, though no smaller a loss."""
+        whole = loss.item() * self.trainer.accumulate_grad_batches
+        self._job.backward(loss, self._batches_in_own_step(), whole, count=1)
 
-    def batches_in_own_step(self) -> int:
+    def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
         own: int = self.trainer.accumulate_grad_batches
         whole = self.trainer.num_training_batches
@@ -213,9 +218,7 @@ class StepLoop(_TrainingEpochLoop):
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
 
     def _outdate_books(self) -> None:
-        books = self.trainer.fit_loop.books
-        books.is_frozen = False
-        books.outdate()
+        self.trainer.fit_loop.books.thaw()
 
     def _batches_done(self, job: Hosted, epoch: int) -> int:
         if epoch == job.progress.epoch:
@@ -245,11 +248,7 @@ class _Optimization(_AutomaticOptimization):
     def _make_backward_fn(self, optimizer: Any) -> Callable[[Tensor], None]:
         def backward(loss: Tensor) -> None:
             _tell(self.trainer, "on_before_backward", loss)
-            # Lightning has divided by the owner's accumulation, and weighs all batches alike. So
-            # an epoch's short last step has a smaller gradient, though no smaller a loss.
-            own, batches = self.trainer.accumulate_grad_batches, self._steps.batches_in_own_step()
-            rest = loss.detach() * (own - batches) if batches < own else 0
-            self._steps.backward(loss * batches + rest)
+            self._steps.backward(loss)
             if self._steps.step.has_more:
                 _tell(self.trainer, "on_after_backward")
 

@@ -1,5 +1,6 @@
 """The stock trainer, with another loop inside `fit` if the job has a ticket."""
 
+import os
 from collections.abc import Mapping
 from contextlib import ExitStack
 from functools import partial
@@ -25,7 +26,14 @@ from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signatu
 
 from cotune.lightning.fit import FitLoop
 from cotune.lightning.signals import Signals
-from cotune.torch.hosts import DEFAULTS, WHOLE_MODEL, Hosted, is_asked_for, refuse
+from cotune.torch.hosts import (
+    DEFAULTS,
+    WHOLE_MODEL,
+    Hosted,
+    is_asked_for,
+    place_as_torchrun,
+    refuse,
+)
 
 _REFUSED_CALLBACKS = {
     BaseFinetuning: "the trained parameters must stay the same",
@@ -43,6 +51,8 @@ class Trainer(pl.Trainer):
         asked = is_asked_for()
         if asked and isinstance(name := kwargs.get("strategy"), str):
             refuse(name, name.startswith(("deepspeed", "fsdp")), WHOLE_MODEL)
+        if "RANK" in os.environ:  # Otherwise Lightning reads Slurm's, or starts the others itself.
+            place_as_torchrun()
         super().__init__(**kwargs)
         if not asked:
             return

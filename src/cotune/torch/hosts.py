@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from functools import partial
 from importlib import metadata
 from itertools import chain
@@ -19,8 +19,10 @@ from torch import Tensor
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.torch.contents import digest
+from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.launch import Launch
+from cotune.torch.peers import Peers, interruptible_collectives
 from cotune.torch.saving.state import Stateful
 from cotune.torch.stepper import Stepper
 from cotune.torch.update.updater import StepResult
@@ -36,6 +38,7 @@ class Hosted(Stepper[Any]):
     def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
         self._own = own
+        self._peers: Peers | None = None
         super().__init__(*parts, **options)
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
         self._learner.batches.inner_parts = []
@@ -62,16 +65,31 @@ class Hosted(Stepper[Any]):
         for name, (read, given) in self._fixed.items():
             refuse(f"changing {name} during training", read() != given, "the job has the first")
 
-    def judged_by_gradient(self, loss: Tensor, count: float) -> Tensor:
-        """A stock trainer applies any finite gradient, as that of a mean over no label is.
+    def backward(self, loss: Tensor, weight: float, booked: float, count: float) -> None:
+        """Adds `weight` times the gradient of `loss`, and `booked` to the step's sum of losses.
 
-        Such a loss is booked as the recent mean, so that it brings no target nearer.
+        The pass itself runs at the stock trainer's scale, on which hooks and 16 bits depend. That
+        trainer applies any finite gradient, as that of a mean over no label is. Such a loss is
+        booked as the recent mean, so that it brings no target nearer.
         """
-        if math.isfinite(loss.item()):
-            return loss
-        recent = self.progress.loss_sum / (self.progress.loss_weight or 1)
-        booked: Tensor = _BookedAs.apply(loss, recent * count)  # type: ignore[no-untyped-call]
-        return booked
+        assert self._step
+        if not math.isfinite(booked):
+            booked = self.progress.loss_sum / (self.progress.loss_weight or 1) * count
+        if self._step.trial:  # It runs the pass itself.
+            loss, weight = loss * weight, 1
+        with self._weighing(weight):
+            self._step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
+
+    @contextmanager
+    def _weighing(self, weight: float) -> Iterator[None]:
+        gradients = self._learner.gradients
+        with ExitStack() as stack:
+            if isinstance(self._running, OnDDP):  # It adds them up in the parameters.
+                for each in gradients.parameters:
+                    stack.enter_context(each.register_hook(lambda part: part * weight))  # type: ignore[no-untyped-call]
+            else:
+                stack.enter_context(swapped(gradients, weight=weight))
+            yield
 
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
@@ -123,17 +141,50 @@ class Hosted(Stepper[Any]):
 
     def before_updates(self, hook: Callable[[], object]) -> AbstractContextManager[None]:
         """In here `hook` runs ahead of each update, once the gradients are the step's."""
-        return swapped(self._learner.updater, before_update=hook)
+
+        def with_own_gradients() -> None:
+            # A hook may keep them, and the job writes the next step's into the same memory.
+            for parameter in self._learner.gradients.parameters:
+                if parameter.grad is not None:
+                    parameter.grad = parameter.grad.clone()
+            hook()
+
+        return swapped(self._learner.updater, before_update=with_own_gradients)
 
     def fill_gradients(self, skipped: StepResult) -> None:
         """A stock trainer's hooks hear of every step, and may count on its gradients."""
         for parameter in self._learner.gradients.parameters:
             parameter.grad = torch.full_like(parameter, math.nan if skipped.non_finite_ranks else 0)
 
+    @contextmanager
+    def sharing_signals(
+        self, hooks_lag: Callable[[], bool], swap_average: Callable[[], object] = bool
+    ) -> Iterator[None]:
+        """Enter it on all ranks together, and leave it after `running`.
+
+        `hooks_lag` while some have yet to hear of the last step, for which a signal then waits.
+        `swap_average` exchanges the model's weights with an average that is kept of them.
+        """
+        with ExitStack() as stack:
+            if self.workers > 1 and dist.is_initialized():
+                self._peers = stack.enter_context(closing(Peers()))
+                stack.enter_context(interruptible_collectives())
+            if isinstance(self._running, Tuned):
+                self._running.peers, self._running.hooks_lag = self._peers, hooks_lag
+                self._running.swap_average = swap_average
+            yield
+
+    def pass_on(self, signal: int) -> None:
+        """To the other ranks, also if the job has not held it back."""
+        if self._peers:
+            self._peers.tell(signal)
+            self._peers.close()
+
     @property
-    def is_waiting(self) -> bool:
-        """The script's thread is waiting for the other workers."""
-        return isinstance(self._running, Tuned) and self._running.inside
+    def must_leave(self) -> bool:
+        """In a signal's handler: the script would go on to wait for workers that may be gone."""
+        running = self._running
+        return isinstance(running, Tuned) and (running.inside or running.has_interrupted)
 
     @property
     def step_is_own(self) -> bool:
@@ -147,7 +198,7 @@ class Hosted(Stepper[Any]):
 class _BookedAs(torch.autograd.Function):
     @staticmethod
     def forward(_: Any, loss: Tensor, value: float) -> Tensor:
-        return torch.full_like(loss, value)
+        return torch.full_like(loss, value, dtype=torch.float64)
 
     @staticmethod
     def backward(_: Any, *gradients: Tensor) -> tuple[Tensor, None]:
@@ -187,6 +238,14 @@ def is_asked_for() -> bool:
         # Where Lightning starts the processes itself, it sets no RANK.
         Launch.read({"RANK": "0", **os.environ}).ticket_file()
     return bool(ticket_path(os.environ) or os.environ.get("COTUNE_RESUME"))
+
+
+def place_as_torchrun() -> None:
+    """The libraries read torchrun's variables, of which other launchers set few or none."""
+    if ticket_path(os.environ) and "LOCAL_RANK" not in os.environ:
+        with suppress(InputError):  # The job will say so.
+            for name, value in Launch.read(os.environ).as_torchrun().items():
+                os.environ.setdefault(name, str(value))
 
 
 def require_same_workers(workers: int, remedy: str) -> None:

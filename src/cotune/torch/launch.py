@@ -63,6 +63,18 @@ class Launch:
         given = {"RANK", "MASTER_ADDR", "MASTER_PORT"} <= self.environment.keys()
         return "env://" if given else f"tcp://{self.master}"
 
+    def as_torchrun(self) -> dict[str, object]:
+        """The variables that would describe this launch, if it has several workers."""
+        if self.workers == 1:
+            return {}
+        given = self.environment
+        place: dict[str, object] = {"RANK": self.rank, "WORLD_SIZE": self.workers}
+        place |= {"MASTER_ADDR": self.master.host, "MASTER_PORT": self.master.port}
+        if self._on_one_machine:
+            return place | {"LOCAL_WORLD_SIZE": self.workers, "LOCAL_RANK": self.rank}
+        local, node = given.get("SLURM_LOCALID", 0), given.get("SLURM_NODEID", self.rank)
+        return place | {"LOCAL_RANK": local, "NODE_RANK": node}
+
     @property
     def grace_s(self) -> float:
         given = "COTUNE_GRACE" in self.environment

@@ -14,7 +14,7 @@ from transformers.trainer_utils import has_length
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.data.sameness import OTHER_DATA
-from cotune.torch.hosts import Hosted
+from cotune.torch.hosts import Hosted, swapped
 from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import unprepare
 from cotune.transformers.passes import Passes
@@ -72,6 +72,8 @@ class Loop:
         self._passes = Passes(trainer, model, self._epoch_batches)
         self._is_sized = has_length(prepared)
         self._step_is_open = False
+        # Callbacks are hearing that a step or an epoch has ended.
+        self._is_ending = False
         # Of the latest step, for the log.
         self._grad_norm: float | None = None
         self._rate: float | None = None
@@ -100,7 +102,7 @@ class Loop:
             epoch, steps = divmod(trainer.state.global_step, self._epoch_steps)
             skipped = 0 if trainer.args.ignore_data_skip else steps * self._accumulation
             job.start_at(trainer.state.global_step, epoch, skipped)
-        with self._held, self._optimizer_events():
+        with job.sharing_signals(lambda: self._is_ending), self._held, self._optimizer_events():
             self._before_step()
             while step := job.next_step(ends=self._before_step):
                 self._train(step)
@@ -244,4 +246,5 @@ class Loop:
     def _tell(self, event: str) -> None:
         trainer = self._trainer
         handle = getattr(trainer.callback_handler, event)
-        trainer.control = handle(trainer.args, trainer.state, trainer.control)
+        with swapped(self, _is_ending=event in ("on_step_end", "on_epoch_end")):
+            trainer.control = handle(trainer.args, trainer.state, trainer.control)

@@ -6,7 +6,7 @@ it divides by that, the job weighs the micro-batch by its labels, and otherwise 
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from cotune.core.errors import InputError
 from cotune.torch import Step
 from cotune.torch.data.generators import Generators
-from cotune.torch.hosts import Hosted, swapped
+from cotune.torch.hosts import Hosted, refuse, swapped
 
 
 class Passes:
@@ -40,45 +40,63 @@ class Passes:
             yield
         taken = iter(step)
         while loaded := step.peek(own):
-            with swapped(trainer.accelerator, gather=_own):
-                group, labels = trainer.get_batch_samples(
-                    iter(loaded), len(loaded), trainer.args.device
-                )
+            group, labels, shares = self._prepare(loaded)
             if job.step_is_own:
                 batches = len(loaded)
             elif labels is not None:
                 labels = labels * (batches / len(loaded))
             trainer.current_gradient_accumulation_steps = batches
-            for inputs, _ in zip(group, loaded, strict=True):
+            for inputs, share in zip(group, shares, strict=True):
                 yield
                 next(taken)
                 trainer.accelerator.sync_gradients = not step.has_more
-                self._pass(step, inputs, labels, batches)
+                self._pass(inputs, labels, share, batches)
                 self._count(inputs)
 
-    def _pass(self, step: Step[Any], inputs: Any, labels: Any, batches: int) -> None:
-        trainer = self._trainer
-        if labels is None or self._workers == 1:  # The model is told the truth.
-            self._train(inputs, labels, lambda loss: self._add(step, loss * batches, 1))
+    def _prepare(self, loaded: Sequence[Any]) -> tuple[list[Any], Any, Sequence[float | None]]:
+        """The inputs, their labels' number, and each one's share if that lacks other workers'."""
+        trainer, device = self._trainer, self._trainer.args.device
+        gathered: list[float] = []
+
+        def gather(value: Tensor) -> Tensor:
+            if isinstance(value, Tensor):
+                gathered.append(float(value.sum()))
+            return value
+
+        with swapped(trainer.accelerator, **{"gather": gather} if self._workers > 1 else {}):
+            group, labels = trainer.get_batch_samples(iter(loaded), len(loaded), device)
+            if labels is None or not gathered:
+                return group, labels, [None] * len(loaded)
+            # It may have been kept from being 0.
+            is_sum = any(abs(float(labels) - each) <= 1 for each in gathered)
+            why = "workers learn each other's numbers only after a step: return accelerator.gather"
+            refuse("this count of num_items_in_batch", not is_sum, f"{why}(own_count).sum()")
+            shares = [float(trainer._get_num_items_in_batch([it], device) or 0) for it in group]
+        if not math.isclose(sum(shares), float(labels)):  # A subclass counts in its own way.
+            shares = [float(labels) / len(loaded)] * len(loaded)
+        return group, labels, shares
+
+    def _pass(self, inputs: Any, labels: Any, share: float | None, batches: int) -> None:
+        if share is None:  # The model is told the truth.
+            self._train(inputs, labels, lambda loss: self._add(loss, batches, 1))
             return
         told = torch.tensor(float(max(1, round(float(labels))) * self._workers))
-        with swapped(trainer.accelerator, gather=_own):
-            own = float(trainer._get_num_items_in_batch([inputs], trainer.args.device) or 0)
-        trial = _Trial(told) if self._divides is None and own else None
+        trial = _Trial(told) if self._divides is None and share else None
 
         def backward(loss: Tensor) -> None:
             if trial:
                 self._divides = trial.divides(loss, lambda other: self._try(inputs, other))
             if self._divides is False:
-                self._add(step, loss * batches, 1)
+                self._add(loss, batches, 1)
             else:
-                self._add(step, loss * (float(told) / self._workers), own)
+                self._add(loss, float(told) / self._workers, share)
 
         self._train(inputs, trial.watched if trial else told, backward)
 
-    def _add(self, step: Step[Any], loss: Tensor, count: float) -> None:
-        step.backward(self._job.judged_by_gradient(loss, count), count=count)
-        self.losses.append(loss.item() if count else 0.0)
+    def _add(self, loss: Tensor, weight: float, count: float) -> None:
+        weighed = loss.item() * weight
+        self._job.backward(loss, weight, weighed, count)
+        self.losses.append(weighed if count else 0.0)
 
     def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> None:
         with swapped(self._trainer.accelerator, backward=lambda loss, **_: backward(loss)):

@@ -13,6 +13,7 @@ from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import get_last_checkpoint
 
 from cotune.transformers import Trainer
+from tests.pytorch.hooks import traces
 from tests.pytorch.hooks.traces import assert_same, gradient_norm, names, preempt, weight_sum
 from tests.pytorch.hosting import Crash, on_cluster
 from tests.pytorch.test_transformers import model_for, summed, texts
@@ -56,7 +57,7 @@ def draw(seed):
     patience = evaluation != "no" and pick([0, 0, 2])
     if patience:
         arguments |= {"load_best_model_at_end": True, "save_strategy": evaluation}
-    return {
+    script = {
         "arguments": arguments,
         "patience": patience,
         "rows": pick([20, 27]),
@@ -64,7 +65,18 @@ def draw(seed):
         "break": ["pause", "signal", "none"][seed % 3],
         "at": draws.randint(1, 4),
         "asks_to_resume": pick([False, True]),
-    }
+    } | traces.later_draws(seed, draws)
+    if script["where"]:
+        script["patience"], arguments["load_best_model_at_end"] = 0, False
+        arguments |= {"eval_strategy": "steps", "eval_on_start": False}
+        arguments |= {"max_steps": -1, "num_train_epochs": 3}
+    if script["where"] == "another size":  # Each token must weigh the same in any micro-batch.
+        arguments |= {"gradient_accumulation_steps": 2, "average_tokens_across_devices": True}
+        script |= {"rows": 24, "loss": "the model's"}
+    elif "unlabelled rows" in script["troubles"]:
+        arguments["per_device_train_batch_size"] = 1
+    arguments["dataloader_num_workers"] = int("loader processes" in script["troubles"])
+    return script
 
 
 class Counting(transformers.TrainerCallback, ExportableState):
@@ -119,6 +131,20 @@ class Breaking(transformers.TrainerCallback):
             raise Crash
 
 
+class Stalling(transformers.TrainerCallback):
+    def __init__(self, where, victims):
+        self.where, self.victims = where, victims
+        traces.make_group_for_stall()
+
+    def on_prediction_step(self, args, state, control, **_):
+        if self.where == "in a validation" and state.global_step:
+            traces.stall(self.victims)
+
+    def on_epoch_begin(self, args, state, control, **_):
+        if self.where == "in a hook" and state.global_step:
+            traces.stall(self.victims)
+
+
 class Stock(transformers.Trainer):
     """It also saves, unheard, after each step and each whole epoch, as the cluster may."""
 
@@ -137,15 +163,20 @@ class Stock(transformers.Trainer):
 def launch(script, output, stock, how=None, at=None, resume=None, hands_over_at=None, **more):
     trace = []
     recorder = Recorder(trace)
-    callbacks = [recorder, Breaking(how, at), Counting()]
+    stalls = how == "signal" and script["where"]
+    breaking = Stalling(script["where"], script["victims"]) if stalls else Breaking(how, at)
+    callbacks, rows = [recorder, breaking, Counting()], texts(script["rows"])
+    if "unlabelled rows" in script["troubles"]:
+        rows[7]["labels"].fill_(-100)
     if script["patience"]:
         callbacks.append(transformers.EarlyStoppingCallback(script["patience"], 9.0))
     arguments = {"use_cpu": True, "disable_tqdm": True, "per_device_train_batch_size": 2}
-    pin = {"pin": (32, script["arguments"]["gradient_accumulation_steps"])}
+    arguments |= script["arguments"] | more
+    pin = {"pin": (32, arguments["gradient_accumulation_steps"])}
     recorder.trainer = trainer = (Stock if stock else Trainer)(
         model=model_for("still"),
-        args=transformers.TrainingArguments(str(output), **arguments | script["arguments"] | more),
-        train_dataset=texts(script["rows"]),
+        args=transformers.TrainingArguments(str(output), **arguments),
+        train_dataset=rows,
         eval_dataset=texts(4),
         callbacks=callbacks,
         compute_loss_func=LOSSES[script["loss"]] and _also_for_evaluation(LOSSES[script["loss"]]),
@@ -171,8 +202,13 @@ def _crash(*_):
 def run(folder, seed):
     script, job = draw(seed), f"hf-hooks-{seed}"
     how, at, ours, stock = script["break"], script["at"], folder / job, folder / f"stock-{job}"
-    with on_cluster(folder, job):
+    with on_cluster(folder, job), traces.troubled(script):
         first = launch(script, ours, False, how, at)
+    if script["where"]:
+        larger = {"per_device_train_batch_size": 4, "gradient_accumulation_steps": 1}
+        with on_cluster(folder, job), traces.troubled(script):
+            second = launch(script, ours, False, **larger if how == "pause" else {})
+        return first, second, launch(script, stock, True), None
     asks = script["asks_to_resume"] and how == "pause"
     with on_cluster(folder, job):
         second = launch(script, ours, False, resume=get_last_checkpoint(ours) if asks else None)
@@ -192,6 +228,8 @@ def run(folder, seed):
 
 def check(seed, first, second, stock_first, stock_second):
     script, step = draw(seed), second[0][1]["global_step"]
+    if script["where"]:
+        return _check_against_unbroken(script, first, second, stock_first)
     if names(stock_first)[-1] == "on_train_end":
         assert_same(first, stock_first)
     else:  # The stock launch crashed as it began a step.
@@ -208,3 +246,16 @@ def check(seed, first, second, stock_first, stock_second):
             [("end", {"weights": second[-1][1]["weights"]})],
             [("end", {"weights": last["weights"]})],
         )
+
+
+def _check_against_unbroken(script, first, second, stock):
+    if script["break"] == "signal":
+        assert_same(first, stock[: len(first)])
+        assert len(first) < len(stock)
+    assert second[0][1]["global_step"] == max(facts["global_step"] for _, facts in first)
+    assert_same(_milestones(first + second), _milestones(stock))
+
+
+def _milestones(trace):
+    kept, hooks = ("global_step", "epoch", "weights", "rate"), ("on_step_end", "on_evaluate")
+    return [(hook, {key: facts[key] for key in kept}) for hook, facts in trace if hook in hooks]

@@ -14,8 +14,10 @@ from lightning.pytorch import callbacks
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from torch.nn.functional import cross_entropy
 from torch.optim import lr_scheduler
+from torch.utils.data import DataLoader
 
 from cotune.lightning import Trainer
+from tests.pytorch.hooks import traces
 from tests.pytorch.hooks.traces import assert_same, gradient_norm, names, preempt, weight_sum
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.toys import classifier, points
@@ -42,7 +44,7 @@ def draw(seed):
     if "val_check_interval" in options and not asks and pick([False, True]):
         options["check_val_every_n_epoch"] = None
     saving = [{}, {"every_n_train_steps": 2, "save_top_k": -1}, {"monitor": "held_out"}]
-    return {
+    script = {
         "options": options,
         "rows": pick([48, 52]),
         "scheduler": pick(["step", "epoch"] + ["plateau"] * (not sparse)),
@@ -53,7 +55,15 @@ def draw(seed):
         "at": draws.randint(1, 5),
         "victims": pick([(0,), (1,), (0, 1)]),
         "asks_to_resume": asks,
-    }
+    } | traces.later_draws(seed, draws)
+    if script["where"]:
+        script["averages"] = hasattr(callbacks, "EMAWeightAveraging")
+        options["max_steps"] = -1
+    if script["where"] == "another size":  # Nothing may count batches, or weigh them.
+        script["options"] = {"accumulate_grad_batches": 2, "max_epochs": 4}
+        script |= {"rows": 48, "at": 3 * pick([1, 2])}
+        script["troubles"] = [each for each in script["troubles"] if each != "unlabelled rows"]
+    return script
 
 
 class Module(pl.LightningModule):
@@ -88,15 +98,20 @@ class Module(pl.LightningModule):
 
 
 class Data(pl.LightningDataModule):
-    def __init__(self, rows):
+    def __init__(self, script):
         super().__init__()
-        self.rows, self.validations = rows, 0
+        self.script, self.validations = script, 0
+        self.processes = int("loader processes" in script["troubles"])
 
     def train_dataloader(self):
-        return points(self.rows, shuffle=True)
+        rows = points(self.script["rows"]).dataset
+        if "unlabelled rows" in self.script["troubles"]:
+            rows.tensors[1][12:] = -100
+        batch = self.script.get("batch", 4)
+        return DataLoader(rows, batch, shuffle=True, num_workers=self.processes)
 
     def val_dataloader(self):
-        return points(8)
+        return points(8, num_workers=self.processes)
 
     def state_dict(self):
         return {"validations": self.validations}
@@ -173,10 +188,27 @@ class Breaking(pl.Callback):
             trainer.should_stop = self.flinches = False
 
 
+class Stalling(pl.Callback):
+    def __init__(self, where, victims):
+        self.where, self.victims = where, victims
+        traces.make_group_for_stall()
+
+    def on_validation_batch_start(self, trainer, *_):
+        if self.where == "in a validation" and not trainer.sanity_checking:
+            traces.stall(self.victims)
+
+    def on_train_epoch_start(self, trainer, _):
+        if self.where == "in a hook" and trainer.current_epoch == 1:
+            traces.stall(self.victims)
+
+
 def launch(script, output, stock, how=None, resume=None):
     pl.seed_everything(0, verbose=False)
     trace, counting = [], Counting()
-    listed = [Recorder(trace, counting), Breaking(how, script["at"], script["victims"]), counting]
+    breaking = Breaking(how, script["at"], script["victims"])
+    if how == "signal" and script["where"]:
+        breaking = Stalling(script["where"], script["victims"])
+    listed = [Recorder(trace, counting), breaking, counting]
     listed.append(saving := callbacks.ModelCheckpoint(output, **script["saving"]))
     if script["patience"]:
         listed.append(callbacks.EarlyStopping("held_out", 9, script["patience"], strict=False))
@@ -196,7 +228,7 @@ def launch(script, output, stock, how=None, resume=None):
     # A path is more than a checkpoint may hold, unless the script says so.
     module = Module(script["scheduler"], None if script["asks_to_resume"] else output)
     with suppress(SIGTERMException):
-        trainer.fit(module, datamodule=Data(script["rows"]), ckpt_path=resume)
+        trainer.fit(module, datamodule=Data(script), ckpt_path=resume)
     torch.distributed.barrier()
     return trace, saving.best_model_path
 
@@ -204,10 +236,13 @@ def launch(script, output, stock, how=None, resume=None):
 def run(folder, seed):
     script, job = draw(seed), f"pl-hooks-{seed}"
     how, asks, stock = script["break"], script["asks_to_resume"], folder / f"stock-{job}"
-    with on_cluster(folder, job):
+    with on_cluster(folder, job), traces.troubled(script):
         first, saved = launch(script, folder / job, False, how)
-    with on_cluster(folder, job):
-        second, _ = launch(script, folder / job, False, resume=saved if asks else None)
+    again = script
+    if script["where"] == "another size":
+        again = script | {"batch": 8, "options": script["options"] | {"accumulate_grad_batches": 1}}
+    with on_cluster(folder, job), traces.troubled(script):
+        second, _ = launch(again, folder / job, False, resume=saved if asks else None)
     paused, saved = launch(script, stock, True, how) if how == "pause" else (None, None)
     if asks:
         return first, second, paused, launch(script, stock, True, resume=saved)[0]
@@ -224,6 +259,9 @@ def check(seed, first, second, paused, stock):
     start = names(second).index("on_train_start")
     assert names(second)[:2] == ["on_load_checkpoint", "on_fit_start"]
     assert second[start][1]["step"] == max(facts["step"] for _, facts in first)
+    if script["where"] == "another size":
+        ends = [[_only(trace[-1], "step", "weights", "rate")] for trace in (second, stock)]
+        return assert_same(*ends)
     if "on_train_batch_start" not in names(second):
         assert_same(first, stock)
         return assert_same(*([_only(trace[-1], "step", "weights")] for trace in (second, stock)))

@@ -3,6 +3,7 @@
 HOOK_SEEDS=100:200 tries other seeds.
 """
 
+import multiprocessing
 import os
 from functools import partial
 from importlib import import_module
@@ -10,10 +11,13 @@ from importlib import import_module
 import pytest
 import torch
 
-SEEDS = range(*map(int, os.environ.get("HOOK_SEEDS", "0:6").split(":")))
+from tests.pytorch.hooks.traces import PLAIN_SEEDS, TROUBLES
+
+SEEDS = range(*map(int, os.environ.get("HOOK_SEEDS", "0:12").split(":")))
 
 
 def run_all(name, folder):
+    multiprocessing.set_start_method("fork", force=True)  # For loaders, as in a script.
     torch.distributed.init_process_group("gloo")
     return {seed: import_module(name).run(folder, seed) for seed in SEEDS}
 
@@ -33,3 +37,11 @@ def test_hooks_see_what_the_stock_trainer_shows(prefix, name, on_two_workers):
                 failures[seed] = f"seed {seed}: {error!r}\n  in {scripts.draw(seed)}"
     if failures:
         pytest.fail("\n".join(failures.values()))
+
+
+@pytest.mark.parametrize("name", ["hugging_face", "lightning_scripts"])
+def test_the_usual_seeds_draw_every_trouble_and_a_signal_to_one_rank(name):
+    scripts = list(map(import_module(f"tests.pytorch.hooks.{name}").draw, range(PLAIN_SEEDS, 12)))
+    assert {trouble for script in scripts for trouble in script["troubles"]} == set(TROUBLES)
+    alone = {script["where"] for script in scripts if len(script["victims"]) == 1}
+    assert alone >= {"in a validation", "in a hook"}

@@ -3,11 +3,63 @@
 import os
 import signal
 import time
+from contextlib import ExitStack, contextmanager
+from unittest.mock import patch
 
 import pytest
 import torch
 
+from cotune.torch.engines import preemption
+from cotune.worker.core.quotas import Quotas
 from tests.pytorch.toys import weights
+
+# The seeds below draw none of the troubles.
+PLAIN_SEEDS = 6
+TROUBLES = "slow worker", "loader processes", "unlabelled rows"
+# Each later seed has one of these for its break.
+LATER_BREAKS = "in a validation", "in a hook", "another size"
+
+
+def later_draws(seed, draws):
+    """Besides the script: its troubles, and maybe another kind of break."""
+    if seed < PLAIN_SEEDS:
+        return {"troubles": [], "where": None}
+    troubles = [each for each in TROUBLES if draws.random() < 0.6]
+    victims, where = [(0,), (0, 1), (1,)][seed // 3 % 3], LATER_BREAKS[seed % 3]
+    how = "pause" if where == "another size" else "signal"
+    later = {"troubles": troubles, "where": where, "victims": victims, "break": how}
+    return later | {"asks_to_resume": False}
+
+
+@contextmanager
+def troubled(script):
+    """The lead has found rank 1 to be nine times as slow; and a signal is short of patience."""
+    with ExitStack() as stack:
+        if "slow worker" in script["troubles"]:
+            slowness = property(lambda _: {1: 9.0}, lambda *_: None)
+            stack.enter_context(patch.object(Quotas, "slowness", slowness, create=True))
+            stack.enter_context(patch.object(Quotas, "observe", lambda *_: None))
+        if script["where"]:
+            stack.enter_context(patch.object(preemption, "_PATIENCE_S", 0.3))
+        yield
+
+
+def stall(victims):
+    """Until the signal ends it. Ranks that have had none wait for these in the process group."""
+    if torch.distributed.get_rank() in victims:
+        os.kill(os.getpid(), signal.SIGTERM)
+        for _ in range(600):
+            time.sleep(0.1)
+        raise AssertionError("the signal has not interrupted the script")
+    torch.distributed.barrier(_aside[-1])
+
+
+_aside = []
+
+
+def make_group_for_stall():
+    """The wait in it is never answered, so it serves once."""
+    _aside.append(torch.distributed.new_group())
 
 
 def weight_sum(model):

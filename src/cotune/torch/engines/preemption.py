@@ -30,7 +30,8 @@ _log = logging.getLogger(__name__)
 class Preemption:
     """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
 
-    `when_safe` makes a call that may raise, as soon as that thread can bear it.
+    `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_delivery` comes
+    just before the signal takes its course.
     """
 
     def __init__(
@@ -40,7 +41,9 @@ class Preemption:
         on_overdue: Callable[[], None],
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
+        on_delivery: Callable[[], object] = bool,
     ) -> None:
+        self._on_delivery = on_delivery
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
@@ -121,6 +124,8 @@ class Preemption:
             hear(catches_up)
 
     def deliver(self) -> None:
+        if self.pending is not None:
+            self._on_delivery()
         number, self.pending = self.pending, None
         if number is None:
             return

@@ -27,6 +27,7 @@ from cotune.torch.engines.posting import (
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.learner import Learner
+from cotune.torch.peers import Peers
 from cotune.torch.saving.hashed import glimpse
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
@@ -69,6 +70,14 @@ class Tuned:
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = self._closed = False
         self._left_at = time.monotonic()
+        # For a trainer: see `Hosted.sharing_signals`.
+        self.peers: Peers | None = None
+        self.swap_average: Callable[[], object] = bool
+        self.hooks_lag: Callable[[], bool] = bool
+        # The job is saved, and the signal is taking its course in the middle of the script's work.
+        self.has_interrupted = False
+        # In `_without_average`, which a reminder of the signal must not enter again.
+        self._is_swapped = False
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
             lambda: run_worker(placement, spec, trainer, notice=notice),
@@ -76,10 +85,11 @@ class Tuned:
         )
         self._preemption = Preemption(
             grace_s,
-            on_signal=lambda: self._loop.tell(self._notice.give),
+            on_signal=self._on_signal,
             on_overdue=self._interrupt,
             on_deadline=self._release,
             when_safe=self._loop.outside,
+            on_delivery=lambda: self.peers.close() if self.peers else None,
         )
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         self._loop.start()
@@ -216,8 +226,9 @@ class Tuned:
         deadline.daemon = True
         deadline.start()
         try:
-            if not self._save():
-                self._say_unsaved()
+            with self._without_average():
+                if not self._save():
+                    self._say_unsaved()
         finally:
             deadline.cancel()
 
@@ -268,22 +279,41 @@ class Tuned:
             except Exception as error:  # It comes back as the end, once the others have heard.
                 self._loop.post(partial(_fail, answer, error))
 
+    def _on_signal(self) -> None:
+        if self.peers and self._preemption.pending:
+            self.peers.tell(self._preemption.pending)
+        self._loop.tell(self._notice.give)
+
     def _interrupt(self) -> None:
         """The script is busy with something else, which may be using other weights."""
-        if self.inside or self._over:
+        if self.inside or self._over or self._is_swapped:
             return
         if self._preemption.is_too_late:
             if not self._holds_its_weights():
                 self._say_unsaved()
             self._let_go()
-        elif self._preemption.is_overdue(self._left_at, self._may_lag) and self._save():
-            self._let_go()
+        elif self._preemption.is_overdue(self._left_at, self._may_lag):
+            with self._without_average():
+                if self._save():
+                    self.has_interrupted = True
+                    self._let_go()
+                    self.has_interrupted = False
+
+    @contextlib.contextmanager
+    def _without_average(self) -> Iterator[None]:
+        """A script that leaves from in here keeps the trained weights."""
+        swap = bool if self._holds_its_weights() else self.swap_average
+        self._is_swapped = True
+        swap()
+        yield
+        swap()
+        self._is_swapped = False
 
     @property
     def _may_lag(self) -> bool:
         """The script may have yet to update its objects for the last step, or to report on it."""
         has_more = self._learner.state.has_scripts_objects or self._learner.goal.script_judges
-        return self._is_between_steps and has_more
+        return self._is_between_steps and (has_more or self.hooks_lag())
 
     def _save(self) -> bool:
         """Away from `next_step`. False if the model holds other weights, such as an average."""

@@ -50,6 +50,8 @@ class Gradients:
         self.summed = self.total
         self.alternates = not self._total_memory.is_large
         self.used = np.zeros(len(named), np.float32)
+        # What a gradient is multiplied by as it is taken.
+        self.weight = 1.0
         self._in_step = self._in_backward = False
         self._ready: Callable[[int], None] | None = None
         self._indices = {id(parameter): index for index, parameter in enumerate(self.parameters)}
@@ -235,6 +237,8 @@ class Gradients:
                 continue
             parameter.grad = None
             gradient = gradient.detach() if gradient.requires_grad else gradient
+            if self.weight != 1:
+                gradient = gradient.float() * self.weight
             if self.used[index]:
                 further[index] = gradient
             else:
