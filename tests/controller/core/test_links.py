@@ -94,3 +94,14 @@ def test_a_crew_waits_for_dropped_gateways_that_may_still_send_to_each_other(cap
     assert job.configuration.generation == (1 if waits else 2)
     run(world, 1, stepping=False)
     assert job.configuration.generation == 2
+
+
+def test_a_second_launch_waits_for_the_ranks_of_one_that_gave_way_to_wind_down():
+    world = World(fleet_of(cap=100))
+    first, second = world.start(), world.submit()
+    world.settle()
+    world.tick()
+    world.settle()
+    assert first.stopped and not second.configuration
+    run(world, 1)
+    assert second.configuration

@@ -80,6 +80,8 @@ class Job:
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
+        # When the newest one's own lead said so, unless it was only to save.
+        self.left_at, self._has_rounds = -inf, True
         # By generation, when each silent launch whose lead has exited will have stopped sending.
         self._stops_at: dict[int, float] = {}
         # Its last loss was not finite; that, or its last step was skipped.
@@ -286,6 +288,8 @@ class Job:
         self._confirm(now, newest, report.committed)
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
+            if report.generation == report.left > self.ended_generation and self._has_rounds:
+                self.left_at = now
             self.ended_generation = newest.generation
             self._unbook(newest.generation)
         if report.generation != newest.generation or not self.live or report.is_stuck:
@@ -465,6 +469,7 @@ class Job:
         return self.testimony.adopt(record) if self.testimony.accepted else record
 
     def generation_opened(self, now: float, step: int) -> None:
+        self.left_at, self._has_rounds = -inf, not (self.request and self.request.only_saves)
         if not self.live and self.number:
             ending = self.ending or Ending("finished")
             self.concluded = None if ending.outcome == "failed" else ending

@@ -24,6 +24,8 @@ _MISSED_KEEPALIVES = 3
 ANSWER_S = 2.0
 # A lead may drop a gateway 3 s after it is cut off. That takes up to 10 s to hold back.
 HOLDING_BACK_S = 7.0
+# Ranks that are told to leave a generation wait this long for a commit that is on its way.
+WINDING_DOWN_S = 1.0
 # For a lead to tell its gateways.
 _TELLING_S = 1.0
 

@@ -7,7 +7,7 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.controller.core.lease import HOLDING_BACK_S
+from cotune.controller.core.lease import HOLDING_BACK_S, WINDING_DOWN_S
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
@@ -128,10 +128,12 @@ class Links:
         return bool(spec and may_run and job.granted < self.unlimited(spec))
 
     def may_have_strays(self, now: float, job: Job, request: GenerationRequest) -> bool:
-        """Whether workers that a crew has dropped may still send, to each other or the store."""
+        """Whether workers that are not in the new crew may still send under the last grant."""
         spec = job.latest.spec
         if not (spec and job.holds_share and job.granted < self.unlimited(spec)):
             return False
+        if not request.live and request.cause == "first" and now - job.left_at < WINDING_DOWN_S:
+            return True
         uploads = self._links_used(spec.pod_sizes) != spec.pod_sizes.keys()
         return request.unheard_pods + uploads > 1 and job.holders.waited_s(now) < HOLDING_BACK_S
 
