@@ -125,7 +125,8 @@ def test_an_array_among_the_metrics_is_saved(tmp_path):
 
 
 def test_an_interrupted_evaluation_that_uses_up_the_patience_ends_the_run(tmp_path, monkeypatch):
-    stock, _ = build(tmp_path / "stock", "early", stock=True)
+    single = {"gradient_accumulation_steps": 1, "cotune": {"pin": (32, 1)}}  # No stop in a step.
+    stock, _ = build(tmp_path / "stock", "early", stock=True, **single)
     stock.train()
 
     class Interrupts(transformers.TrainerCallback):
@@ -135,11 +136,11 @@ def test_an_interrupted_evaluation_that_uses_up_the_patience_ends_the_run(tmp_pa
                 raise hosting.Crash
 
     with hosting.ticket(tmp_path), suppress(hosting.Crash):
-        first, _ = build(tmp_path / "ours", "early")
+        first, _ = build(tmp_path / "ours", "early", **single)
         first.add_callback(Interrupts())
         first.train()
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
-    second, _ = build(tmp_path / "ours", "early")
+    second, _ = build(tmp_path / "ours", "early", **single)
     second.train()
     assert second.state.global_step == stock.state.global_step
 
