@@ -145,6 +145,23 @@ def test_an_interrupted_evaluation_that_uses_up_the_patience_ends_the_run(tmp_pa
     assert second.state.global_step == stock.state.global_step
 
 
+@pytest.mark.parametrize(("strategy", "step"), [("steps", 3), ("epoch", 7)])
+def test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run(
+    tmp_path, monkeypatch, strategy, step
+):
+    def interrupt(at):
+        if at == step:
+            first.job.export(tmp_path / "export")
+            raise hosting.Crash
+
+    stock = train(tmp_path / "stock", stock=True, eval_strategy=strategy)
+    with hosting.ticket(tmp_path), suppress(hosting.Crash):
+        first, _ = build(tmp_path / "ours", after_step=interrupt, eval_strategy=strategy)
+        first.train()
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert_alike(train(tmp_path / "ours", eval_strategy=strategy), stock)
+
+
 class OwnBatches:
     batch_size = 3
 

@@ -7,11 +7,13 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 import torch
 
+from cotune.core.errors import CotuneError
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
@@ -22,7 +24,7 @@ from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_resume import Holder
-from tests.pytorch.toys import Line, classifier, points, train
+from tests.pytorch.toys import Line, classifier, line_job, points, train
 
 STEPS = 12
 
@@ -79,6 +81,37 @@ def test_an_exception_in_the_loop_saves_the_last_step(launch):
     with pytest.raises(RuntimeError, match="the script's own"):
         launch.run(script, fail)
     assert launch.run(script)[0][0] == [6]
+
+
+def leave_after_step_6(why):
+    model, job = line_job([[1]] * 5 + [[1000 if why == "leap" else 1]] * 5, max_grad_norm=1e-6)
+    optimizer = job._learner.updater.schedule.optimizer
+    with suppress(CotuneError):
+        for step in job.steps():
+            for batch in step:
+                step.backward(model(batch) + batch[0], count=1)
+            if step.commit().step == 6:
+                if why != "group":
+                    break
+                optimizer.add_param_group({"params": [torch.zeros(1, requires_grad=True)]})
+
+
+@pytest.mark.parametrize(("why", "saved"), [("none", [6]), ("leap", []), ("group", [])])
+def test_a_script_that_leaves_over_its_loss_or_its_groups_is_not_saved(
+    launch, tmp_path, why, saved
+):
+    launch.workers = launch.environment["WORLD_SIZE"] = 1
+    launch.run(leave_after_step_6, why)
+    assert saved_steps(tmp_path) == saved
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the step is saved though the script left its work half done"
+)
+def test_a_resume_after_an_exception_lacks_nothing_that_followed_the_commit(launch):
+    with pytest.raises(RuntimeError, match="the script's own"):
+        launch.run(script, fail)
+    assert launch.run(script)[0][2] == [STEPS] * 3
 
 
 NAMED_STEPS = """

@@ -26,6 +26,8 @@ class Books:
         self.has_begun = self.was_restored = False
         # A callback has asked to stop before the last step.
         self.stops = False
+        # Any evaluation that is due has begun, and so has drawn its loader's seed.
+        self.has_drawn = True
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
 
@@ -36,7 +38,11 @@ class Books:
         # A signal may fall inside an evaluation.
         requests = [name for name in REQUESTS if getattr(control, name)]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
-        return {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
+        return {
+            "format": FORMAT,
+            "json": json.dumps(notes, default=_plain),
+            "drawn": self.has_drawn,
+        }
 
     def load_state_dict(self, saved: Any) -> None:
         if self.has_begun and saved == self.state_dict():
@@ -50,7 +56,7 @@ class Books:
             return  # The script's own checkpoint is as new, and has been loaded.
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
-        self.stops, self.open_epoch = stops, open_epoch
+        self.stops, self.open_epoch, self.has_drawn = stops, open_epoch, saved.get("drawn", True)
         vars(trainer.control).update({name: name in requests for name in REQUESTS})
         trainer.control.should_training_stop = trainer.control.should_epoch_stop = False
         # As after the trainer's own resume, the means of the loss and the speed begin here.

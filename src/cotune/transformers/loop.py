@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import torch
@@ -93,8 +93,11 @@ class Loop:
         self._ignore_keys, self._start_time = ignore_keys, start_time
         books.has_begun = True
         if books.was_restored:
-            self._log_evaluate_save()
-            self._note_stop()
+            with nullcontext() if books.has_drawn else job.drawing_on():
+                self._log_evaluate_save()
+                self._note_stop()
+                if books.open_epoch != job.progress.epoch:
+                    self._end_epoch()
             if books.open_epoch == job.progress.epoch and not job.progress.finished:
                 books.open_epoch = None  # The stock resume begins it again.
         elif self._checkpoint and not job.progress.step:
@@ -122,7 +125,7 @@ class Loop:
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
-            self._books.open_epoch = None
+            self._books.open_epoch, self._books.has_drawn = None, False
             self._tell("on_epoch_end")
             self._log_evaluate_save()
             self._note_stop()
@@ -147,6 +150,7 @@ class Loop:
         result = self._commit(step)
         if result.outcome == "aborted":
             return
+        self._books.has_drawn = False
         if trainer.args.include_num_input_tokens_seen != "no":
             everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
@@ -214,7 +218,7 @@ class Loop:
     def _log_evaluate_save(self) -> None:
         """Every evaluation and save that the trainer makes begins here, on all ranks alike."""
         trainer = self._trainer
-        logged = len(trainer.state.log_history)
+        logged, self._books.has_drawn = len(trainer.state.log_history), True
         trainer._maybe_log_save_evaluate(
             trainer._tr_loss,
             self._grad_norm,

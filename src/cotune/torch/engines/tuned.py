@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import sys
 import threading
 import time
@@ -45,6 +46,9 @@ SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
 # exchange beside a tokenizer takes ten times as long.
 SWITCH_INTERVAL_S = 0.0005
+# A script that leaves by itself is saved only after so many steps in which its loss did not leap
+# by this factor. It may be leaving because of that, and each save pushes out a sound checkpoint.
+_CALM_STEPS, _LEAP = 4, 10.0
 
 _log = logging.getLogger(__name__)
 
@@ -66,6 +70,7 @@ class Tuned:
         self._writes_weights = False
         # It has been told of a step, and has not come back for the next.
         self._is_between_steps = False
+        self._calm_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = self._closed = False
@@ -160,6 +165,8 @@ class Tuned:
 
     def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
         assert self._computing is not None
+        progress = self._learner.state.progress
+        recent = progress.loss_sum / progress.loss_weight if progress.loss_weight else math.inf
         with self._serving():
             self._trainer.note_order()
             self._answer(self._computing.answer, contribution)
@@ -182,6 +189,8 @@ class Tuned:
             self._is_between_steps = bool(result)
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
+                has_leapt = recent > 0 and result.loss > _LEAP * recent
+                self._calm_steps = 0 if has_leapt else self._calm_steps + 1
                 self._trainer.soundness.confirm()
             return result
 
@@ -211,7 +220,11 @@ class Tuned:
                 may_follow = self._learner.workers > 1 and not preemption.pending
                 with preemption.deaf_to_children():
                     time.sleep(SIGNAL_LAG_S * may_follow)
-                    self._save_unasked()
+                    if preemption.pending or self._calm_steps >= _CALM_STEPS:
+                        self._save_unasked()
+                    elif self._keeps_checkpoints:
+                        words = "rank %d leaves unsaved: it has only begun, or its loss has leapt"
+                        _log.warning(words, self._learner.rank)
             if isinstance(error, Exception) and not preemption.pending:
                 self._loop.tell(lambda: self._notice.fail(error))
                 self._loop.join(CLOSING_S)
@@ -319,10 +332,13 @@ class Tuned:
         """Away from `next_step`. False if the model holds other weights, such as an average."""
         if not self._holds_its_weights():
             return False
+        if self._groups_now() != self._groups:
+            _log.error("no launch could load a save, as the optimizer's groups have changed")
+            return True
         if not self._preemption.pending:
             self._loop.tell(self._notice.give)
         state = self._learner.state
-        state.is_interrupted = self._is_between_steps and state.has_scripts_objects
+        state.is_interrupted = self._is_between_steps
         with self._serving():
             unserved: Request | None = None
             while not isinstance(unserved, Ended):
@@ -336,6 +352,10 @@ class Tuned:
         if isinstance(unserved, Ended) and unserved.error:
             _log.error("the job ended before this worker could save it: %s", unserved.error)
         return True
+
+    def _groups_now(self) -> list[int]:
+        groups = self._learner.updater.schedule.optimizer.param_groups
+        return [len(group["params"]) for group in groups]
 
     def _say_unsaved(self) -> None:
         if self._keeps_checkpoints:

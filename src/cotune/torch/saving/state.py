@@ -163,8 +163,8 @@ class TrainingState:
         progress.stopping = progress.stopping or own_part.get("word", "")
         if tree.get("interrupted") or own_part.get("interrupted"):
             _log.warning(
-                "the script was interrupted after step %d, so on rank %d its `state` or `shared` "
-                "may lack an update for that step",
+                "the script was interrupted after step %d, so on rank %d what it does after that "
+                "step, such as an update of `state`, may be left undone",
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
