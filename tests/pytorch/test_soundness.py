@@ -14,6 +14,7 @@ from cotune.torch.saving.soundness import Soundness
 def test_weights_that_an_update_has_ruined_are_refused(value, words):
     soundness = Soundness(weights := [torch.zeros(3), torch.tensor([-math.inf]), torch.empty(0)])
     soundness.trust()
+    soundness.confirm(0.1, 1e17)
     weights[0][0] = 300
     assert soundness.objection() is None
     weights[0][1] = value
@@ -26,9 +27,18 @@ def test_extremes_that_a_step_has_tried_are_the_scripts_design(value, is_sound):
     soundness.trust()
     weights[0][0] = value
     soundness.note()
-    assert soundness.objection()
-    soundness.confirm()
+    soundness.confirm(0.1, 1e17)
     assert (soundness.objection() is None) == is_sound
+
+
+@pytest.mark.parametrize("mask", [-1e9, -math.inf])
+@pytest.mark.parametrize("step", [(0.1, 5.0), (math.nan, math.nan)])
+def test_a_mask_that_the_script_writes_between_two_surveys_is_saved(mask, step):
+    soundness = Soundness(weights := [torch.zeros(3)])
+    soundness.trust()
+    soundness.confirm(*step)
+    weights[0][0] = mask
+    assert soundness.objection() is None
 
 
 @pytest.mark.xfail(strict=True, reason="only later steps can show that such weights diverge")

@@ -191,7 +191,7 @@ class Tuned:
             if result and result.applied:
                 has_leapt = recent > 0 and result.loss > _LEAP * recent
                 self._calm_steps = 0 if has_leapt else self._calm_steps + 1
-                self._trainer.soundness.confirm()
+                self._trainer.soundness.confirm(result.lr, result.grad_norm)
             return result
 
     def _hands_on(self, call: Call) -> bool:

@@ -9,6 +9,8 @@ from torch import Tensor
 
 # No training that works makes its largest weight this much larger between two surveys.
 _RUINOUS_GROWTH = 1e6
+# An update whose rate times gradient is below this cannot have done that, nor overflowed fp16.
+_HARMLESS_REACH = 1e3
 
 
 class _Survey(NamedTuple):
@@ -23,24 +25,30 @@ class Soundness:
     def __init__(self, weights: Sequence[Tensor]) -> None:
         self._weights = weights
         self._trusted = self._untried = _Survey(0, 0, 0.0)
+        self._was_violent = False
 
     def trust(self) -> None:
         """The job starts from these weights."""
         self._trusted = self._untried = self._survey()
+        self._was_violent = False
 
     def note(self) -> None:
         """A step is about to try them."""
         self._untried = self._survey()._replace(nans=self._trusted.nans)
 
-    def confirm(self) -> None:
-        """That step was applied."""
+    def confirm(self, rate: float, gradient_norm: float) -> None:
+        """A step was applied, with these. Either is NaN if it is not known."""
         self._trusted = self._untried
+        rate = 1.0 if math.isnan(rate) else abs(rate)
+        # An adaptive optimizer moves by about its rate, however small the gradient.
+        self._was_violent = rate * max(1.0, gradient_norm) > _HARMLESS_REACH
 
     def objection(self) -> str | None:
+        """Extremes that the last update did not make are the script's, or have been tried."""
         now, then = self._survey(), self._trusted
-        if now.nans > then.nans or now.infinities > then.infinities:
+        if now.nans > then.nans or (self._was_violent and now.infinities > then.infinities):
             return f"{now.nans + now.infinities:,} of its weights are not finite"
-        if now.largest > _RUINOUS_GROWTH * max(then.largest, 1.0):
+        if self._was_violent and now.largest > _RUINOUS_GROWTH * max(then.largest, 1.0):
             return f"its largest weight has leapt from {then.largest:.3g} to {now.largest:.3g}"
         return None
 
