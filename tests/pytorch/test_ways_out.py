@@ -21,6 +21,7 @@ from cotune.torch import Job
 from cotune.torch.engines import preemption
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
+from rigs.ports import free_port
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_resume import Holder
@@ -144,6 +145,52 @@ def fail_with_other_weights(job, model, step):
 def test_weights_that_were_swapped_in_are_not_saved(launch, tmp_path):
     assert run_out(launch, script, fail_with_other_weights) == [-signal.SIGTERM] * 2
     assert saved_steps(tmp_path) == []
+
+
+def clamp_and_evaluate(job, model, step):
+    for weight in model.parameters():
+        weight.data.mul_(0.99).clamp_(-1, 1)
+    if step == 5:
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(600)
+
+
+@pytest.mark.xfail(strict=True, reason="a write to the weights cannot be told from a swap")
+def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 4
+    run_out(launch, script, clamp_and_evaluate)
+    assert saved_steps(tmp_path) == [5]
+
+
+def train_until_told(rate, folder):
+    model = Line()
+    job = Job(
+        model, torch.optim.SGD(model.parameters(), rate), [[1]], max_steps=10**6, sharded=False
+    )
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5:
+            (folder / "training").touch()
+        if (folder / "enough").exists() or rate != 0.1:
+            job.stop()
+    return job.outcome
+
+
+@pytest.mark.xfail(strict=True, reason="a recipe is checked only once the first launch has ended")
+def test_a_second_launch_with_another_recipe_ends_only_itself(launch, tmp_path):
+    launch.workers = launch.environment["WORLD_SIZE"] = 1
+    first = launch.start(0, train_until_told, 0.1, tmp_path)
+    try:
+        while first.process.is_alive() and not (tmp_path / "training").exists():
+            time.sleep(0.01)
+        launch.environment |= {"MASTER_PORT": free_port(), "COTUNE_PORT": free_port()}
+        with pytest.raises(RuntimeError):
+            launch.run(train_until_told, 0.3, tmp_path)
+        (tmp_path / "enough").touch()
+        assert first.result() == "stopped"
+    finally:
+        first.kill()
 
 
 def evaluate_at_the_top(pin, after_steps):

@@ -4,10 +4,13 @@ Everyone on the way keeps the newest of each rank. A keepsake also goes down eve
 that it outlives any machine, the lead's too. It travels ahead of the vote that follows it.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from cotune.worker.core.round import Send
-from cotune.worker.core.round_messages import OwnPart
+from cotune.worker.core.round_messages import OwnPart, RollCall
+
+# An answer to a roll call is one message, of at most 1 MiB. These leave room for the rest of it.
+_NEAR_BYTES, _BATCH_BYTES = 300_000, 650_000
 
 
 class OwnParts:
@@ -34,3 +37,35 @@ class OwnParts:
 
 def newest_by_rank(parts: Iterable[OwnPart]) -> dict[int, OwnPart]:
     return {part.rank: part for part in sorted(parts, key=lambda p: (p.generation, p.step))}
+
+
+def lead_may_lack(keepsakes: Mapping[int, OwnPart], call: RollCall, last_generation: int) -> bool:
+    """A lead holds them all once it has been in a generation that has renewed them."""
+    generations = call.committed[0], *(part.generation for part in keepsakes.values())
+    return min(generations) < last_generation
+
+
+def offered(
+    keepsakes: Mapping[int, OwnPart], near: Sequence[int | None], turn: int | None
+) -> tuple[OwnPart, ...]:
+    """Those of the `near` ranks. Heirs add the rest, and take turns if that is too much for one."""
+    ours = (keepsakes[rank] for rank in near if rank is not None and rank in keepsakes)
+    parts = _batches(ours, _NEAR_BYTES)[0]
+    if turn is not None:
+        batches = _batches((keepsakes[rank] for rank in sorted(keepsakes)), _BATCH_BYTES)
+        parts += batches[turn % len(batches)]
+    return tuple(newest_by_rank(parts).values())
+
+
+def _batches(parts: Iterable[OwnPart], most_bytes: int) -> list[list[OwnPart]]:
+    batches: list[list[OwnPart]] = [[]]
+    room = most_bytes
+    for part in parts:
+        if (size := len(part.content)) > most_bytes:
+            continue
+        if size > room:
+            batches.append([])
+            room = most_bytes
+        batches[-1].append(part)
+        room -= size
+    return batches

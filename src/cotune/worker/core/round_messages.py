@@ -267,7 +267,7 @@ class Present(Message, frozen=True):
     launch: int = 0
     live: Held | None = None
     copy: Held | None = None
-    # Its own and its neighbours' in the vote tree; or all, from an heir to a lead that is new.
+    # Its own and its neighbours' in the vote tree; from an heir to a new lead, all that fit.
     keepsakes: tuple[OwnPart, ...] = ()
     # What an earlier launch left on its machine, and whether that has this rank's own part.
     stashed: Stashed | None = None

@@ -13,6 +13,7 @@ from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
+from cotune.worker.core.own_parts import lead_may_lack, offered
 from cotune.worker.core.pulse import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
@@ -226,14 +227,10 @@ class Member:
         self._generation = Generation(self._context, self._doubting.set, self._stands)
         holdings, start = self._holdings, self._start
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
-        near = {self._placement.rank, *holdings.neighbours}
-        # A lead that was in the last generation holds them all itself.
-        if (
-            start
-            and self._placement.rank in start.heirs
-            and call.committed[0] < self._last_generation
-        ):
-            near |= holdings.keepsakes.keys()
+        rank, kept = self._placement.rank, holdings.keepsakes
+        turn = None
+        if start and rank in start.heirs and lead_may_lack(kept, call, self._last_generation):
+            turn = sorted(start.heirs).index(rank)
         return Present(
             call.call,
             self._placement.pod,
@@ -243,7 +240,7 @@ class Member:
             start.launch if start else 0,
             holdings.live,
             holdings.copy,
-            tuple(part for rank, part in holdings.keepsakes.items() if rank in near),
+            offered(kept, (rank, *holdings.neighbours), turn),
             holdings.stash.found,
             holdings.stash.has_own_part,
             holdings.landed[0] if holdings.landed else None,
