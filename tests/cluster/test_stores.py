@@ -116,6 +116,24 @@ def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
     asyncio.run(run())
 
 
+def test_a_block_that_a_full_disk_left_empty_on_two_disks_does_not_count_as_saved(rig):
+    async def run():
+        access = (await issue_ticket(rig.cluster, "mine")).store
+        through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
+        store = Store(through_third, patience=0)
+        store._witnesses = Witnesses(access, None, 0)
+        with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
+            for _ in range(3):
+                data = os.urandom(8_050_000)
+                cut_short(rig.processes[:2], tail := data[BLOCK_BYTES:])
+                await store.put(2, 1, data)
+                # A supervisor's own sweep has removed the damage before the block came.
+                assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
+        assert await Store(access).get(await store.put(2, 1, data)) == data
+
+    asyncio.run(run())
+
+
 def test_a_job_may_ask_a_supervisor_about_blocks_and_nothing_else(rig):
     async def run():
         address, identity = rig.cluster.table(rig.nodes[0]).supervisor, "job:mine"

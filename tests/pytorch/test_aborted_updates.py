@@ -3,18 +3,26 @@
 The model has a weight for each sample, which training on that sample raises by 1.
 """
 
+import math
+
 import pytest
 import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
+from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.worker.trainer import Arrivals, Commit
+from tests.lab.workloads.test_emulation import WORKLOAD
 from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 
 SAMPLES, BATCH, STEPS = 64, 8, 4
 # Each step's last pieces are still in flight when it ends.
 LATE, ON_TIME = Setting(8, 1, landing="late"), Setting(8, 1, landing="on-time")
+SPLIT = Setting(8, 1, landing="split")
+COUNTED_TWICE = pytest.mark.xfail(
+    strict=True, reason="the state of a pod that had updated takes a second update for that step"
+)
 
 
 def tallying(setting, pods=2, momentum=0.0):
@@ -84,15 +92,40 @@ def lend(giver, taker):
     take_up(taker, [shared, giver.learner.state.pack()[1]])
 
 
-@pytest.mark.parametrize("setting", [LATE, SUMMED])
+@pytest.mark.parametrize(
+    ("before", "setting"), [(LATE, LATE), (LATE, SUMMED), (SPLIT, SPLIT), (SPLIT, SUMMED)]
+)
 @pytest.mark.parametrize("pods", [1, 2, 4])
 @pytest.mark.parametrize("updated", [[0], [1], [0, 1]])
-def test_once_pods_have_settled_each_sample_counts_once_at_any_size(setting, pods, updated):
-    first = aborted(updated)
+def test_once_pods_have_settled_each_sample_counts_once_at_any_size(before, setting, pods, updated):
+    first = aborted(updated, before)
     first.finish()
     trained(job := restarted(first.pods[0], setting, pods), SAMPLES // BATCH - STEPS)
     assert counts(job.pods[0]) == once(range(SAMPLES))
     assert progress(job.pods[0]).dropped_distances == 0
+
+
+@pytest.mark.parametrize("setting", [SPLIT, SUMMED])
+@pytest.mark.parametrize("settles", [False, True])
+@pytest.mark.parametrize("giver", [pytest.param(0, marks=COUNTED_TWICE), 1])
+def test_adamw_counts_an_aborted_step_once(setting, settles, giver):
+    first = EmulatedJob(WORKLOAD, SPLIT, seed=0)
+    for _ in range(STEPS):
+        first.step()
+    for rank, pod in enumerate(first.pods):
+        pod.learner.batches.keeps_marks = True
+        abort(pod, SPLIT, is_updated=rank == 0)
+    if settles:
+        first.finish()
+    with first.pods[giver].streamed.pod_weights():
+        shards = first.pods[giver].learner.state.pack()
+    job = EmulatedJob(WORKLOAD, setting, seed=0)
+    for pod in job.pods:
+        take_up(pod, shards)
+    result = job.step()
+    assert result.applied and math.isfinite(result.loss + result.grad_norm)
+    assert progress(job.pods[0]).samples == (STEPS + 1) * WORKLOAD.batch_size
+    assert {state["step"].item() for state in job.optimizer.state.values()} == {STEPS + 1}
 
 
 @pytest.mark.xfail(strict=True, reason="one pod's optimizer state stands for all")
@@ -160,11 +193,12 @@ def test_a_pod_that_is_replaced_before_it_is_missed_counts_as_lost():
     assert [progress(pod).dropped_distances for pod in job.pods] == [1, 1]
 
 
-def test_a_first_streamed_step_that_is_aborted_early_does_not_keep_the_job_from_streaming():
+@pytest.mark.parametrize("setting", [LATE, SPLIT])
+def test_a_first_streamed_step_that_is_aborted_early_does_not_keep_the_job_from_streaming(setting):
     job = tallying(SUMMED)
     for pod in job.pods:
-        abort(pod, LATE, is_updated=False)
+        abort(pod, setting, is_updated=False)
     job.step()
-    job.setting = LATE
+    job.setting = setting
     job.step()
     assert not any(pod.streamed._will_unite for pod in job.pods)

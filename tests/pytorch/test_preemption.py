@@ -2,10 +2,12 @@
 
 import signal
 import time
+from unittest import mock
 
 import pytest
 
 from cotune.torch.engines import preemption
+from cotune.torch.engines.tuned import Tuned
 
 
 @pytest.mark.parametrize(
@@ -45,6 +47,10 @@ def test_a_script_that_has_just_left_a_commit_is_not_saved_before_it_counts_the_
     held = preemption.Preemption(25, int, int, int)
     held._since = time.monotonic() - signalled_s
     assert held.is_overdue(time.monotonic() - away_s, may_lag) == is_overdue
+    engine = mock.MagicMock(inside=False, _over=False, _is_swapped=False, _preemption=held)
+    engine._left_at, engine._may_lag = time.monotonic() - away_s, may_lag
+    Tuned._interrupt(engine)
+    assert engine._save.called == is_overdue
 
 
 def test_a_loaders_death_does_not_throw_the_script_out_while_a_signal_is_held_back(monkeypatch):
