@@ -84,7 +84,8 @@ def no_version_skipped(job: JobRecord):
     """Before a version is replaced, a round has committed under it, or it is withdrawn."""
     done = [(sent, got) for life in job.lives for sent, got in life.done]
     for old, new in pairwise(job.entries):
-        if old.version not in (new.version, new.withdrawn):
+        is_withdrawn = old.version == new.withdrawn and _has_failed_at(job, old.setting, new.seen)
+        if old.version != new.version and not is_withdrawn:
             # It may have run just before a restart that still found it pending.
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
@@ -95,6 +96,12 @@ def no_version_skipped(job: JobRecord):
             in_order = new.version == old.version + 1
             in_order &= new.generation > old.generation or new.step > old.step
             yield unless(ran and in_order, f"{old} was replaced by {new} before it ran")
+
+
+def _has_failed_at(job: JobRecord, setting: list, by: float) -> bool:
+    """All of a job's launches have the same options, so only this can withdraw a version."""
+    skipped = (got for got in job.of("got", outcome="skipped") if got["at"] < by)
+    return any(got["setting"] == setting for got in skipped)
 
 
 def nothing_saved_is_lost(record: Record):
@@ -327,7 +334,9 @@ def every_job_finishes(job: JobRecord):
         ends = job.of("finish")
         last = {(end["weights"], end["outcome"]) for end in ends}
         saved = {(export["weights"], job.plan.outcome) for export in job.of("export")}
-        enough = bool(ends) and not _lingering_ranks(job, ends)
+        # Faults go on past the end of a short job, which may then end with some ranks away.
+        needed = len(job.plan.pods) / (1 if job.plan.ends == 1 else 2)
+        enough = len({end["rank"] for end in ends}) >= needed and not _lingering_ranks(job, ends)
         alike = len({end["step"] for end in ends}) == len(last) == 1
         yield unless(enough and alike and last <= saved, f"it ended with {ends}")
         yield unless(not ends or _is_whole(job, ends[0]), f"its end lacks some work: {ends[:1]}")

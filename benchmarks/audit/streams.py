@@ -154,7 +154,7 @@ def _how_it_follows(
         return "agreed"
     if error <= 2 * left and _lost_a_gateway(job, each, at):
         return IN_PART
-    return REPAID if error <= SETTLED * left + _owed(job, each) else None
+    return REPAID if error <= SETTLED * left + _owed(job, each, at) else None
 
 
 def _left(each: Round, pod: int) -> float:
@@ -162,10 +162,13 @@ def _left(each: Round, pod: int) -> float:
     return np.sqrt(each.by_pod[pod][0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
 
 
-def _owed(job: JobRecord, each: Round) -> float:
-    """The most that the pods which are absent from a step may land when they are back."""
+def _owed(job: JobRecord, each: Round, at: float) -> float:
+    """The most that the pods which were absent from a step, and are back by `at`, may land."""
+    signs = (*job.of("restore"), *job.of("sent"), *job.of("finish"))
+    back = {job.pod_of(it) for it in signs if each.began < it["at"] <= at + CLOCKS_AGREE_S}
+    back -= each.by_pod.keys()
     earlier = (it for it in job.streamed_rounds if it.began < each.began)
-    lasts = {pod: it for it in earlier for pod in it.by_pod.keys() - each.by_pod.keys()}
+    lasts = {pod: it for it in earlier for pod in back.intersection(it.by_pod)}
     return sum((1 + SETTLED) * it.shares[pod] * _left(it, pod) for pod, it in lasts.items())
 
 

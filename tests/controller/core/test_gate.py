@@ -52,6 +52,15 @@ def test_a_pending_version_whose_setting_has_failed_is_withdrawn():
     assert relaunched(world, job).ran[0][1:] == (3, SAFE)
 
 
+@pytest.mark.xfail(strict=True, reason="a history cannot show why a version was withdrawn")
+def test_the_check_finds_a_version_that_was_withdrawn_for_no_reason():
+    world = World()
+    job = left_pending(world, FAST)
+    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(FAST,))
+    relaunched(world, job)
+    assert [each.promise for each in check(world.history).violations] == ["saved-first"]
+
+
 def test_a_pending_version_runs_though_others_have_taken_its_room():
     world = World(fleet_of(cap=100.0))
     job = left_pending(world, FAST)
