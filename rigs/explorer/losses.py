@@ -10,7 +10,7 @@ from rigs.explorer.world import World
 
 def judge_losses(world: World) -> list[str]:
     judges = _steps_done_again, _passed_over, _two_sides, _stale_steps, _unsaved, _ways_out
-    return [breach for judge in (*judges, _undos) for breach in judge(world)]
+    return [breach for judge in (*judges, _evictions, _undos) for breach in judge(world)]
 
 
 def late_landings(world: World) -> list[RoundApplied]:
@@ -96,6 +96,26 @@ def _ways_out(world: World) -> list[str]:
         if not (is_own or world.may_not_save(applied)):
             breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
     return breaches
+
+
+def _evictions(world: World) -> list[str]:
+    """A launch that nothing else troubles saves its last step before it gives way.
+
+    A stash will not do. The generation after the step's, which only saves, may hold it.
+    """
+    entries = world.cluster.entries
+    undone = any(entry.configuration.undoes for entry in entries)
+    if undone or world.launch != 1 or world.faults != {"relaunch"}:
+        return []
+    saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
+    return [
+        f"lost work: step {step} was left to a second launch"
+        for generation, step in (
+            it.model.applied for it in world.workers if it.error and it.model.applied
+        )
+        if (generation + 1, step) not in saved
+        and not any(its == generation and last >= step for its, last in saved)
+    ]
 
 
 def _undos(world: World) -> list[str]:

@@ -254,10 +254,10 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     # Nobody starts the other ranks of a launch that was replaced, or of a job that has ended.
     ended_at = inf if first_return is None else first_return
     is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
-    may_not_know = worker.ended_at < ended_at + LEARNING_S and not worker.model.has_joined
     begun = (event.at for event in world.of(Regrouped) if event.cause == "first")
     is_relaunch = any(worker.born_at < at and ended_at - 1 < at for at in begun)
-    waits = unsaved or (is_stranded and (may_not_know or is_relaunch))
+    may_not_know = is_relaunch or worker.ended_at < ended_at + LEARNING_S
+    waits = unsaved or (is_stranded and not worker.model.has_joined and may_not_know)
     fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
     # Another launch has every rank, and a process that never trained may yet belong to it.

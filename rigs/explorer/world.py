@@ -99,11 +99,6 @@ class Worker:
         applied = self.model.applied
         return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
 
-    @property
-    def _is_told_to_end(self) -> bool:
-        """A failure or a second launch may have cut its save short."""
-        return not self._world.faults.isdisjoint({"script_error", "relaunch", "start_anew"})
-
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
             self._note_unsaved(may_stash=self._world.hindered_at >= self._signalled_at)
@@ -112,7 +107,7 @@ class Worker:
     def _on_released(self) -> None:
         # A refusal may be on its way to the worker as the signal comes.
         is_refused = self._world.cluster.refused_at >= self._signalled_at - 2
-        self._note_unsaved(may_stash=is_refused or self._is_told_to_end)
+        self._note_unsaved(may_stash=is_refused)
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
     def _note_unsaved(self, may_stash: bool) -> None:
