@@ -282,6 +282,42 @@ async def test_nothing_makes_an_ended_job_younger(make, touch, whole, monkeypatc
     assert world.names == {"result", "last"}
 
 
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("outcome", ["failed", "finished"])
+@pytest.mark.parametrize("steps", [0, 1])
+@with_store
+async def test_a_launch_makes_an_ended_job_younger_only_by_a_step(make, steps, outcome, fails_over):
+    world = make(kept=2)
+    for name in ("first", "second"):
+        await world.train(name)
+    job = await world.launch("first")
+    if fails_over:
+        await world.fail_over()
+    job.step(steps)
+    job.finish(outcome)
+    await world.rest()
+    world.kill(job)
+    await world.train("last")
+    assert world.names == {"first" if steps else "second", "last"}
+
+
+@pytest.mark.xfail(strict=True, reason="a failed job counts from its latest failure")
+@with_store
+async def test_a_launch_that_trains_no_step_makes_no_failed_job_younger(make):
+    async def fail(job):
+        job.finish("failed")
+        await world.rest()
+        world.kill(job)
+
+    world = make(kept=2)
+    await world.checkpoint(first := await world.launch("first"), 10)
+    await fail(first)
+    await world.train("second")
+    await fail(await world.launch("first"))
+    await world.train("last")
+    assert world.names == {"second", "last"}
+
+
 @pytest.mark.parametrize("choice", ["newest", "kept"])
 @with_store
 async def test_after_a_restore_no_job_starts_behind_a_checkpoint_that_was_not_filed(make, choice):
@@ -298,6 +334,28 @@ async def test_after_a_restore_no_job_starts_behind_a_checkpoint_that_was_not_fi
     assert (await world.resumes_from("run")).shards == (
         filed if choice == "kept" else unfiled
     ).shards
+
+
+@pytest.mark.parametrize("is_restored_first", [False, True])
+@with_store
+async def test_a_cancel_does_not_change_which_checkpoint_is_the_newest(make, is_restored_first):
+    async def newest():
+        return world.controller.checkpoint(world.now, "run", None, await world.survey("run")).step
+
+    world = make()
+    filed = await world.checkpoint(job := await world.launch("run"), 10)
+    stray = await world.upload("run", 1, 13)
+    world.kill(job)
+    if is_restored_first:
+        await world.restore(world.ledger)
+    expected = stray if is_restored_first else filed
+    assert await newest() == expected.step
+    await world.order(Cancel("run"), surveys=True)
+    assert await newest() == expected.step
+    await world.restore(world.ledger)
+    assert await newest() == expected.step
+    await world.order(Adopt("run", filed.step), surveys=True)
+    assert await newest() == filed.step
 
 
 @with_store
@@ -340,6 +398,23 @@ async def test_a_job_that_is_ahead_of_the_ledger_can_be_cancelled_and_deleted(ma
     assert (world.status("run").state, job.stopped) == ("cancelled", "cancelled")
     await world.delete("run")
     assert not world.objects
+
+
+@with_store
+async def test_a_fork_that_only_its_lead_knows_can_be_cancelled(make):
+    world = make()
+    await world.fork("run")
+    await world.checkpoint(job := await world.launch("run"), 10)
+    world.ledger, world.is_cut_off = {records.ERA: b"restored"}, True
+    world.elect()
+    await world.rest()
+    assert world.status("run").state == "ledger-behind"
+    await world.order(Cancel("run"))
+    assert job.stopped == "cancelled"
+    world.is_cut_off = False
+    await world.rest()
+    await world.fail_over()
+    assert world.status("run").state == "cancelled"
 
 
 @with_store

@@ -241,7 +241,7 @@ class Collector:
         store, (contents, _, findings) = self._store(job), look
         record, spared = findings.current(ours), set(contents.spared)
         kept = {each.position for each in record.checkpoints}
-        if findings.record or not contents.records or (record.is_live and record.era != self._era):
+        if findings.record or not contents.records or record.may_be_behind(self._era):
             # No record is sure to be the last one, so any later snapshot may be a checkpoint.
             for position in contents.snapshots.keys() - spared:
                 if position > max(kept, default=(0, 0)):

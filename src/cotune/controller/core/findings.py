@@ -103,7 +103,7 @@ class Findings(Struct, frozen=True):
         later, kept = self.later(record), record.checkpoints
         is_outrun = any(each.generation > record.generation for each in later) or len(later) > 1
         is_there = kept[-1].position in self.positions if kept else record.entry
-        is_restored = record.is_live and record.era != self.era
+        is_restored = record.may_be_behind(self.era)
         return later if is_outrun or is_restored or not is_there else []
 
     def refusal(self, record: JobRecord) -> str | None:
@@ -138,7 +138,8 @@ class Findings(Struct, frozen=True):
             if step is None:
                 return None
             if step in map(record.own_step, record.checkpoints[-1:]):
-                return replace(record, era=self.era)  # A lone stray is now taken for a leftover.
+                # A lone stray is now taken for a leftover.
+                return replace(record, era=self.era, ended_unheard=False)
             others = (
                 f"it can adopt steps {_steps(record, later)}"
                 if later
@@ -159,6 +160,7 @@ class Findings(Struct, frozen=True):
             token=None,
             concluded=None,
             era=self.era,
+            ended_unheard=False,
             ended_at=0.0,
         )
 

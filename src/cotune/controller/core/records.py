@@ -115,7 +115,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     life: int = 0
     # The ledger's, when it last gave the job a generation or a checkpoint.
     era: str = ""
-    # When it ended, unless it has begun again; and when it was cancelled. Nothing renews them.
+    # A later era ended it with no word from its lead, so it may have gone further than this says.
+    ended_unheard: bool = False
+    # When it ended, unless it has trained again; and when it was cancelled. Nothing renews them.
     ended_at: float = 0.0
     cancelled_at: float = 0.0
     # By round, the script's steps in those checkpoints whose manifests do not say.
@@ -165,6 +167,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def edition(self) -> tuple[int, int]:
         """Orders a job's records, even where a restored ledger has used a number again."""
         return self.checkpoints[-1].step if self.checkpoints else 0, self.number
+
+    def may_be_behind(self, era: str) -> bool:
+        """Whether a restore may have lost a checkpoint of it. `era` is the ledger's."""
+        return self.ended_unheard or (self.is_live and self.era != era)
 
     def may_acknowledge(self, snapshot: Position) -> bool:
         """Whether this record or a later one might yet add it to the checkpoints."""

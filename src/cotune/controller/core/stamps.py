@@ -23,13 +23,22 @@ class Stamps:
             is_proof = entry.kind in ("generation", "checkpoint") and not is_found
             era = self.era if is_proof else record.era
             record = replace(record, entry=replace(entry, life=record.life), era=era)
+            if not is_found:
+                is_imposed = job.cancelled or bool(entry.ending and entry.ending.is_presumed)
+                is_unheard = entry.kind == "finish" and is_imposed and not job.in_touch
+                is_unheard &= before.may_be_behind(self.era)
+                record = replace(record, ended_unheard=is_unheard)
         if job.cancelled and not record.cancelled:
             record = replace(record, cancelled=True, cancelled_at=now)
         theirs = job.findings.record
         had_ended = before.has_ended and entry is before.entry
-        if not record.has_ended:
+        is_dated = record.ended_at and not before.is_live
+        last_age = before.age if before.has_ended else before.ended_at
+        if job.concluded and last_age and not is_found:  # It has trained no step since.
+            ended_at = last_age
+        elif not record.has_ended:
             ended_at = 0.0
-        elif record.ended_at or had_ended or (entry and theirs and entry is theirs.entry):
+        elif is_dated or had_ended or (entry and theirs and entry is theirs.entry):
             ended_at = record.age
         else:
             ended_at = max(now, self._last_end + _LEAST_GAP_S)
