@@ -18,7 +18,6 @@ from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job
-from cotune.torch.engines import preemption
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
 from rigs.ports import free_port
@@ -33,7 +32,7 @@ STEPS = 12
 @pytest.fixture
 def launch(issue_ticket, tmp_path, request):
     launch = Launcher(tmp_path, "cotune")
-    launch.environment["COTUNE_GRACE"] = 50
+    launch.environment["COTUNE_GRACE"] = 12
     name = "".join(filter(str.isalnum, request.node.name))[-40:].lower()
     issue_ticket(name, launch.environment["COTUNE_TICKET"])
     return launch
@@ -215,7 +214,6 @@ def test_a_swap_is_seen_wherever_in_the_loop_it_is(tmp_path, pin, after_steps):
 
 
 def evaluate_on_rank_0(job, model, step):
-    preemption._PATIENT_SHARE = 0
     if step == 5:
         signal.raise_signal(signal.SIGTERM)
         time.sleep(600 * (job.rank == 0))
