@@ -21,7 +21,8 @@ class Room:
     @property
     def spare(self) -> int:
         """What uploads may still take here."""
-        return shutil.disk_usage(self._block_folder).free - self._kept
+        folders = self._disk, self._block_folder
+        return min(shutil.disk_usage(folder).free - _kept(folder) for folder in folders)
 
     def takes(self, size: int) -> bool:
         """An upload needs this disk and one more."""
@@ -30,7 +31,7 @@ class Room:
 
     def tend(self) -> None:
         """Give up the file when nothing else is left, and take it back once there is room."""
-        free, kept = shutil.disk_usage(self._disk).free, self._kept
+        free, kept = shutil.disk_usage(self._disk).free, _kept(self._disk)
         with contextlib.suppress(OSError):
             if free < kept // 4:
                 self._reserve.unlink(missing_ok=True)
@@ -38,6 +39,7 @@ class Room:
                 with self._reserve.open("wb") as file:
                     os.posix_fallocate(file.fileno(), 0, kept)
 
-    @property
-    def _kept(self) -> int:
-        return min(_MOST_KEPT_BYTES, shutil.disk_usage(self._disk).total // _KEPT_PART)
+
+def _kept(folder: Path) -> int:
+    """The blocks may lie on a file system of their own, and of another size."""
+    return min(_MOST_KEPT_BYTES, shutil.disk_usage(folder).total // _KEPT_PART)
