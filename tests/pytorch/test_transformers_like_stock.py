@@ -162,6 +162,24 @@ def test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run(
     assert_alike(train(tmp_path / "ours", eval_strategy=strategy), stock)
 
 
+class Ragged(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return iter(texts(15))
+
+
+def on_a_ragged_stream(folder):
+    options = {"case": "stream", "stream": Ragged, "subclass": ignoring_the_count, "max_steps": 1}
+    options |= {"gradient_accumulation_steps": 3, "warmup_steps": 0}
+    stock = train(folder / "stock", stock=True, **options)
+    with hosting.on_cluster(folder, "hf-ragged"):
+        return train(folder / "ours", cotune={"pin": (32, 3)}, **options), stock
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job deals whole batches")
+def test_a_streams_short_last_round_is_weighed_as_stock_does(on_two_workers):
+    assert_alike(*on_two_workers("hf-", ["ragged"], on_a_ragged_stream)[0])
+
+
 class OwnBatches:
     batch_size = 3
 

@@ -119,8 +119,8 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
             raise InputError(f"{node} answers, so there is nothing to override")
         if not can_go_on_without(node, reports):
             raise CotuneError(
-                f"fewer than a majority of the {node.kind} nodes answer, so they could save nothing"
-                " anyway; start more first, with empty disks if need be"
+                f"fewer than a majority of the {node.kind} nodes answer and have room, so they"
+                " could save nothing anyway; make room, or start more, with empty disks if need be"
             )
     told = []
     for node, report in reports.items():

@@ -59,9 +59,12 @@ async def health(cluster: Cluster) -> Health:
 
 
 def can_go_on_without(lost: Node, reports: dict[Node, NodeReport | Unreachable]) -> bool:
-    """Only a majority may, or it might discard what another majority is saving out of sight."""
+    """Only a majority may, or it might discard what another majority is saving out of sight.
+
+    A full replica answers, but its copy is one that an override would discard.
+    """
     kin = [report for node, report in reports.items() if node.kind == lost.kind]
-    return 2 * sum(isinstance(report, NodeReport) for report in kin) > len(kin)
+    return 2 * sum(not report.can_be_excused for report in kin) > len(kin)
 
 
 async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreachable]:

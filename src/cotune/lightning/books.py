@@ -4,7 +4,7 @@ import io
 import pickle
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from copy import copy, deepcopy
 from typing import Any
 
@@ -59,7 +59,8 @@ class Books:
         if self.is_frozen:
             yield
             return
-        self.freeze()
+        with suppress(Exception):  # The script's hook may need what this validation will give.
+            self.freeze()
         yield
         self.is_frozen, self._latest = False, None
 
