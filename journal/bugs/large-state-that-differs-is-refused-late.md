@@ -2,7 +2,7 @@
 
 Ids: K9. State: partly fixed.
 
-The journal knew of it. Ranks compared such state after steps 1 and 16, and then only at a save, which failed the job.
+A model found it, reading the journal. Ranks compared such state after steps 1 and 16, and then only at a save, which failed the job.
 
 They now compare it after steps 1, 2, 4, 8 and so on. The remedy that the error names also works now: an object that was saved in `state` loads into `shared`.
 
