@@ -159,7 +159,9 @@ def test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run(
         first, _ = build(tmp_path / "ours", after_step=interrupt, eval_strategy=strategy)
         first.train()
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
-    assert_alike(train(tmp_path / "ours", eval_strategy=strategy), stock)
+    assert_alike(ours := train(tmp_path / "ours", eval_strategy=strategy), stock)
+    assert [log["step"] for log in ours["logs"]] == [log["step"] for log in stock["logs"]]
+    assert ours["logs"][0]["loss"] == pytest.approx(stock["logs"][0]["loss"], rel=1e-4)
 
 
 class Ragged(torch.utils.data.IterableDataset):

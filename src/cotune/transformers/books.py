@@ -28,6 +28,8 @@ class Books:
         self.stops = False
         # Any evaluation that is due has begun, and so has drawn its loader's seed.
         self.has_drawn = True
+        # For a log that a save left due: the step of the last, and this rank's loss since.
+        self.unlogged: tuple[int, float] | None = None
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
 
@@ -80,17 +82,23 @@ class Books:
 
 
 class Flops:
-    """This rank's operations, which the trainer adds to its state only at a log or a save."""
+    """This rank's operations and loss, which the trainer gathers only at a log or a save."""
 
     def __init__(self, trainer: Any, books: Books) -> None:
         self._trainer, self._books = trainer, books
 
     def state_dict(self) -> dict[str, float]:
-        return {"unstored": self._trainer.current_flos}
+        trainer = self._trainer
+        saved = {"unstored": trainer.current_flos}
+        if self._books.has_begun and trainer.control.should_log:  # The save came before the log.
+            saved |= {"logged": trainer._globalstep_last_logged, "loss": float(trainer._tr_loss)}
+        return saved
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and self._books.was_restored:
             self._trainer.current_flos = saved["unstored"]
+            if "logged" in saved and not self._books.has_begun:
+                self._books.unlogged = saved["logged"], saved["loss"]
 
 
 def _plain(value: Any) -> Any:

@@ -93,6 +93,9 @@ class Loop:
         self._ignore_keys, self._start_time = ignore_keys, start_time
         books.has_begun = True
         if books.was_restored:
+            if books.unlogged:
+                trainer._globalstep_last_logged, loss = books.unlogged
+                trainer._tr_loss = torch.tensor(loss)
             with nullcontext() if books.has_drawn else job.drawing_on():
                 self._log_evaluate_save()
                 self._note_stop()
