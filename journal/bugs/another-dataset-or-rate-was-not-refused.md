@@ -10,7 +10,10 @@ The recipe hashed only the arrays and lists of PyTorch's own kind of dataset, le
 It now also holds a sample of any other dataset's arrays, lists and tables (Arrow and pandas), a sample of each file that the dataset names, the numbers of `lr`, and the arithmetic of
 each function. Older checkpoints lack these facts, and are held to those that they have.
 
-Still open: a dataset that differs only in a string or number that names no file, such as `split="de"`. Such values also hold ranks, run names and temporary folders, so comparing them would refuse
-sound resumes. Reading samples to compare them would do what a plain loop does not. `test_a_dataset_that_differs_only_in_a_name_is_refused` is expected to fail.
+A string or number that names no file, such as `split="de"`, cannot be compared by itself: such values also hold run names and temporary folders. Nor can samples, which may
+hold chance. So a relaunch is refused when both differ. The samples are read twice, seeded, in a forked copy that can change nothing. That costs one fork at each launch.
 
-Tests: the last four of `tests/pytorch/test_recipe.py`.
+Still open: the same difference in a stream, which a read may use up; in a dataset that must connect or write to give a sample; or with another number of workers.
+`test_a_stream_that_differs_only_in_a_name_is_refused` is expected to fail.
+
+Tests: the second half of `tests/pytorch/test_recipe.py`.

@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
@@ -156,10 +156,67 @@ def test_another_function_for_the_rate_is_refused(first, second):
         admit(first, lambda: second)
 
 
-@pytest.mark.xfail(strict=True, reason="a string that names no file may as well be a run's name")
-def test_a_dataset_that_differs_only_in_a_name_is_refused():
+class Lazy(Holds):
+    """Makes each sample from its settings."""
+
+    def __init__(self, make, **settings):
+        self.make, self.reads = make, 0
+        vars(self).update(settings)
+
+    def __getitem__(self, index):
+        self.reads += 1
+        return self.make(self, index)
+
+
+@pytest.mark.parametrize(("first", "second"), [("english", "german"), (1, 2)])
+def test_a_dataset_that_differs_only_in_a_name_or_a_number_is_refused(first, second):
+    def launch(split):
+        data = Lazy(lambda it, at: (torch.rand(3), {"text": f"{it.split} {at}"}), split=split)
+        return {"data": data}
+
+    assert not admit(launch(first), lambda: launch(first))
+    with pytest.raises(InputError, match=r"dataset\.split has changed"):
+        admit(launch(first), lambda: launch(second))
+
+
+@pytest.mark.parametrize(
+    ("setting", "make"),
+    [
+        ("run", lambda it, at: torch.rand(3) + at),
+        ("run", lambda it, at: os.urandom(8).hex()),
+        ("folder", lambda it, at: (at, f"/scratch/{it.folder}/{at}.png")),
+        ("base_seed", lambda it, at: it.base_seed + at),
+    ],
+    ids=["augmented", "chance with no seed", "moved", "seeded anew"],
+)
+def test_a_setting_that_is_the_launchs_own_makes_no_other_dataset(setting, make):
+    first, second = ({"data": Lazy(make, **{setting: value})} for value in (1, 2))
+    assert not admit(first, lambda: second)
+
+
+@pytest.mark.xfail(strict=True, reason="to read a stream may be to use it up")
+def test_a_stream_that_differs_only_in_a_name_is_refused():
+    class Letters(IterableDataset):
+        def __init__(self, word):
+            self.word = word
+
+        def __iter__(self):
+            return iter(self.word)
+
     with pytest.raises(InputError):
-        admit({"data": Holds("english")}, lambda: {"data": Holds("german")})
+        admit({"data": Letters("english")}, lambda: {"data": Letters("german")})
+
+
+def test_telling_datasets_apart_leaves_no_trace(tmp_path):
+    def logs(*_):
+        (tmp_path / "log").write_text("read")
+
+    counted, drawn = Lazy(lambda it, at: torch.rand(1)), []
+    for data in counted, Lazy(logs), range(8):
+        torch.manual_seed(0)
+        admit({"data": data}, lambda data=data: {"data": data})
+        drawn.append(torch.rand(1).item())
+    assert counted.reads == 0 and not (tmp_path / "log").exists() and len(set(drawn)) == 1
 
 
 def test_a_file_that_the_launch_has_written_is_no_part_of_the_dataset(tmp_path):

@@ -25,8 +25,11 @@ _OUTWARD = "os.", "shutil.", "subprocess.", "socket.connect", "socket.send"
 _ONLY_LOOKS = {"os.listdir", "os.scandir", "os.walk", "os.fwalk", "os.getxattr", "os.putenv"}
 
 
-def fork(patience_s: float) -> int | None:
-    """Waits for the copy's exit code. In the copy it returns None, and `leave` must follow."""
+def fork(patience_s: float, keep: int | None = None) -> int | None:
+    """Waits for the copy's exit code. In the copy it returns None, and `leave` must follow.
+
+    The copy can still write to the descriptor `keep`.
+    """
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
     pause = getattr(ctypes.CDLL(None), "omp_pause_resource_all", None)
     has_paused = pause and pause(_OMP_PAUSE_SOFT) == 0
@@ -42,7 +45,7 @@ def fork(patience_s: float) -> int | None:
     signal.setitimer(signal.ITIMER_REAL, patience_s)
     with suppress(OSError):  # If memory runs out, the copy is the one to go.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    _detach_files()
+    _detach_files(keep)
     _protect_shared_memory()
     sys.dont_write_bytecode = True
     sys.addaudithook(_leave_before_any_change)
@@ -92,7 +95,7 @@ def _protect_shared_memory() -> None:
             ctypes.CDLL(None).mprotect(place, length, mmap.PROT_READ)
 
 
-def _detach_files() -> None:
+def _detach_files(keep: int | None) -> None:
     """One that is only read gets a position of its own. All else leads nowhere."""
     paths, nowhere = list(Path("/proc/self/fd").iterdir()), os.open(os.devnull, os.O_RDWR)
     for path in filter(Path.exists, paths):
@@ -102,5 +105,5 @@ def _detach_files() -> None:
             os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
             os.dup2(own, number)
             os.close(own)
-        else:
+        elif number != keep:
             os.dup2(nowhere, number)

@@ -71,9 +71,22 @@ def others(data: object) -> dict[str, str]:
             value = _rows(value)
         elif is_known or isinstance(value, Mapping):
             continue
-        if parts := b"".join(_contents(value, 2 * _DEPTH, in_rows=True)):
-            found[path] = xxhash.xxh32_hexdigest(parts)
+        if rows := digest_of_rows(value):
+            found[path] = rows
     return found
+
+
+def digest_of_rows(rows: object) -> str:
+    """Empty if they hold no array, string or number."""
+    parts = b"".join(_contents(rows, 2 * _DEPTH, in_rows=True))
+    return xxhash.xxh32_hexdigest(parts) if parts else ""
+
+
+def settings(data: object) -> Iterator[tuple[str, object]]:
+    """The single strings, paths and numbers that it holds, and where."""
+    for path, holder, value in _held("", None, data, _DEPTH):
+        if holder is not None and isinstance(value, str | os.PathLike | int | float):
+            yield path, value
 
 
 def files(data: object) -> dict[str, File]:

@@ -12,6 +12,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from cotune.core.errors import InputError
 from cotune.torch.saving import datasets
 from cotune.torch.saving.functions import as_text, numbers_in, operations_in
+from cotune.torch.saving.variants import Variant, variant_of
 from cotune.torch.update.schedule import Schedule
 
 # These say which parameters, and by what code; not what becomes of them.
@@ -31,6 +32,7 @@ class Recipe:
         self._size = datasets.size(data)
         self._data = f"{self._size} with hash {datasets.digest(data)}"
         self._tables, self._files = datasets.others(data), datasets.files(data)
+        self._variant = Variant() if data is loader else variant_of(data)
         self._data_is_whole = data is not loader and not (
             sharded or isinstance(data, IterableDataset)
         )
@@ -50,6 +52,7 @@ class Recipe:
         facts = {"opening": self._opening, "latest": self._facts()}
         files = {where: list(file) for where, file in self._files.items() if file.is_input}
         held = {"forms": self._forms, "tables": self._tables, "files": files}
+        held["variant"] = self._variant._asdict()
         return {"place": self._place, "data": self._data, **facts, **held}
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
@@ -78,6 +81,10 @@ class Recipe:
         refused += self._changed_forms(saved, other_batch)
         if self._data_is_whole or saved["place"] == self._place:
             refused += self._changed_data(saved)
+        if saved["place"] == self._place:  # A setting may be the rank, or the number of workers.
+            variant = Variant(**saved.get("variant", {}))
+            if where := variant.changed_setting(self._variant):
+                refused.append(f"the dataset{where} has changed, and it gives other samples")
         if refused:
             raise InputError(
                 f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
