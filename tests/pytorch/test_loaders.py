@@ -10,6 +10,7 @@ import torch.distributed as dist
 from torch.nn.utils.rnn import pad_sequence
 from torch.utils.data import (
     BatchSampler,
+    ConcatDataset,
     DataLoader,
     DistributedSampler,
     IterableDataset,
@@ -184,6 +185,36 @@ class PassesOn(Subset):
 def test_a_dataset_further_in_is_told_the_epoch_once(holder, told):
     Batches(DataLoader(holder(data := Noisy(), range(8))), 0, 1, None, None).seek(3, 0)
     assert data.told == told
+
+
+def test_each_of_very_many_datasets_is_told_the_epoch():
+    shards = [Noisy() for _ in range(100)]
+    Batches(DataLoader(ConcatDataset(shards)), 0, 1, None, None).seek(3, 0)
+    assert [shard.told for shard in shards] == [[3]] * 100
+
+
+@pytest.mark.parametrize("saved_after", [2, 4, 6])
+def test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples(tmp_path, saved_after):
+    def augment(indices):
+        return indices, torch.rand(())
+
+    def samples(resume):
+        model = Line()
+        loader = DataLoader(
+            range(16), 4, True, num_workers=1, collate_fn=augment, persistent_workers=True
+        )
+        optimizer = torch.optim.SGD(model.parameters())
+        job, seen = Job(model, optimizer, Wrapped(loader), epochs=3, seed=0, resume=resume), []
+        for step in job.steps():
+            for indices, _ in step:
+                seen.append(indices)
+                step.backward(sum(each.sum() for each in model.parameters()), count=1)
+            step.commit()
+            if not resume and len(seen) == saved_after:
+                job.export(tmp_path / "export")
+        return seen
+
+    assert samples(None)[saved_after:] == samples(tmp_path / "export")
 
 
 class Helper:

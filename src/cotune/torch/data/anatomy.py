@@ -1,10 +1,13 @@
 """What a script's loader is made of."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain, starmap
 from typing import Any
 
 from torch.utils.data import (
     BatchSampler,
+    ChainDataset,
+    ConcatDataset,
     DataLoader,
     Dataset,
     DistributedSampler,
@@ -14,6 +17,8 @@ from torch.utils.data import (
     SubsetRandomSampler,
     WeightedRandomSampler,
 )
+
+from cotune.torch.data.generators import LONGEST, parts_of
 
 OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
 _WHOLE = SequentialSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
@@ -62,16 +67,25 @@ def direct_parts(loader: object) -> list[Any]:
 
 def inner_parts(parts: Mapping[str, object]) -> list[Any]:
     """Those further in that have a `set_epoch`, unless what holds them has one to pass it on."""
-    direct = set(map(id, direct_parts(parts["loader"])))
+    known = set(map(id, direct_parts(parts["loader"])))
     found: list[Any] = []
     holders: list[str] = []
-    for path, part in parts.items():
+    for path, part in chain.from_iterable(starmap(_with_shards, parts.items())):
         is_data = isinstance(part, Iterable | Dataset) or hasattr(type(part), "__getitem__")
         if is_data and hasattr(type(part), "set_epoch"):
-            if id(part) not in direct and not path.startswith(tuple(holders)):
+            if id(part) not in known and not path.startswith(tuple(holders)):
                 found.append(part)
+            known.add(id(part))
             holders.append(f"{path}.")
     return found
+
+
+def _with_shards(path: str, part: object) -> Iterator[tuple[str, object]]:
+    """A list of datasets may be longer than any other that is searched."""
+    yield path, part
+    if isinstance(part, ConcatDataset | ChainDataset) and isinstance(part.datasets, list):
+        for number, shard in enumerate(part.datasets if len(part.datasets) > LONGEST else ()):
+            yield from parts_of(shard, f"{path}.datasets.{number}").items()
 
 
 def whole_loaders_within(parts: Mapping[str, object]) -> list[DataLoader[Any]]:

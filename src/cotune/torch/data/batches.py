@@ -18,6 +18,7 @@ from cotune.torch.data.anatomy import OF_SAMPLERS
 from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
 from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
+from cotune.torch.data.lasting import LastingLoaders
 from cotune.torch.data.loading import Loading, Processes, counting
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded, Order
 from cotune.torch.data.places import Places
@@ -63,6 +64,7 @@ class Batches(Generic[Batch]):
         self._layout = Layout(rank, workers, anatomy.batch_size(loader))
 
         parts = parts_of(loader, "loader")
+        self._lasting = LastingLoaders(parts)
         self._generators = Generators(parts)
         for number, other in enumerate(others):
             self._generators.add(helpers_of(other, f"other {number}"))
@@ -389,6 +391,8 @@ class Batches(Generic[Batch]):
 
     def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
         self._epoch, self._batches, self._has_stepped = epoch, iter(()), False
+        if saved:
+            self._lasting.resume(epoch, self._generators, mix(epoch, position, self._rank))
         before, self._at_opening = self._generators.capture(), self._attributes.changes()
         self._tell_epoch(epoch)
         if position:
@@ -403,6 +407,8 @@ class Batches(Generic[Batch]):
                 opening |= {name: state for name, state in shared.items() if name in unseeded}
             self._draws = Draws(opening, sampled=SAMPLED_INDICES)
         assert self._draws
+        if epoch and position and self._lasting.hide_order:
+            self._draws.digest = None
         refit, self._refit = self._refit, None
         if self._dealt:
             self._draws.private = set(self._generators.capture())
