@@ -1,5 +1,7 @@
 """A script and the operator are told alike how a job ended."""
 
+import json
+
 import pytest
 import torch
 
@@ -81,5 +83,6 @@ def test_outcomes(cotune, issue_ticket, tmp_path, capfd, claimant, options, expe
     issue_ticket(name, pair.environment["COTUNE_TICKET"])
     assert pair.run(outcome, claimant, options) == [expected] * 2
     capfd.readouterr()
-    cotune("status")
-    assert any(name in line and expected in line for line in capfd.readouterr().out.splitlines())
+    cotune("status", "--json")  # The table shows only ten of the jobs that have ended here.
+    jobs = json.loads(capfd.readouterr().out)["fleet"]["jobs"]
+    assert [job["state"] for job in jobs if job["name"] == name] == [expected]
