@@ -1,10 +1,22 @@
-# A job that regroups more often than an upload takes is never saved
+# A job that regrouped more often than an upload takes was never saved
 
-Ids: K7. State: open.
+Ids: K7. State: fixed.
 
-The journal knew of it, and a model's test in the explorer shows it: a worker is killed every 5 s, an upload takes 8 s, and nothing is acknowledged.
+The journal knew of it, and a model's test in the explorer showed it: a worker is killed every 5 s, an upload takes 8 s, and nothing is acknowledged.
 
-An upload belongs to its generation, as does the pacer that it uses. The ledger acknowledges only a snapshot of the newest generation, and the collector deletes those of earlier ones (`JobRecord.may_acknowledge`). An upload that outlived its generation would need new rules for both,
-and for the history's checker. A mistake there deletes acknowledged shards, so the change was not made in the time that was left. The steps are in the workers' memory meanwhile, and are lost only if all are killed.
+An upload belonged to its generation, as did its pacer. The ledger acknowledged only a snapshot of the newest generation, and the collector deleted those of earlier ones.
 
-Test, expected to fail: `test_a_job_that_keeps_regrouping_is_saved_all_the_same`.
+Now the upload belongs to the process, and spends the grant of whichever generation runs. The lead names it in its request if the crew is still
+uploading all that the store lacks. The generation's entry repeats it (`Entry.upload`) only if the last entry could still acknowledge it, and the
+new generation goes on from its step. So `may_acknowledge` never turns true again for a snapshot that may have been collected, and a late acknowledgement
+means what a prompt one would have. The history's checker needed no change.
+
+A worker that is lost takes its unfinished shards with it. Each such loss halves the next snapshot's uploaders, and picks those that have stayed longest.
+A new lead begins the upload again; a restarted rank 0 does not take the lead back, so one machine that keeps failing costs one snapshot.
+
+Standing still until the upload is done was considered, and not built: it would stop training for an upload's time at each fault.
+
+Cost: one more field in each entry. After a loss, fewer workers pack and upload the next snapshot; that was not timed.
+
+Tests: `tests/lab/explorer/test_slow_uploads.py`, and `test_an_upload_sends_nothing_between_generations_and_then_uses_the_new_ones_grant`.
+The explorer has a new fault, `slow_store`, and checks at each entry that the store holds the newest checkpoint.

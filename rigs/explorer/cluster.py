@@ -94,6 +94,8 @@ class Cluster:
         self.diverged: set[Position] = set()
         self.moments: dict[Position, set[int]] = defaultdict(set)
         self.store_is_full, self.refused_at = False, -1.0
+        # What each shard takes, beyond the network's delays.
+        self.upload_s = 0.0
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
         self.uplinks: list[Uplink] = []
@@ -284,6 +286,8 @@ class Store:
 
     async def put(self, generation: int, step: int, data: bytes) -> Shard:
         await self._reach()
+        if self._cluster.upload_s:
+            await asyncio.sleep(self._cluster.upload_s)
         if self._cluster.store_is_full:
             self._cluster.refused_at = self._cluster.loop.time()
             raise StoreError("the store's disk is full")

@@ -147,6 +147,10 @@ class Faults:
     def full_store(self) -> None:
         self._set(self._world.cluster, "store_is_full", True)
 
+    def slow_store(self) -> None:
+        """Uploads outlast generations, though not a signal's grace."""
+        self._world.cluster.upload_s = self._random.choice([1, 3])
+
     def _set(self, owner: object, name: str, value: object) -> None:
         setattr(owner, name, value)
         self._world.at(self._a_while(), setattr, owner, name, 0)
@@ -299,6 +303,7 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
             breaches.append(f"checkpoints: {position} has shards of different pods' optimizers")
         if position in world.cluster.doomed:
             breaches.append(f"checkpoints: {position} holds weights that had already gone bad")
+    breaches += [f"checkpoints: {each} was collected" for each in world.collected]
     ends = [entry for entry in entries if entry.ending and entry.ending.outcome != "failed"]
     # A job that could not save is recorded as failed, unless it was started again and ended well.
     gave_up = unsaved and not any(worker.returned for worker in world.workers)
@@ -333,6 +338,11 @@ def _seen(world: World) -> Counter[str]:
         f"took another pod's state: {why} behind"
         for it in world.workers
         for why in it.model.taken_whole
+    )
+    seen["acknowledged after their generation"] = sum(
+        e.checkpoint.generation < e.configuration.generation
+        for e in world.cluster.entries
+        if e.kind == "checkpoint" and e.checkpoint
     )
     seen["landed after their generation"] = len(late_landings(world))
     seen["generations: from a stash"] = sum(

@@ -168,6 +168,8 @@ class World:
         self.cluster = Cluster(self.network, fleet, self._on_saved)
         # Generations that began behind a step that a process within everyone's reach held.
         self.passed_over: list[tuple[int, Worker]] = []
+        # Checkpoints that the ledger named as its newest while the store lacked a shard.
+        self.collected: set[Position] = set()
         self.exchanges: dict[Address, Exchange] = {}
         # Each rank has a machine to itself.
         self.disks: dict[Path, dict[Label, bytes]] = {}
@@ -267,7 +269,9 @@ class World:
 
     def _on_saved(self, event: EntrySaved) -> None:
         self.events.append(event)
-        begun = event.entry.configuration
+        begun, saved = event.entry.configuration, event.entry.checkpoint
+        if saved and any(shard.key not in self.cluster.objects for shard in saved.shards):
+            self.collected.add(saved.position)
         if event.entry.kind != "generation" or self.hindered_at > self.loop.time() - _CALM_S:
             return
         for worker in self.workers:
@@ -299,7 +303,7 @@ class World:
             "saving.stash.Folder": partial(Folder, self.network, self.disks, {}),
             "membership.meeting.serve": self.network.serve,
             "membership.liaison.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
-            "saving.shards.Store": partial(Store, self.cluster),
+            "saving.uploader.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.

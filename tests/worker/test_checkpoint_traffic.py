@@ -21,7 +21,8 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
 from cotune.worker.saving.relay import Relay
-from cotune.worker.saving.shards import download_weight, upload_weight
+from cotune.worker.saving.shards import download_weight
+from cotune.worker.saving.uploader import Allowance, upload_weight
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 
@@ -51,6 +52,28 @@ def test_the_uploads_of_all_pods_together_fit_one_grant():
     plan = Plan([0, 0, 1, 1, 1, 2], 1 << 30)
     rates = [plan.share(rank) / upload_weight(plan, 3) for rank in uploaders(plan, 3)]
     assert sum(rates) == pytest.approx(1)
+
+
+def test_an_upload_sends_nothing_between_generations_and_then_uses_the_new_ones_grant():
+    class Pacer:
+        quantum, spent = 100, 0
+
+        async def spend(self, size):
+            self.spent += size
+            allowance.follow(None if self is old else self)
+
+    async def main():
+        allowance.follow(old)
+        sending = asyncio.create_task(allowance.spend(1000))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        assert not sending.done()
+        allowance.follow(new)
+        await sending
+
+    allowance, old, new = Allowance(), Pacer(), Pacer()
+    asyncio.run(main())
+    assert (old.spent, new.spent) == (100, 900)
 
 
 def test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets(monkeypatch):

@@ -15,7 +15,8 @@ from cotune.worker.core.snapshots import is_in_doubt
 
 @pytest.mark.parametrize(("layouts", "kind"), [("aa", Manifest), ("ab", Uploaded)])
 def test_shards_must_agree_on_where_each_tensor_is(layouts, kind):
-    (uploads := Uploads(1, 3)).expect(5)
+    (uploads := Uploads(3)).enter(1, 0, False, [0], set())
+    uploads.expect(5)
     for index, layout in enumerate([*layouts, ""]):
         own_step = 10 if index == 2 else None
         uploads.add(Uploaded(1, 5, index, Shard("", 1, ""), "", layout, own_step))

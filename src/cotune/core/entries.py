@@ -97,3 +97,5 @@ class Entry(Struct, frozen=True):
     life: int = 0
     # The pending version that this generation's replaces, as its launch must not run it.
     withdrawn: int = 0
+    # A snapshot of an earlier generation that may yet be acknowledged: all since went on from it.
+    upload: Position | None = None

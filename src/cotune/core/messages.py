@@ -67,6 +67,8 @@ class GenerationRequest(Struct, frozen=True):
     only_saves: bool = False
     # In how many pods it leaves behind a worker that fell silent, and so may still be sending.
     unheard_pods: int = 0
+    # A snapshot that they are still uploading, or that no steps have vouched for yet.
+    upload: Position | None = None
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -43,6 +43,10 @@ class Placement(Struct, frozen=True, kw_only=True):
         return bool(self.ticket.controllers and self.ticket.store)
 
     @property
+    def store_pod(self) -> int | None:
+        return self.ticket.store.pod if self.ticket.store else None
+
+    @property
     def is_far_from_store(self) -> bool:
         """The store is across the spine."""
         return bool(self.ticket.store and self.ticket.store.pod not in (None, self.pod))

@@ -24,7 +24,6 @@ from cotune.worker.core.round_messages import (
     OwnPart,
     Ports,
     Start,
-    Uploaded,
 )
 from cotune.worker.core.snapshots import is_in_doubt
 from cotune.worker.membership.job_lead import JobLead
@@ -32,6 +31,7 @@ from cotune.worker.rounds import Rounds
 from cotune.worker.saving.landing import land
 from cotune.worker.saving.opening import Opening
 from cotune.worker.saving.shards import Shards
+from cotune.worker.saving.uploader import Uploader
 from cotune.worker.streaming import Streaming
 from cotune.worker.summing import hand_up_keepsake, summed_step
 from cotune.worker.trainer import (
@@ -70,7 +70,7 @@ class Generation:
         self._streaming: Streaming | None = None
         if isinstance(self._trainer, Streams):
             self._streaming = Streaming(context, self._trainer, self._rounds, self._applying)
-        # It ends when training has. The last uploads go on until `close`.
+        # It ends when training has.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
 
@@ -103,7 +103,7 @@ class Generation:
         in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
         return Ports(self._rounds.exchange.address, self._opening.relay.listen(), door, in_pod)
 
-    def start(self, start: Start, lead: JobLead | None, report: Callable[[Uploaded], None]) -> None:
+    def start(self, start: Start, lead: JobLead | None, uploader: Uploader) -> None:
         """`lead` is given on the worker that leads."""
         plan = self._plan = Plan(start.pods, self._context.spec.gradient_bytes, start.crew)
         self._lead, rank = lead, self._placement.rank
@@ -111,7 +111,7 @@ class Generation:
         self._rounds.join(start, plan, lead.decide if lead else None)
         if self._streaming:
             self._streaming.join(start, plan, lead.decide if lead else None)
-        self._shards = Shards(self._context, plan, start, self._rounds.exchange.pacer, report)
+        self._shards = Shards(self._context, plan, start, self._rounds.exchange.pacer, uploader)
         if lead:
             lead.relay_cuts(self._rounds.cut)
         self.training = self._context.tasks.start(self._train(start, self._shards))
@@ -149,7 +149,7 @@ class Generation:
             self._streaming.in_pod.close()
         self._opening.relay.close()
         if self._shards:
-            self._shards.cancel()
+            self._shards.close()
 
     async def _train(self, start: Start, shards: Shards) -> None:
         verdict = await self._open(start, shards)
@@ -175,8 +175,8 @@ class Generation:
                 await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
             if self.finished and not verdict.orders.last:
-                shards.insist()
-            await shards.snapshot(generation, step, self._apart)
+                shards.uploader.insist()
+            await shards.snapshot((generation, step), self._apart, verdict.orders.uploaders)
             if isinstance(self._trainer, HasOwnPart):
                 part = OwnPart(generation, step, rank, await self._trainer.own_part())
                 self._rounds.hand_up(part, rank)

@@ -1,25 +1,43 @@
 """A checkpoint that takes longer to upload than the job goes between two faults."""
 
-import asyncio
-
 import pytest
 
-from cotune.history.events import CheckpointAcknowledged
-from rigs.explorer.cluster import Store
-from tests.lab.explorer.test_stories import calm, no_trials  # noqa: F401
-
-DROPPED = pytest.mark.xfail(strict=True, reason="a new generation drops the upload under way")
+from cotune.history.events import CheckpointAcknowledged, Regrouped
+from rigs.explorer.schedule import judge
+from tests.lab.explorer.test_stories import calm, entered, finish, kill_all, no_trials  # noqa: F401
 
 
-@pytest.mark.parametrize("upload_s", [0.5, pytest.param(8, marks=DROPPED)])
-def test_a_job_that_keeps_regrouping_is_saved_all_the_same(monkeypatch, upload_s):
-    async def put(*arguments, put=Store.put):
-        await asyncio.sleep(upload_s)
-        return await put(*arguments)
+def slow(upload_s, steps=10_000):
+    world = calm(steps=steps, checkpoint_every=2)
+    world.cluster.upload_s = upload_s
+    return world
 
-    monkeypatch.setattr(Store, "put", put)
-    world = calm(steps=10_000, checkpoint_every=2)
+
+@pytest.mark.parametrize("upload_s", [0.5, 8])
+@pytest.mark.parametrize("rank", range(4))
+def test_a_job_that_keeps_regrouping_is_saved_all_the_same(upload_s, rank):
+    world = slow(upload_s)
     for at in range(5, 40, 5):
-        world.at(at, world.kill, 3, 1)
+        world.at(at, world.kill, rank, 1)
     world.run(deadline=40)
     assert world.of(CheckpointAcknowledged)
+
+
+def test_a_job_resumes_from_a_checkpoint_that_was_acknowledged_generations_later():
+    world = slow(8, steps=100)
+    world.at(4, world.kill, 3, 1)
+    world.at(7, world.kill, 1, 1)
+    world.at(12, kill_all, world, 1)
+    finish(world)
+    first = world.of(CheckpointAcknowledged)[0]
+    assert first.generation == 1 and first.at > world.of(Regrouped)[1].at
+    assert entered(world)[-1] == first.step
+
+
+def test_a_snapshot_is_given_up_when_the_job_goes_back():
+    world = slow(8, steps=100)
+    world.at(4, world.kill, 3, 1)
+    world.at(7, lambda: world.poison.update({(world.front[0], world.front[1] + 1): 0}))
+    assert world.run() and judge(world) == []
+    went_back = min(world.cluster.went_back)
+    assert min(each.generation for each in world.of(CheckpointAcknowledged)) >= went_back

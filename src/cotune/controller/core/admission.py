@@ -72,7 +72,7 @@ def report_fault(job: str, report: Report) -> str | None:
         if any(generation > request.after for generation, _ in held):
             return "its workers hold a state of a generation that none was in"
         counts += (count for position in (*held, request.stashed or ()) for count in position)
-        counts += request.holds or ()
+        counts += (*(request.holds or ()), *(request.upload or ()))
     counts += report.holds or ()
     for doors in (report.doors, request.doors if request else ()):
         is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in doors)

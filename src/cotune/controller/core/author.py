@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
-from cotune.controller.core.origins import awaited_by, given_up, origin_of
+from cotune.controller.core.origins import awaited_by, carried_upload, given_up, origin_of
 from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
 from cotune.controller.core.rules import why_withdrawn, within_limits
 from cotune.controller.core.turns import Turns
@@ -126,7 +126,9 @@ class Author:
         record = _appended(
             job, "generation", configuration, carried=origin.carried, lost=lost, withdrawn=withdrawn
         )
-        record = replace(record, first_version=configuration.version)
+        assert record.entry
+        entry = replace(record.entry, upload=carried_upload(job, request, origin))
+        record = replace(record, entry=entry, first_version=configuration.version)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
             record = replace(record, carried=carried)
@@ -188,4 +190,5 @@ def _appended(
     kept = checkpoints or job.latest.checkpoints
     checkpoint = kept[-1] if kept else None
     entry = Entry(job.number + 1, kind, configuration, checkpoint, ending, carried, lost)
-    return replace(job.latest, entry=replace(entry, withdrawn=withdrawn), checkpoints=kept)
+    entry = replace(entry, withdrawn=withdrawn, upload=None if checkpoints else job.latest.upload)
+    return replace(job.latest, entry=entry, checkpoints=kept)

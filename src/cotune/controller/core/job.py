@@ -94,7 +94,7 @@ class Job:
         self._evicting_since, self._has_silent_door = inf, False
         self._awaited: Position | None = None
         self.decision: Decision | None = None
-        # Of the newest generation, and later than every kept checkpoint.
+        # Of the newest generation or carried into it, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
         self.finishing: Ending | None = None
         self._missed_entry = 0
@@ -320,8 +320,10 @@ class Job:
             and manifest.step >= self.confirmed.effective_step
         ):
             manifest = None  # It was saved for the next launch, and holds the trial.
-        if manifest and manifest.generation == newest.generation and manifest.step > kept_step:
-            self.manifest = manifest
+        if manifest and manifest.step > kept_step:
+            is_ours = manifest.generation == newest.generation
+            if is_ours or manifest.position == self.latest.upload:
+                self.manifest = manifest
         return bool(self.must_save or self.finishing or self._missed_entry or self.manifest)
 
     def requested(self, request: GenerationRequest) -> None:

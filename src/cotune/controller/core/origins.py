@@ -39,6 +39,15 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     return Origin(cause, carried, carried[1] if carried else saved_step)
 
 
+def carried_upload(job: Job, request: GenerationRequest, origin: Origin) -> Position | None:
+    """Only one that each generation since has gone on from. Any other may have been collected."""
+    upload, live = request.upload, request.live
+    if not (upload and live and origin.carried == live and job.latest.may_acknowledge(upload)):
+        return None
+    goes_back = origin.cause in ("diverged", "undone")
+    return upload if upload[0] <= live[0] and upload[1] <= live[1] and not goes_back else None
+
+
 def _may_have_left(job: Job, request: GenerationRequest) -> bool:
     """Whether the stash can be this job's, and not that of a deleted one of its name."""
     assert request.stashed

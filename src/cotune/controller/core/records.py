@@ -164,6 +164,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return self.entry.configuration.generation if self.entry else 0
 
     @property
+    def upload(self) -> Position | None:
+        return self.entry.upload if self.entry else None
+
+    @property
     def edition(self) -> tuple[int, int]:
         """Orders a job's records, even where a restored ledger has used a number again."""
         return self.checkpoints[-1].step if self.checkpoints else 0, self.number
@@ -176,7 +180,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """Whether this record or a later one might yet add it to the checkpoints."""
         newest = self.checkpoints[-1].position if self.checkpoints else (0, 0)
         # Generation 0 is for a fork's one seed.
-        return snapshot > newest and snapshot[0] >= max(self.generation, bool(self.checkpoints))
+        is_current = snapshot[0] >= max(self.generation, bool(self.checkpoints))
+        return snapshot > newest and (is_current or snapshot == self.upload)
 
     def has_left(self, snapshot: Position) -> bool:
         """Whether it is known to be of no more use."""

@@ -161,6 +161,7 @@ class Lead:
         stashed_life: int = 0,
         only_saves: bool = False,
         unheard_pods: int = 0,
+        upload: Position | None = None,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -175,7 +176,10 @@ class Lead:
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
         rest = doors, stashed, self._holds or held[0], stashed_life, only_saves, unheard_pods
-        self._request = GenerationRequest(after, token, spec, cause, held[0], held[1], *rest)
+        upload = upload if self._snapshots.is_under_way else None
+        self._request = GenerationRequest(
+            after, token, spec, cause, held[0], held[1], *rest, upload
+        )
         return self._follow_ledger(now) or self._report(now)
 
     def hold(self, now: float, step: Position | None, can_save: bool = True) -> list[Work]:
@@ -300,7 +304,9 @@ class Lead:
 
     def uploaded(self, now: float, manifest: Manifest | None) -> list[Work]:
         """The store holds all of a snapshot. None: the upload failed."""
-        if self._phase == "between" or (manifest and manifest.generation != self._generation):
+        carried = self._entry.upload if self._entry else None
+        is_old = manifest and manifest.generation != self._generation
+        if self._phase == "between" or (manifest and is_old and manifest.position != carried):
             return []
         if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
             return []
@@ -490,11 +496,12 @@ class Lead:
         self._in_force = self._taken = configuration
         self._announced = configuration.effective_step
         step = self._announced - 1
-        self._snapshots = Snapshots(
-            now, step, HEALTHY_STEPS, wait, step - checkpoint_step_of(entry)
-        )
+        if not entry.upload:
+            unsaved = step - checkpoint_step_of(entry)
+            self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, unsaved)
         self.announce(self._announced)
-        return Begin(configuration, entry.checkpoint, entry.carried, entry.given_up, entry.life)
+        rest = entry.given_up, entry.life, entry.upload
+        return Begin(configuration, entry.checkpoint, entry.carried, *rest)
 
     def _leave_generation(self) -> None:
         self._phase, self._left = "between", max(self._left, self._generation)

@@ -19,6 +19,8 @@ class Begin(Struct, frozen=True):
     carried: Position | None = None
     given_up: GivenUp | None = None
     life: int = 0
+    # As in `Entry`.
+    upload: Position | None = None
 
 
 class Regroup(Struct, frozen=True):

@@ -35,6 +35,7 @@ class Muster:
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
+        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.crew)
         self.after, self.launch = newest_of(answers)
         self.launch = self.launch or launch
         newest = (each for each in answers.values() if each.last_generation == self.after)
@@ -67,6 +68,17 @@ class Muster:
         moved = [rank for rank in new if self.answers[rank].pod not in old_pods]
         return moved or (new[:1] if self.crew[0] in new else new)
 
+    def senders(self, store_pod: int | None) -> dict[int, Present]:
+        """The ranks that may go on with an upload. None may if the last snapshot is due."""
+        live = self._inventory.live
+        if self.saving or not live or live.finished:
+            return {}
+        return {
+            rank: answer
+            for rank, answer in self.answers.items()
+            if store_pod in (None, answer.pod) or self.plan.share(rank)
+        }
+
     @property
     def stashed_life(self) -> int:
         return self._inventory.stashed.life if self._inventory.stashed else 0
@@ -93,7 +105,7 @@ class Muster:
         return begin.configuration.setting.streams or self.saving or bool(waits)
 
     def starts(self, call: int, begin: Begin) -> dict[int, Start]:
-        answers, plan = self.answers, Plan(self.pods, self.spec.gradient_bytes, self.crew)
+        answers, plan = self.answers, self.plan
         stored = begin.checkpoint.shards if begin.checkpoint else ()
         holders: list[set[int]] = [set()] * len(stored)
         if begin.carried:
@@ -125,6 +137,7 @@ class Muster:
                 rank in landing,
                 self._source(pieces.get(rank), rank),
                 begin.life,
+                begin.upload,
             )
 
         return {rank: start(rank) for rank in self.crew}

@@ -67,6 +67,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     accumulation: int = 0
     # In place of quotas: the samples in a micro-batch, by rank.
     sizes: tuple[int, ...] = ()
+    # The ranks that upload this step's snapshot, unless any may.
+    uploaders: tuple[int, ...] = ()
 
 
 class Committed(Message, frozen=True):
@@ -255,6 +257,13 @@ class Stashed(Struct, frozen=True, order=True):
         return self.life, self.progress, self.position, self.revised, not self.updated
 
 
+class Uploading(Struct, frozen=True, array_like=True):
+    """The shards of a snapshot that a worker holds, and has yet to report on."""
+
+    of: Position
+    shards: tuple[int, ...]
+
+
 class Present(Message, frozen=True):
     """Answers a roll call: this rank is in no generation, and is ready for the next."""
 
@@ -277,6 +286,7 @@ class Present(Message, frozen=True):
     unlanded: Position | None = None
     # It has not trained yet, nor begun a job from a checkpoint or a stash.
     is_new: bool = False
+    uploading: Uploading | None = None
 
 
 class Leaving(Message, frozen=True):
@@ -388,6 +398,7 @@ class Start(Message, frozen=True):
     landing: Source | None = None
     # As in `Entry`.
     life: int = 0
+    upload: Position | None = None
 
 
 class Released(Message, frozen=True):

@@ -1,41 +1,76 @@
-"""Puts a snapshot's manifest together from what the ranks say they have uploaded."""
+"""Follows a snapshot's shards into the store, and puts its manifest together."""
 
 from collections import defaultdict
+from collections.abc import Collection, Mapping
 
+from cotune.core.configuration import Position
 from cotune.core.entries import Manifest
-from cotune.worker.core.round_messages import Uploaded
+from cotune.worker.core.round_messages import Present, Uploaded
 
 
 class Uploads:
-    """Follows one snapshot of one generation at a time. Its reports may come ahead of `expect`."""
+    """Follows one snapshot at a time. Its reports may come ahead of `expect`.
 
-    def __init__(self, generation: int, shards: int, since: int = 0) -> None:
-        self._generation, self._shards, self._since = generation, shards, since
-        self.awaited: int | None = None
-        self._reports: dict[int, dict[int, Uploaded]] = defaultdict(dict)
+    A snapshot outlives its generation, unless a rank is lost that had yet to upload some of it.
+    Each such loss halves the ranks that upload the next, and those that have stayed longest do.
+    """
+
+    def __init__(self, shards: int) -> None:
+        self._shards, self._generation, self._since = shards, 0, 0
+        # The one that was expected last.
+        self._snapshot: Position | None = None
+        self.is_awaited = False
+        self._reports: dict[Position, dict[int, Uploaded]] = defaultdict(dict)
+        self._seniors: list[int] = []
+        self._losses = 0
+
+    def enter(
+        self, generation: int, since: int, goes_on: bool, crew: Collection[int], new: set[int]
+    ) -> None:
+        """`goes_on`: with the last snapshot. `since` is as in `Manifest`."""
+        self._generation, self._since = generation, since
+        stayed = [rank for rank in self._seniors if rank in crew and rank not in new]
+        self._seniors = list(dict.fromkeys([*stayed, *crew]))
+        if not goes_on:
+            self._losses += self.is_awaited
+            self._snapshot, self.is_awaited = None, False
+            self._reports.clear()
+
+    def choose(self, able: Collection[int]) -> tuple[int, ...]:
+        """Those that are to upload the next snapshot. Empty: any that are `able`."""
+        count = max(1, min(len(able), self._shards) >> self._losses) if self._losses else 0
+        return tuple(rank for rank in self._seniors if rank in able)[:count]
 
     def expect(self, step: int) -> None:
-        self.awaited = step
-        for earlier in [other for other in self._reports if other < step]:
+        self._snapshot, self.is_awaited = (self._generation, step), True
+        for earlier in [other for other in self._reports if other < self._snapshot]:
             del self._reports[earlier]
 
     def add(self, report: Uploaded) -> None:
-        if report.generation == self._generation:
-            self._reports[report.step][report.index] = report
+        position = report.generation, report.step
+        if report.generation == self._generation or position == self._snapshot:
+            self._reports[position][report.index] = report
+
+    def survivor(self, senders: Mapping[int, Present]) -> Position | None:
+        """The last snapshot, if these ranks are uploading all of it that the store lacks."""
+        if not (snapshot := self._snapshot):
+            return None
+        covered = set(self._reports[snapshot])
+        for uploading in (answer.uploading for answer in senders.values()):
+            covered.update(uploading.shards if uploading and uploading.of == snapshot else ())
+        return snapshot if len(covered) == self._shards else None
 
     def conclude(self) -> Manifest | Uploaded | None:
         """Once: the awaited snapshot if the store holds it all, or else a shard that it refused."""
-        if (step := self.awaited) is None:
+        if not (self.is_awaited and (snapshot := self._snapshot)):
             return None
-        reports = [report for _, report in sorted(self._reports[step].items())]
+        reports = [report for _, report in sorted(self._reports[snapshot].items())]
         shards = tuple(report.shard for report in reports if report.shard)
         refused = next((report for report in reports if not report.shard), None)
         if not refused and len(shards) < self._shards:
             return None
-        self.awaited = None
+        self.is_awaited, self._losses = False, 0
         if not refused and len({report.layout for report in reports} - {""}) > 1:
             why = "the ranks' models or optimizers hold different tensors, so its shards do not fit"
-            refused = Uploaded(self._generation, step, 0, None, why)
-        return refused or Manifest(
-            self._generation, step, shards, self._since, reports[-1].own_step
-        )
+            refused = Uploaded(*snapshot, 0, None, why)
+        return refused or Manifest(*snapshot, shards, self._since, reports[-1].own_step)

@@ -1,4 +1,4 @@
-"""When a lead takes a snapshot of one generation, and when it trusts it enough to publish it."""
+"""When a lead takes a snapshot, and when it trusts it enough to publish it."""
 
 from math import isfinite
 
@@ -50,13 +50,17 @@ class Snapshots:
         # The newest step had no finite loss, so its weights may be bad too.
         self.in_doubt = False
 
+    @property
+    def is_under_way(self) -> bool:
+        return self._uploading or self._uploaded is not None
+
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
         # Steps that were carried over are taken to have been as long as these.
         age = 1 + self._unsaved_steps / max(step - self._restored_step, self._healthy_steps, 1)
         if (now - self._taken_at) * age < self._wait * every:
             return False
-        if self._uploading or self._uploaded or self.published:
+        if self.is_under_way or self.published:
             return False
         if self.risky_step >= step or self.unhealthy_step >= step - 1:
             return False

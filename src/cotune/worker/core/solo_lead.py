@@ -28,6 +28,7 @@ class SoloLead(Lead):
         stashed_life: int = 0,
         only_saves: bool = False,
         unheard_pods: int = 0,
+        upload: Position | None = None,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []

@@ -5,6 +5,8 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from cotune.core.configuration import Grant, Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
@@ -13,7 +15,7 @@ from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
-from cotune.worker.core.handover import Inventory
+from cotune.worker.core.handover import Inventory, uploaders
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pulse import TICK_S, Doubt
@@ -88,7 +90,9 @@ class JobLead:
         )
         self.attend, self.fail = self._way_out.attend, self._way_out.fail
         self._health = Health(context.spec.default.accumulation)
-        self._spine_wait = SpineWait()
+        self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
+        # The ranks that could upload a snapshot.
+        self._uploaders: list[int] = []
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
@@ -96,15 +100,9 @@ class JobLead:
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
 
     def _enter(
-        self,
-        generation: int,
-        restored_step: int,
-        crew: tuple[int, ...],
-        saving: bool = False,
-        since: int = 0,
+        self, generation: int, restored_step: int, crew: tuple[int, ...], saving: bool = False
     ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
-        self._uploads = Uploads(generation, self._trainer.shards, since)
         self._vote: Ready | None = None
         self._setback = Setback(())
         self._cut: Cut | None = None
@@ -185,6 +183,8 @@ class JobLead:
                 now, step, self._placement.checkpoint_every if saves else None
             )
             sequel = self._order(now, sequel, opening, stays)
+            if sequel.snapshot and (chosen := self._uploads.choose(self._uploaders)):
+                sequel = sequel._replace(orders=replace(sequel.orders, uploaders=chosen))
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
@@ -317,6 +317,7 @@ class JobLead:
         token = muster.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
+        senders = muster.senders(place.store_pod)
         crew = (
             muster.after,
             muster.held,
@@ -327,6 +328,7 @@ class JobLead:
             muster.stashed_life,
             muster.saving,
             len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
+            self._uploads.survivor(senders) if senders else None,
         )
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
@@ -340,7 +342,10 @@ class JobLead:
             return self._way_out.release(step)
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
-        self._enter(generation, step, muster.crew, muster.saving, since)
+        self._enter(generation, step, muster.crew, muster.saving)
+        new = {rank for rank, its in muster.answers.items() if its.is_new}
+        self._uploads.enter(generation, since, bool(begin.upload), muster.crew, new)
+        self._uploaders = uploaders(muster.plan, self._placement.store_pod)
         self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
         if muster.saving:
             self._lead.hurry()
@@ -365,6 +370,7 @@ class JobLead:
             _log.warning("%s", begin.given_up.told(step + 1))
         roster.ration(self._liaison.share())
         self._gathering.post(roster.start(muster.starts(roster.call, begin)))
+        self._review_uploads()
 
     def _on_uploaded(self, report: Uploaded) -> None:
         self._uploads.add(report)
@@ -383,7 +389,7 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self._saving:
                     return self._way_out.release(None)
-        if self._all_trained and self._uploads.awaited is None and not self._roster.closed:
+        if self._all_trained and not self._uploads.is_awaited and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
             ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
             self._perform(self._lead.finish(self._clock(), ending))

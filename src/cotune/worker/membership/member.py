@@ -32,12 +32,12 @@ from cotune.worker.core.round_messages import (
     Start,
     Stop,
     ToLead,
-    Uploaded,
 )
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.meeting import as_seen_from_here
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
+from cotune.worker.saving.uploader import Uploader
 from cotune.worker.steps import Generation
 
 _LOOK_AGAIN_S = 1.0
@@ -65,7 +65,7 @@ class Member:
         self._called = asyncio.Event()
         self._present: Present | None = None
         self._generation: Generation | None = None
-        self._uploaded: dict[int, Uploaded] = {}
+        self._uploader = Uploader(context, self._send)
         self._clock = asyncio.get_running_loop().time
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
@@ -139,7 +139,7 @@ class Member:
         call = self._call.call if self._call else 0
         last, launch = self._last_generation, self._start.launch if self._start else 0
         self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
-        for uploaded in self._uploaded.values():
+        for uploaded in self._uploader.reports:
             self._send(uploaded)
         if self._notice.waits and not self._is_let_go:
             self._send(Leaving())
@@ -246,6 +246,7 @@ class Member:
             holdings.landed[0] if holdings.landed else None,
             (unlanded.generation, unlanded.step) if unlanded else None,
             self._is_new,
+            self._uploader.uploading,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -253,7 +254,7 @@ class Member:
         if generation := self._generation:
             await generation.wind_down(call.committed if call else ORIGIN)
             generation.close()
-        self._generation, self._uploaded = None, {}
+        self._generation = None
 
     def _begin(self, start: Start) -> None:
         generation = self._generation
@@ -272,7 +273,7 @@ class Member:
             self._hello = replace(self._hello, is_spare=False)
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
-            generation.start(here, self._succession.lead, self._report)
+            generation.start(here, self._succession.lead, self._uploader)
             if start.carried:  # The others can go on without a process that has only just come.
                 self._doubting.set()
 
@@ -397,10 +398,6 @@ class Member:
             _log.warning("training has finished, but %s", why)
             return Finished()
         return Stop(why, saved_step=self._checkpoint_step)
-
-    def _report(self, uploaded: Uploaded) -> None:
-        self._uploaded[uploaded.index] = uploaded
-        self._send(uploaded)
 
     def _send(self, message: Hello | ToLead) -> None:
         if self._channel:
