@@ -111,9 +111,11 @@ class Worker:
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
     def _note_unsaved(self, may_stash: bool) -> None:
-        """A stash will do only if the store has refused, or a fault has used up the grace."""
-        may_stash |= self.model.applied == self._inherited
-        applied = self.model.applied
+        """A stash will do if the store has refused, a fault has used up the grace, or the job has
+        gone on from that very stash."""
+        applied, cluster = self.model.applied, self._world.cluster
+        is_taken_up = applied in cluster.from_stashes & {entry.carried for entry in cluster.entries}
+        may_stash |= applied == self._inherited or is_taken_up
         is_calm = applied and not self._world.may_not_save(applied)
         if applied and is_calm and applied[1] > self._world.saved_step:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]

@@ -228,14 +228,21 @@ def test_a_worker_that_is_killed_more_often_than_checkpoints_come_costs_under_ha
     assert entered(world)[-1] * world.step_s >= 30 / 2
 
 
-def test_uploads_that_are_never_acknowledged_do_not_pile_up():
+@pytest.mark.parametrize("victims", [[0], [0, 1, 2, 3]])
+def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims):
     world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
+
+    def count():
+        saved = {entry.checkpoint.position for entry in world.cluster.entries if entry.checkpoint}
+        held.append({at for at, _ in world.cluster.objects.values()} - saved)
+
     for fault in range(1, 13):
-        world.at(fault * 3.2, world.kill, 0, 0.2)
-        world.at(fault * 3.2, lambda: held.append({at for at, _ in world.cluster.objects.values()}))
+        for rank in victims:
+            world.at(fault * 3.2, world.kill, rank, 0.2)
+        world.at(fault * 3.2, count)
     world.run(deadline=40)
-    assert not world.of(CheckpointAcknowledged)
-    assert len(world.cluster.uploaded) >= 6
+    if len(victims) == len(world.pods):  # Or else the survivors see some snapshots through.
+        assert not world.of(CheckpointAcknowledged) and len(world.cluster.uploaded) >= 6
     assert max(map(len, held)) == 1
 
 
