@@ -24,9 +24,6 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="racing launches give up steps that are in reach"
-)
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 

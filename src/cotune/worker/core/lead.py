@@ -354,8 +354,8 @@ class Lead:
             return [*self._alarm(Reason(LEDGER_BEHIND, words)), testimony]
         if refusal := update.refusal:
             return self._hear_refusal(refusal, update.asker)
-        work = self._hear_eviction(update)
-        if work and not self._saves:
+        eviction, work = self._hear_eviction(update), list[Work]()
+        if eviction and not self._saves:
             return self.give_way(now)
         self._backlog.forget(update.saved)
         entry, known = update.entry, self._entry
@@ -367,7 +367,8 @@ class Lead:
             work += self.connected(now)
         if self._request and update.evicted:
             work += self._try_doors(now, update.evicted, update.doors)
-        return work
+        # Last, as carrying it out makes a new request, which a `Begin` would be taken to answer.
+        return work + eviction
 
     def _hear_refusal(self, refusal: Reason, asker: int | None) -> list[Work]:
         if refusal.code == LEDGER_BEHIND:
