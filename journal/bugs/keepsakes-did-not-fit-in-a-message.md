@@ -1,15 +1,16 @@
 # All ranks' keepsakes did not fit in one message
 
-State: partly fixed.
+State: fixed.
 
-A model found it by reading the fix in [keepsakes never left the lead's machine](keepsakes-never-left-the-leads-machine.md). An heir put every rank's keepsake in its answer to a new lead.
-One measured 11,508 bytes, and a message holds 1 MiB. So from about 91 workers that split their own data, losing the lead would have made the heirs raise.
+A model found it by reading the fix in [keepsakes never left the lead's machine](keepsakes-never-left-the-leads-machine.md). An heir put every rank's keepsake in its answer to a new lead,
+and a generation that only saves sent the lead those of all absent ranks in one `Start`. One keepsake measured 11,508 bytes.
 
-Now an answer holds its neighbours' keepsakes and one batch of the others, and the heirs take the batches in turn. At 256 workers there are five batches.
+The report put the limit at 1 MiB, and so at about 90 ranks. That is the exchange's limit; these messages use a channel, which takes 16 MiB. So at 256 workers it
+took keepsakes of 65 kB. The first fix had the heirs offer one batch each, and did more harm than the bug: a job that lost the heir of any batch went back to its checkpoint.
 
-Cost: a job with more than one batch needs a surviving heir for each, or else the lost ranks' neighbours. Without them it goes back to its checkpoint.
-No job of that size was run.
+Now no message grows with the job. A lead that lacks keepsakes asks for them by rank, in batches of 300 kB, from any worker that holds the last step, and
+turns to the next if that one is lost or has none. Those of absent ranks never leave the lead's process.
 
-Still open, by reading, and with no test: a generation that only saves sends the lead the keepsakes of all absent ranks in one `Start`. That passes the limit if about 90 are absent.
+Cost: a round trip for each batch, when a new process leads. No job of 256 real workers was run.
 
-Tests: `test_what_an_heir_offers_fits_in_a_message`, `test_a_few_heirs_offer_every_keepsake_between_them`.
+Tests: `tests/lab/explorer/test_keepsakes.py`, with 24 workers and a smaller limit; `test_a_batch_is_small_but_never_empty`.

@@ -68,7 +68,7 @@ def test_workers_leave_loopback_only_for_a_job_of_several_machines(place, master
 
 def test_workers_on_the_leads_machine_are_reached_where_the_lead_is():
     addresses = {0: Address(EVERYWHERE, 1), 1: Address("other", 2)}
-    start = Start(1, 1, *[None] * 5, addresses, (Source(Address(EVERYWHERE, 3)),), {}, {}, {})
+    start = Start(1, 1, *[None] * 5, addresses, (Source(Address(EVERYWHERE, 3)),), {}, None, {})
     seen = as_seen_from_here(start, Address("head", 9))
     assert seen.addresses == {0: ("head", 1), 1: ("other", 2)}
     assert seen.sources == (Source(("head", 3)),)

@@ -1,12 +1,10 @@
 """What a replacement needs to go on with a rank's data outlives the loss of any machine."""
 
-import msgspec
 import pytest
 
 from cotune.collective.core.plan import Plan
-from cotune.transport.frames import MAX_MESSAGE_BYTES
-from cotune.worker.core.own_parts import OwnParts, lead_may_lack, offered
-from cotune.worker.core.round_messages import OwnPart, RollCall
+from cotune.worker.core.own_parts import OwnParts, batch_of
+from cotune.worker.core.round_messages import OwnPart
 
 
 def spread(pods, keepsake):
@@ -34,24 +32,12 @@ def held(workers, size=0, generation=1):
     return {rank: OwnPart(generation, 1, rank, bytes(size), True) for rank in range(workers)}
 
 
-@pytest.mark.parametrize("size", [12_000, 100_000, 1_000_000])
-def test_what_an_heir_offers_fits_in_a_message(size):
-    offer = offered(held(32 if size > 12_000 else 256, size), (None, *range(8, 32)), turn=1)
-    assert len(msgspec.msgpack.encode(offer)) < MAX_MESSAGE_BYTES - 50_000
+@pytest.mark.parametrize(("size", "count"), [(12_000, 25), (100_000, 3), (1_000_000, 1)])
+def test_a_batch_is_small_but_never_empty(size, count):
+    assert len(batch_of(held(32, size), range(32))) == count
 
 
-@pytest.mark.parametrize(("workers", "turns"), [(32, [3]), (256, range(4, 9))])
-def test_a_few_heirs_offer_every_keepsake_between_them(workers, turns):
-    keepsakes = held(workers, 12_000)
-    ranks = {part.rank for turn in turns for part in offered(keepsakes, (8,), turn)}
-    assert ranks == set(range(workers))
-
-
-def test_others_offer_only_their_own_and_their_neighbours():
-    assert [part.rank for part in offered(held(8), (2, None, 3), None)] == [2, 3]
-
-
-@pytest.mark.parametrize(("leads", "ours", "lacks"), [(0, 2, True), (2, 2, False), (2, 1, True)])
-def test_a_lead_may_lack_keepsakes_until_its_generation_has_renewed_them(leads, ours, lacks):
-    call = RollCall(1, "why", (leads, 5))
-    assert lead_may_lack(held(4, generation=ours), call, last_generation=2) == lacks
+def test_a_batch_has_only_what_is_wanted():
+    keepsakes = held(8) | held(2, generation=2)
+    assert [part.rank for part in batch_of(keepsakes, (2, None, 3, 9))] == [2, 3]
+    assert [part.rank for part in batch_of(keepsakes, (1, 2), since=2)] == [1]

@@ -258,7 +258,7 @@ class Generation:
         if part.keepsake:
             self._holdings.keep(part)
         elif self._lead and self._shards:
-            self._shards.gather(part)
+            self._shards.gather(part, self._lead.absent_parts)
 
     async def _open(self, start: Start, shards: Shards) -> Committed:
         stamp, carried = self._rounds.stamp, start.carried

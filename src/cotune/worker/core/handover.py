@@ -8,7 +8,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.tickets import Address
 from cotune.worker.core.own_parts import newest_by_rank
-from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed
+from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
 _FIRST_HEIRS, _MOST_HEIRS = 4, 16
@@ -43,6 +43,14 @@ class Inventory:
             once_landed = replace(last, updated=0, revised=0, spread=spread)
             self._live |= dict.fromkeys(self.landing, once_landed)
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
+        # The keepsakes that are needed for the last step, and those that may have them.
+        self.wanted: Wanted | None = None
+        self.keepers = {rank: answers[rank] for rank in self._live}
+        if personal and last:
+            since = last.progress[0]
+            fresh = {rank for rank, part in self._keepsakes.items() if part.generation >= since}
+            if lacking := everyone - self._live.keys() - fresh:
+                self.wanted = Wanted(tuple(sorted(lacking)), since)
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
             self._live = {}
         if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):

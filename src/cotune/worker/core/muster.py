@@ -93,6 +93,11 @@ class Muster:
         generation, apart = begin.configuration.generation, self._may_stay_apart(begin)
         return self._inventory.carried(begin.carried, apart, generation, self.pods[rank])
 
+    def absent_parts(self, begin: Begin) -> dict[int, bytes]:
+        """What stands for the own parts of absent ranks in a checkpoint."""
+        lacking = self._inventory.lacking_own_part(begin.carried)
+        return {rank: lacking[rank] for rank in self.absent if rank in lacking}
+
     def redone(self, begin: Begin) -> int:
         """The micro-batches that the first step must have, as no pod can take its update back."""
         live, streams = self._inventory.live, begin.configuration.setting.streams
@@ -119,7 +124,6 @@ class Muster:
 
         def start(rank: int) -> Start:
             ports = {peer: answers[peer].ports for peer in plan.peers(rank) if peer < rank}
-            owners = (rank, *self.absent) if rank == plan.lead else (rank,)
             return Start(
                 call,
                 self.launch,
@@ -131,7 +135,7 @@ class Muster:
                 {peer: its.exchange for peer, its in ports.items()},
                 tuple(self._source(by_rank.get(rank), rank) for by_rank in givers),
                 doors,
-                {owner: lacking[owner] for owner in owners if owner in lacking},
+                lacking.get(rank),
                 {peer: its.in_pod for peer, its in ports.items() if its.in_pod},
                 self.saving,
                 rank in landing,

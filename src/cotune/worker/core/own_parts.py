@@ -5,12 +5,13 @@ that it outlives any machine, the lead's too. It travels ahead of the vote that 
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import accumulate
 
 from cotune.worker.core.round import Send
-from cotune.worker.core.round_messages import OwnPart, RollCall
+from cotune.worker.core.round_messages import Given, OwnPart, Present
 
-# An answer to a roll call is one message, of at most 1 MiB. These leave room for the rest of it.
-_NEAR_BYTES, _BATCH_BYTES = 300_000, 650_000
+# A message to the lead holds up the answers to its pings.
+_BATCH_BYTES = 300_000
 
 
 class OwnParts:
@@ -39,33 +40,38 @@ def newest_by_rank(parts: Iterable[OwnPart]) -> dict[int, OwnPart]:
     return {part.rank: part for part in sorted(parts, key=lambda p: (p.generation, p.step))}
 
 
-def lead_may_lack(keepsakes: Mapping[int, OwnPart], call: RollCall, last_generation: int) -> bool:
-    """A lead holds them all once it has been in a generation that has renewed them."""
-    generations = call.committed[0], *(part.generation for part in keepsakes.values())
-    return min(generations) < last_generation
-
-
-def offered(
-    keepsakes: Mapping[int, OwnPart], near: Sequence[int | None], turn: int | None
+def batch_of(
+    keepsakes: Mapping[int, OwnPart], ranks: Iterable[int | None], since: int = 0
 ) -> tuple[OwnPart, ...]:
-    """Those of the `near` ranks. Heirs add the rest, and take turns if that is too much for one."""
-    ours = (keepsakes[rank] for rank in near if rank is not None and rank in keepsakes)
-    parts = _batches(ours, _NEAR_BYTES)[0]
-    if turn is not None:
-        batches = _batches((keepsakes[rank] for rank in sorted(keepsakes)), _BATCH_BYTES)
-        parts += batches[turn % len(batches)]
-    return tuple(newest_by_rank(parts).values())
+    """Of these ranks and from generation `since` on: the first, and as many more as are small."""
+    held = (keepsakes[rank] for rank in ranks if rank is not None and rank in keepsakes)
+    parts = [part for part in held if part.generation >= since]
+    sizes = accumulate(len(part.content) for part in parts)
+    return tuple(parts[: max(1, sum(size <= _BATCH_BYTES for size in sizes))])
 
 
-def _batches(parts: Iterable[OwnPart], most_bytes: int) -> list[list[OwnPart]]:
-    batches: list[list[OwnPart]] = [[]]
-    room = most_bytes
-    for part in parts:
-        if (size := len(part.content)) > most_bytes:
-            continue
-        if size > room:
-            batches.append([])
-            room = most_bytes
-        batches[-1].append(part)
-        room -= size
-    return batches
+class Recovery:
+    """A lead that lacks lost ranks' keepsakes asks for them, from one worker at a time."""
+
+    def __init__(self) -> None:
+        self.parts: list[OwnPart] = []
+        # Each by its answer to the roll call, as a question does not outlive a connection.
+        self._asked: tuple[int, Present] | None = None
+        self._spent: dict[int, Present] = {}
+
+    def is_waiting(self, answers: Mapping[int, Present]) -> bool:
+        return self._asked is not None and answers.get(self._asked[0]) is self._asked[1]
+
+    def ask(self, holders: Mapping[int, Present], pod: int) -> int | None:
+        """Whom to ask next; in the lead's `pod` if possible. None if all have given all."""
+        left = (rank for rank, its in holders.items() if self._spent.get(rank) is not its)
+        rank = min(left, key=lambda rank: holders[rank].pod != pod, default=None)
+        self._asked = None if rank is None else (rank, holders[rank])
+        return rank
+
+    def hear(self, rank: int, given: Given) -> None:
+        self.parts += given.keepsakes
+        if self._asked and self._asked[0] == rank:
+            if not given.keepsakes:
+                self._spent[rank] = self._asked[1]
+            self._asked = None

@@ -276,7 +276,7 @@ class Present(Message, frozen=True):
     launch: int = 0
     live: Held | None = None
     copy: Held | None = None
-    # Its own and its neighbours' in the vote tree; from an heir to a new lead, all that fit.
+    # Its own and its neighbours' in the vote tree, which may have reached no other.
     keepsakes: tuple[OwnPart, ...] = ()
     # What an earlier launch left on its machine, and whether that has this rank's own part.
     stashed: Stashed | None = None
@@ -287,6 +287,12 @@ class Present(Message, frozen=True):
     # It has not trained yet, nor begun a job from a checkpoint or a stash.
     is_new: bool = False
     uploading: Uploading | None = None
+
+
+class Given(Message, frozen=True):
+    """Answers `Wanted`, with some of them; or none, if it has none."""
+
+    keepsakes: tuple[OwnPart, ...]
 
 
 class Leaving(Message, frozen=True):
@@ -342,7 +348,7 @@ class Pong(Message, frozen=True):
     is_short: bool = False
 
 
-ToLead = Present | Leaving | Uploaded | Finished | Stop | Ping | Pong
+ToLead = Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong
 
 
 # From the lead straight to a rank.
@@ -354,6 +360,13 @@ class RollCall(Message, frozen=True):
     call: int
     why: str
     committed: Position = (0, 0)
+
+
+class Wanted(Message, frozen=True):
+    """The lead lacks these ranks' keepsakes, of generation `since` or a later one."""
+
+    ranks: tuple[int, ...]
+    since: int
 
 
 class Setback(Message, frozen=True):
@@ -387,8 +400,8 @@ class Start(Message, frozen=True):
     sources: tuple[Source | None, ...]
     # The doors of those that may take the lead's place.
     heirs: dict[int, Address]
-    # The receiver's own if it needs that; for the lead, also those of absent ranks.
-    keepsakes: dict[int, bytes]
+    # The receiver's own, if it needs that.
+    keepsake: bytes | None
     # As `addresses`, for a streaming pod's own sums.
     in_pod: dict[int, Address]
     # The generation only saves the state.
@@ -417,4 +430,6 @@ class Spare(Message, frozen=True):
     """Another process holds this rank, and answers."""
 
 
-FromLead = RollCall | Setback | Ration | Spare | Start | Released | Finished | Stop | Ping | Pong
+FromLead = (
+    RollCall | Wanted | Setback | Ration | Spare | Start | Released | Finished | Stop | Ping | Pong
+)

@@ -11,6 +11,7 @@ from math import inf
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
 from cotune.core.messages import ORIGIN
+from cotune.worker.core.own_parts import Recovery
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
@@ -65,6 +66,7 @@ class Roster:
         # By rank that is not connected, when it counts as lost.
         self._lost_at = {rank: now + FINDING_S * (rank not in gone) for rank in range(workers)}
         self._present: dict[int, Present] = {}
+        self.recovery = Recovery()
         # By rank of the crew, while a generation runs.
         self._starts: Mapping[int, Start] = {}
         # Those of the last crew that have not hung up. One that does holds back at once.
@@ -204,7 +206,7 @@ class Roster:
 
     def start(self, starts: Mapping[int, Start]) -> Mail:
         assert starts.keys() == self._present.keys(), "a generation needs all that have answered"
-        self._starts, self._senders = starts, set(starts)
+        self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
     def ration(self, share: float) -> Mail:

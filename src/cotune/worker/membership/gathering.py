@@ -11,6 +11,7 @@ from cotune.transport import Channel, ChannelClosed
 from cotune.worker.core.pulse import Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
+    Given,
     Hello,
     Leaving,
     Ping,
@@ -166,6 +167,9 @@ class Gathering:
         match message:
             case Present():
                 self._roster.answer(rank, message)
+                self._on_change()
+            case Given():
+                self._roster.recovery.hear(rank, message)
                 self._on_change()
             case Leaving(is_so):
                 since = self._roster.leaving.pop(rank, self._clock())

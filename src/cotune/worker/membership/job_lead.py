@@ -26,6 +26,7 @@ from cotune.worker.core.round_messages import (
     Finished,
     Objection,
     Orders,
+    Present,
     Ready,
     Setback,
     Start,
@@ -93,6 +94,7 @@ class JobLead:
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
         self._uploaders: list[int] = []
+        self.absent_parts: dict[int, bytes] = {}
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
         self._closed_at, self._whole_at = math.inf, self._clock()
@@ -290,15 +292,28 @@ class JobLead:
             and muster.is_asked_to_save == self._roster.is_asked_to_save
         )
 
+    def _take_stock(self, answers: dict[int, Present]) -> Inventory | None:
+        """None while keepsakes are being fetched."""
+        place, trainer, recovery = self._placement, self._trainer, self._roster.recovery
+        if recovery.is_waiting(answers):
+            return None
+        own_shard = isinstance(trainer, HasOwnPart)
+        personal = own_shard and not trainer.elastic
+        keepsakes = *self._holdings.keepsakes.values(), *recovery.parts
+        held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
+        if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
+            self._gathering.post([(keeper, held.wanted)])
+            return None
+        return held
+
     def _request_generation(self) -> None:
-        now, place, trainer = self._clock(), self._placement, self._trainer
+        now, place = self._clock(), self._placement
         self._way_out.turn_away_strangers()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
-        own_shard = isinstance(trainer, HasOwnPart)
-        personal, keepsakes = own_shard and not trainer.elastic, self._holdings.keepsakes.values()
-        held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
+        if not (held := self._take_stock(answers)):
+            return
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         muster = Muster(
             place.rank, answers, held, self._pods, spec, self._launch, saving, self._roster.least
@@ -345,6 +360,7 @@ class JobLead:
         self._enter(generation, step, muster.crew, muster.saving)
         new = {rank for rank, its in muster.answers.items() if its.is_new}
         self._uploads.enter(generation, since, bool(begin.upload), muster.crew, new)
+        self.absent_parts = muster.absent_parts(begin)
         self._uploaders = uploaders(muster.plan, self._placement.store_pod)
         self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
         if muster.saving:

@@ -13,11 +13,12 @@ from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
-from cotune.worker.core.own_parts import lead_may_lack, offered
+from cotune.worker.core.own_parts import batch_of
 from cotune.worker.core.pulse import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
+    Given,
     Held,
     Hello,
     Leaving,
@@ -32,6 +33,7 @@ from cotune.worker.core.round_messages import (
     Start,
     Stop,
     ToLead,
+    Wanted,
 )
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.meeting import as_seen_from_here
@@ -154,6 +156,8 @@ class Member:
                 case RollCall():
                     self._call = order
                     self._called.set()
+                case Wanted(ranks, since):
+                    self._send(Given(batch_of(self._holdings.keepsakes, ranks, since)))
                 case Start():
                     self._begin(order)
                 case Ration(share) if self._generation:
@@ -228,9 +232,6 @@ class Member:
         holdings, start = self._holdings, self._start
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.keepsakes
-        turn = None
-        if start and rank in start.heirs and lead_may_lack(kept, call, self._last_generation):
-            turn = sorted(start.heirs).index(rank)
         return Present(
             call.call,
             self._placement.pod,
@@ -240,7 +241,7 @@ class Member:
             start.launch if start else 0,
             holdings.live,
             holdings.copy,
-            offered(kept, (rank, *holdings.neighbours), turn),
+            batch_of(kept, (rank, *holdings.neighbours)),
             holdings.stash.found,
             holdings.stash.has_own_part,
             holdings.landed[0] if holdings.landed else None,

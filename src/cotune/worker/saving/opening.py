@@ -81,8 +81,8 @@ class Opening:
         if not isinstance(trainer, HasOwnPart):
             return []
         found = []
-        if rank in start.keepsakes:
-            found.append(trainer.bundle(ANY_STEP, {rank: start.keepsakes[rank]}))
+        if start.keepsake:
+            found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
         if not (start.carried and saved and start.sources[-1]) or self._holdings.live:
             return found
         is_wanted = trainer.wants_saved_part(saved.step == start.carried.position[1])

@@ -37,7 +37,6 @@ class Shards:
     ) -> None:
         self._crew, self._checkpoint = plan.ranks, start.checkpoint
         self._saved_parts: bytes | None = None
-        self._absent = {r: part for r, part in start.keepsakes.items() if r not in plan.ranks}
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self.uploader = context.tasks, pacer, uploader
         uploader.enter(plan, pacer, start.upload)
@@ -97,7 +96,7 @@ class Shards:
         shards = {index: await self._trainer.snapshot(index) for index in mine}
         self.uploader.add(position, shards, None)
 
-    def gather(self, part: OwnPart) -> None:
+    def gather(self, part: OwnPart, of_absent: dict[int, bytes]) -> None:
         """On the lead, which can always upload: it is in the store's pod, or holds a grant."""
         assert isinstance(self._trainer, HasOwnPart)
         newest = max([(part.generation, part.step), *self._gathered])
@@ -107,7 +106,7 @@ class Shards:
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, part.content
         if is_news and len(parts) == len(self._crew):
-            last, own_step = self._trainer.bundle_all(parts | self._absent), self._trainer.own_step
+            last, own_step = self._trainer.bundle_all(parts | of_absent), self._trainer.own_step
             self._bundling = self._tasks.start(self._upload_own(newest, last, own_step))
 
     async def _upload_own(self, position: Position, last: bytes, own_step: int) -> None:
