@@ -1,7 +1,10 @@
-# A stalled store stops new tickets
+# A stalled store stopped new tickets
 
-Ids: stores/4. State: open.
+Ids: stores/4. State: fixed.
 
-A model saw it once, from outside. With one store down, a 9 s stall of another's Garage has the new watchdog restart it. `cotune ticket` is then refused until the first is back, or overridden.
+A model saw it once, from outside. With one store down, a 9 s stall of another's Garage had the watchdog restart it. `cotune ticket`
+was then refused until the first was back, or overridden.
 
-The node forgets whose lists of jobs it has had, though its disk cannot have changed. Not attempted, for lack of time, and it has no test yet.
+The node forgot whose lists of jobs it had had. It now forgets that only if Garage ended by itself, as on a disk that is gone.
+
+Test: `test_a_stall_stops_no_ticket_while_another_node_is_down`, in tests/cluster/test_store_faults.py.

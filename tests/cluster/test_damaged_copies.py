@@ -24,7 +24,7 @@ def rig(tmp_path_factory):
         yield rig
 
 
-@pytest.mark.parametrize("damage", ["a bit", "zeros"])
+@pytest.mark.parametrize("damage", ["a bit", "zeros", "its seat"])
 def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage, monkeypatch):
     async def run():
         await rig.start()
@@ -39,6 +39,8 @@ def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage
         database = Copies(rig[0].disk).database
         field = b"*%c%b" % (len(VALUE), VALUE)
         bad = field[:-1] + b"1" if damage == "a bit" else bytes(len(field))
+        if damage == "its seat":
+            field, bad = b'"token":"', b'"token";"'
         content = database.read_bytes()
         assert field in content
         database.write_bytes(content.replace(field, bad))

@@ -13,6 +13,8 @@ from cotune.cluster.store_supervisor import StoreSupervisor
 class BusyPeers:
     """Their comparisons never end. This node lacks a row until it has asked a few times."""
 
+    lag_s = 0.0
+
     def __init__(self):
         self.counts_asked = self.comparisons_queued = 0
 
@@ -37,6 +39,8 @@ def test_a_node_stops_waiting_once_it_lacks_no_row_and_queues_nothing_on_a_busy_
 
 class RestartedPeers:
     """The first message to each is lost. One that answers again gets whatever is written."""
+
+    lag_s = 0.0
 
     def __init__(self):
         self.tried, self.reached, self.have_the_key = set(), set(), set()
@@ -82,3 +86,15 @@ def test_a_node_that_lags_unnoticed_heals_again_but_not_for_rows_on_their_way(
     with pytest.raises(EOFError):
         asyncio.run(asyncio.wait_for(supervisor._serve(Mock()), 60))
     assert heals == [(0, False), (6, False)]
+
+
+def test_a_busy_machine_launches_no_repair_twice(monkeypatch):
+    async def call(operation, body=None, *, node):
+        await asyncio.sleep(0.05)
+        return {"error": {}, "success": {node: None}}
+
+    monkeypatch.setattr(healing, "_TIMEOUTS_S", (0.001, 60))
+    for node, lag_s in [("self", 0.0), ("peer", 15.0)]:
+        garage = Mock(call=AsyncMock(side_effect=call), lag_s=lag_s)
+        asyncio.run(healing._on(garage, node, "LaunchRepairOperation"))
+        garage.call.assert_awaited_once()

@@ -46,6 +46,7 @@ def test_a_store_node_goes_on_calling_the_peer_that_has_a_name(cluster, names):
 
     never = asyncio.Event().wait
     own = Mock(call=call, kill_when_hung=lambda _: never(), child=Mock(raise_when_ended=never))
+    own.reached = AsyncMock(return_value=set())
     work = StoreSupervisor(cluster, 0, Mock())._connected_while(own, three_calls())
     asyncio.run(asyncio.wait_for(work, 60))
     assert {peer.partition("@")[0] for peer in called} == {garage.node_id(cluster, 1)}

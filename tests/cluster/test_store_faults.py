@@ -10,7 +10,15 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from cotune.cluster import create_cluster, healing, issue_ticket, room, status, store_supervisor
+from cotune.cluster import (
+    create_cluster,
+    garage,
+    healing,
+    issue_ticket,
+    room,
+    status,
+    store_supervisor,
+)
 from cotune.cluster.blocks import Blocks
 from cotune.cluster.calls import NodeReport
 from cotune.cluster.gate import Gate
@@ -36,6 +44,33 @@ def test_a_garage_that_hangs_is_replaced(rig):
         (hung := rig[2].family[1]).send_signal(signal.SIGSTOP)
         await eventually(lambda: asyncio.sleep(0, not is_alive(hung)))
         await rig.settle()
+
+    asyncio.run(run())
+
+
+def test_a_stall_stops_no_ticket_while_another_node_is_down(rig):
+    async def run():
+        rig[2].kill()
+        (hung := rig[1].family[1]).send_signal(signal.SIGSTOP)
+        await eventually(lambda: asyncio.sleep(0, not is_alive(hung)))
+        try:
+            await issue_ticket(rig.cluster, "after a stall")
+        finally:
+            await rig.start()
+
+    asyncio.run(run())
+
+
+def test_a_node_that_has_caught_up_keeps_the_garage_that_its_peers_are_using(rig):
+    async def garages():
+        return [each for each in rig[2].family if is_alive(each) and each.name() == "garage"]
+
+    async def run():
+        rig[2].kill()
+        rig[2].start()
+        first = await eventually(garages)
+        await rig.settle()
+        assert await garages() == first
 
     asyncio.run(run())
 
@@ -146,7 +181,7 @@ def test_deleted_blocks_are_freed_without_the_third_node_unless_they_are_in_use_
             answer = {"versions": [{"refDeleted": each} for each in deleted[data]]}
         return {"error": {}, "success": {node: answer}}
 
-    asyncio.run(healing.free_deleted(Mock(call=call), blocks))
+    asyncio.run(healing.free_deleted(Mock(call=call, lag_s=0.0), blocks))
     assert [data for data in deleted if not block_file(node, data).exists()] == [b"deleted"]
 
 
@@ -174,3 +209,11 @@ def test_a_node_that_missed_a_jobs_bucket_makes_no_second(tmp_path, monkeypatch)
     supervisor._require_all_to_know_jobs = AsyncMock()
     asyncio.run(supervisor._admit("job"))
     stand_ins["make_bucket"].assert_not_awaited()
+
+
+def test_a_garage_that_never_answers_is_killed(monkeypatch):
+    monkeypatch.setattr(garage, "_TICK_S", 0.001)
+    mute = garage.Garage(Mock(), Mock(get=Mock(side_effect=ConnectionRefusedError)))
+    with pytest.raises(garage.Hung):
+        asyncio.run(asyncio.wait_for(mute.kill_when_hung(1), 60))
+    mute.child.kill.assert_called_once()

@@ -15,8 +15,8 @@ from cotune.cluster import admin, calls, health, issue_ticket
 from cotune.cluster.blocks import Blocks
 from cotune.cluster.buckets import make_bucket
 from cotune.cluster.garage import Garage, layout_file
+from cotune.cluster.layout import applied_layout
 from cotune.cluster.metrics import NodeMetrics
-from cotune.cluster.store_supervisor import _applied_layout
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
@@ -68,7 +68,7 @@ def test_only_a_whole_layout_that_is_in_force_is_kept(rig, tmp_path):
         (applied[:6] + msgspec.msgpack.encode(staged), b""),
     ]:
         file.write_bytes(content)
-        assert _applied_layout(file) == kept
+        assert applied_layout(file) == kept
 
 
 def test_a_corrupt_copy_is_passed_over(rig):

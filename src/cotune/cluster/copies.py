@@ -10,10 +10,10 @@ import os
 import shutil
 from pathlib import Path
 
-import msgspec
 import structlog
 from msgspec import Struct
 
+from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.children import ProgramFailed, output_of
 from cotune.cluster.files import drafting, make_folder, write_private
 from cotune.cluster.programs import etcd_programs
@@ -120,9 +120,7 @@ class Copies:
     def seal(self, folder: Path, epoch: int, blank: bool = False, restored: bool = False) -> None:
         """Make `folder` the copy. It must hold every saved write that the last one did."""
         make_folder(folder)
-        write_private(
-            folder / "seal", msgspec.json.encode(Seal(DISK_FORMAT, epoch, blank, restored))
-        )
+        write_private(folder / "seal", encode_checked(Seal(DISK_FORMAT, epoch, blank, restored)))
         for older in self._folders():
             if older != folder:
                 (older / "seal").unlink(missing_ok=True)
@@ -148,8 +146,10 @@ class Copies:
     def _current(self) -> tuple[Path, Seal] | None:
         for folder in reversed(self._folders()):
             try:
-                seal = msgspec.json.decode((folder / "seal").read_bytes(), type=Seal)
-            except (FileNotFoundError, msgspec.DecodeError):
+                seal = decode_checked((folder / "seal").read_bytes(), Seal)
+            except FileNotFoundError:
+                continue
+            if seal is None:
                 continue
             if seal.format != DISK_FORMAT:
                 raise CotuneError(f"{folder} has format {seal.format}; this reads {DISK_FORMAT}")

@@ -10,8 +10,7 @@ from cotune.cluster.children import Child, ProgramFailed, output_of, running
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import clean_environment, etcd_programs
-from cotune.storage.ledger.checksum import LedgerDamaged
-from cotune.storage.ledger.members import MAX_REQUEST_BYTES
+from cotune.storage.ledger.members import MAX_REQUEST_BYTES, LedgerDamaged
 from cotune.transport.hosts import listening_address
 
 _SETTINGS = {

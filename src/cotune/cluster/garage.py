@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,8 @@ from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, lis
 _ADMIN_SOCKET, _S3_SOCKET = "admin.sock", "s3.sock"
 _ADMIN_TIMEOUT_S = 10.0
 _TICK_S = 1.0
+# It gets this many times the patience for its first answer, as it opens its database first.
+STARTING_FACTOR = 5
 
 
 class GarageError(CotuneError):
@@ -37,11 +40,20 @@ class Hung(CotuneError):
 
 
 class Garage:
-    """A running node."""
+    """A running node. Each call costs it 40 ms of a core, to check the token, so poll sparingly."""
 
     def __init__(self, child: Child, session: aiohttp.ClientSession) -> None:
         self.child, self._session = child, session
         self.s3_socket = f"/proc/{child.pid}/cwd/{_S3_SOCKET}"
+        # How long its last answer about itself took, which shows how busy this machine is.
+        self.lag_s = 0.0
+
+    async def reached(self) -> set[str]:
+        """The nodes that it counts as up, itself included."""
+        began = time.monotonic()
+        status = await self.call("GetClusterStatus")
+        self.lag_s = time.monotonic() - began
+        return {node["id"] for node in status["nodes"] if node["isUp"]}
 
     async def call(self, operation: str, body: object = None, **query: str) -> Any:
         verb = "GET" if body is None else "POST"
@@ -60,26 +72,26 @@ class Garage:
 
         Ticks are counted, not time, so that a stall of the whole machine kills nothing.
         """
-        silent_ticks: int | None = None
+        silent_ticks, allowed = 0, STARTING_FACTOR * patience
 
         async def keep_asking() -> None:
-            nonlocal silent_ticks
+            nonlocal silent_ticks, allowed
             while True:
                 # Any answer will do, and this needs no token, which is costly to check.
                 with contextlib.suppress(aiohttp.ClientError, OSError):
                     async with self._session.get("http://garage/health"):
-                        silent_ticks = 0
+                        silent_ticks, allowed = 0, patience
                 await asyncio.sleep(_TICK_S / 2)
 
         async def count() -> None:
             nonlocal silent_ticks
-            while silent_ticks is None or silent_ticks <= patience:
+            while silent_ticks <= allowed:
                 await asyncio.sleep(_TICK_S)
-                silent_ticks = None if silent_ticks is None else silent_ticks + 1
+                silent_ticks += 1
 
         await race(keep_asking(), count())
         self.child.kill()
-        raise Hung(f"Garage did not answer for {patience * _TICK_S:g} s, and was killed")
+        raise Hung(f"Garage did not answer for {allowed * _TICK_S:g} s, and was killed")
 
 
 def node_id(cluster: Cluster, number: int) -> str:
@@ -129,11 +141,11 @@ def sync_database_folder(cluster: Cluster, number: int) -> None:
 
 
 @contextlib.asynccontextmanager
-async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIterator[Garage]:
+async def run_garage(cluster: Cluster, number: int) -> AsyncIterator[Garage]:
     home = cluster.home(Node("store", number))
     _write_identity(cluster, number)
     mark_block_folder(cluster, number)
-    configuration = await asyncio.to_thread(_configuration, cluster, number, serve_s3)
+    configuration = await asyncio.to_thread(_configuration, cluster, number)
     write_private(home / "garage.toml", configuration.encode())
     command = [program("garage"), "--config", "garage.toml", "server"]
     environment = clean_environment() | {"RUST_LOG": "warn", "NO_COLOR": "1"}
@@ -148,10 +160,9 @@ async def run_garage(cluster: Cluster, number: int, serve_s3: bool) -> AsyncIter
         yield Garage(child, session)
 
 
-def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
+def _configuration(cluster: Cluster, number: int) -> str:
     disk, table = cluster.disk(Node("store", number)), cluster.file.stores[number]
     host = listening_address(table.host)
-    s3 = {"api_bind_addr": f"/proc/self/cwd/{_S3_SOCKET}"} if serve_s3 else {}
     return tomlkit.dumps(
         {
             "metadata_dir": str(disk / "metadata"),
@@ -175,7 +186,7 @@ def _configuration(cluster: Cluster, number: int, serve_s3: bool) -> str:
                 "admin_token": cluster.key("garage-admin").hex(),
                 "metrics_require_token": True,
             },
-            "s3_api": {"s3_region": GARAGE_REGION} | s3,
+            "s3_api": {"s3_region": GARAGE_REGION, "api_bind_addr": f"/proc/self/cwd/{_S3_SOCKET}"},
         }
     )
 

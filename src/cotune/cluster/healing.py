@@ -11,11 +11,14 @@ import structlog
 from cotune.cluster.blocks import Blocks
 from cotune.cluster.garage import Garage, GarageError
 from cotune.cluster.tasks import race
+from cotune.core.backoff import pauses
 
-_POLL_S = 0.1
+_POLL_S, _LONGEST_POLL_S = 0.1, 1.0
 _RETRY_S = 0.5
 _AFTER_FAILURE_S = 1.0
 _TIMEOUTS_S = (0.5, 2.0, 8.0)
+# A call that is given up still costs its time, so a busy machine must wait longer.
+_LAGS_ALLOWED = 4
 _BLOCK_RETRIES = 3
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
 # The repair covers only these tables, so we rely on no other.
@@ -107,7 +110,8 @@ async def _copy_blocks(garage: Garage) -> None:
         if not await _on(garage, "self", "ListBlockErrors"):
             return
         await asyncio.sleep(_RETRY_S)
-        await _on(garage, "self", "RetryBlockResync", {"all": True})
+        with contextlib.suppress(GarageError):  # It stops at a block that has come meanwhile.
+            await _on(garage, "self", "RetryBlockResync", {"all": True})
         await _await_workers(garage, "self", "Block resync", _idle)
 
 
@@ -198,8 +202,8 @@ async def _await_workers(
 ) -> None:
     """Each needs to be seen finished only once, since new writes give them new work."""
     seen = set()
-    while True:
-        await asyncio.sleep(_POLL_S)
+    for pause in pauses(_POLL_S, _LONGEST_POLL_S):
+        await asyncio.sleep(pause)
         workers = [
             w for w in await _on(garage, node, "ListWorkers", {}) if w["name"].startswith(names)
         ]
@@ -222,7 +226,8 @@ def _idle(worker: Any) -> bool:
 
 async def _on(garage: Garage, node: str, operation: str, body: object = None) -> Any:
     """Garage notices that a peer has restarted only when it next writes to it, so ask again."""
-    for timeout in _TIMEOUTS_S:
+    timeouts = [timeout + _LAGS_ALLOWED * garage.lag_s for timeout in _TIMEOUTS_S]
+    for timeout in (None,) if node == "self" else timeouts:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 answer = await garage.call(operation, body, node=node)

@@ -23,9 +23,9 @@ from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
 from cotune.storage import rejoin
-from cotune.storage.ledger.checksum import LedgerDamaged, read_checked
-from cotune.storage.ledger.members import Members
-from cotune.storage.ledger.seat import DATA_PREFIX
+from cotune.storage.ledger.checksum import read_checked
+from cotune.storage.ledger.members import LedgerDamaged, Members
+from cotune.storage.ledger.seat import DATA_PREFIX, read_seat
 from cotune.storage.rejoin import Phase
 
 _CHECK_S = 0.5
@@ -144,6 +144,7 @@ class LedgerSupervisor:
         access = self._cluster.ledger
         alone = Members(msgspec.structs.replace(access, members=(access.members[self._replica],)))
         try:
+            await read_seat(alone)
             await read_checked(alone)
         finally:
             await alone.close()

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from cotune.cluster.calls import REPORT_TIMEOUT_S, NodeReport, Revoke, gather_reports
+from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
@@ -35,26 +36,24 @@ class _File(msgspec.Struct):
 
 
 class _Reserve:
-    """Room that is set aside for a full disk. It is written in place, a name to a line."""
+    """Room that is set aside for a full disk. It is written in place, a set to a line."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
 
     def read(self) -> frozenset[str]:
-        jobs = set()
-        for line in self._used().splitlines():
-            with contextlib.suppress(msgspec.DecodeError):  # A power cut may have torn it.
-                jobs.add(msgspec.json.decode(line, type=str))
-        return frozenset(jobs)
+        """A power cut may have torn a line."""
+        lines = filter(None, (decode_checked(line, _File) for line in self._used().splitlines()))
+        return frozenset().union(*(line.jobs for line in lines))
 
     def clear(self) -> None:
         if self._used() or not self._path.exists():
             write_private(self._path, bytes(_RESERVE_BYTES))
 
-    def append(self, jobs: Iterable[str]) -> None:
+    def append(self, jobs: frozenset[str]) -> None:
         with self._path.open("r+b") as file:
             file.seek(len(self._used()))
-            file.write(b"".join(b"\n" + msgspec.json.encode(job) for job in jobs))
+            file.write(b"\n" + encode_checked(_File(1, jobs)))
             file.flush()
             os.fsync(file.fileno())
 
@@ -70,8 +69,8 @@ class Register(Revocations):
         self._reserve = _Reserve(self._path.with_suffix(".reserve"))
         # A damaged file is as an empty disk: the others have the set.
         self._file = _File(1, frozenset(), informed=False)
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            self._file = msgspec.json.decode(self._path.read_bytes(), type=_File)
+        with contextlib.suppress(FileNotFoundError):
+            self._file = decode_checked(self._path.read_bytes(), _File) or self._file
         self.add(self._file.jobs | self._reserve.read())
         self._saved = self.jobs
         # Otherwise every replica may have lost its disk, and their majority proves nothing.
@@ -82,7 +81,7 @@ class Register(Revocations):
         with contextlib.suppress(OSError):
             if (file := _File(1, self.jobs, self.is_informed)) != self._file:
                 make_folder(self._path.parent)
-                write_private(self._path, msgspec.json.encode(file))
+                write_private(self._path, encode_checked(file))
                 self._file, self._saved = file, file.jobs
         if self._saved != self.jobs:
             try:

@@ -5,10 +5,8 @@ import contextlib
 import math
 import shutil
 from collections.abc import Coroutine, Iterator
-from pathlib import Path
 from typing import Any
 
-import msgspec
 import structlog
 
 from cotune.cluster.blocks import Blocks
@@ -16,6 +14,7 @@ from cotune.cluster.buckets import give_bucket, has_key, make_bucket, named_buck
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.garage import (
+    STARTING_FACTOR,
     Garage,
     GarageError,
     Hung,
@@ -38,6 +37,7 @@ from cotune.cluster.healing import (
     mend,
     reach,
 )
+from cotune.cluster.layout import applied_layout, keep_layout, kept_layout
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.room import Room
 from cotune.cluster.tasks import race
@@ -62,8 +62,6 @@ _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
 _NEARLY_FULL_BYTES = 64 << 20
-# Garage's layout file is a version marker, and then MessagePack.
-_LAYOUT_MARKER_BYTES = 6
 
 _log = structlog.get_logger()
 
@@ -89,7 +87,7 @@ class StoreSupervisor:
         # Why the last try at healing broke off.
         self._setback = ""
         self._layout_copy = self._disk / "layout"
-        self._layout = _applied_layout(self._layout_copy)
+        self._layout = kept_layout(self._layout_copy)
         self._serving: Garage | None = None
         self._caught_up = False
         # Sets of nodes, each with this one in it.
@@ -121,26 +119,27 @@ class StoreSupervisor:
         hung_at = -math.inf
         while True:
             try:
-                while not self._caught_up:
-                    await self._install_layout()
-                    async with run_garage(self._cluster, self._number, serve_s3=False) as garage:
-                        await self._connected_while(garage, self._catch_up(garage))
-                sync_database_folder(self._cluster, self._number)
-                async with (
-                    run_garage(self._cluster, self._number, serve_s3=True) as garage,
-                    self._gate.opened(garage.s3_socket),
-                ):
-                    await self._connected_while(garage, self._serve(garage))
+                await self._install_layout()
+                async with run_garage(self._cluster, self._number) as garage:
+                    await self._connected_while(garage, self._catch_up_and_serve(garage))
             except (CotuneError, OSError) as error:
                 if isinstance(error, Hung):
-                    is_again = clock() < hung_at + _FORGIVEN_AFTER_S
+                    forgiven_at = hung_at + STARTING_FACTOR * self._patience + _FORGIVEN_AFTER_S
+                    is_again, hung_at = clock() < forgiven_at, clock()
                     self._patience = 2 * self._patience if is_again else _FIRST_PATIENCE
-                    hung_at = clock()
+                else:  # One that ended by itself may have lost its disk.
+                    self._jobs_from = {self._number}
+                self._caught_up, self._healed_with = False, {self._number}
                 self._failure = str(error)
                 _log.warning("garage_stopped", why=self._failure)
-            self._caught_up = False
-            self._jobs_from, self._healed_with = {self._number}, {self._number}
-            await asyncio.sleep(_RETRY_S)
+                await asyncio.sleep(_RETRY_S)
+
+    async def _catch_up_and_serve(self, garage: Garage) -> None:
+        await self._catch_up(garage)
+        if self._caught_up:
+            sync_database_folder(self._cluster, self._number)
+            async with self._gate.opened(garage.s3_socket):
+                await self._serve(garage)
 
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
@@ -171,7 +170,7 @@ class StoreSupervisor:
         return [report.layout if isinstance(report, NodeReport) else None for report in reports]
 
     def _keep_layout(self, layout: bytes) -> None:
-        write_private(self._layout_copy, layout)
+        keep_layout(self._layout_copy, layout)
         self._layout = layout
 
     async def _connected_while(self, garage: Garage, work: Coroutine[Any, Any, None]) -> None:
@@ -192,14 +191,16 @@ class StoreSupervisor:
         return len(self._connected) >= _QUORUM
 
     async def _keep_connected(self, garage: Garage) -> None:
+        waits = pauses(_POLL_S, _CALM_S)
         while True:
+            before = self._connected
             with contextlib.suppress(GarageError):
-                status = await garage.call("GetClusterStatus")
-                up = {node["id"] for node in status["nodes"] if node["isUp"]}
+                up = await garage.reached()
                 self._connected = {
                     n for n, each in enumerate(self._ids) if each in up
                 } - self._silent
-            await asyncio.sleep(_CALM_S if self._describe().healed else _POLL_S)
+            waits = waits if self._connected == before else pauses(_POLL_S, _CALM_S)
+            await asyncio.sleep(next(waits))
 
     async def _keep_learning_jobs(self, garage: Garage) -> None:
         while True:
@@ -218,7 +219,7 @@ class StoreSupervisor:
 
     async def _keep_calling(self, garage: Garage, number: int) -> None:
         """A peer may be frozen, or have lost its name; neither concerns the others."""
-        while True:
+        for retry_s in pauses(_POLL_S, _CALM_S):
             if self._serving:
                 if await answers(garage, self._ids[number]):
                     self._silent.discard(number)
@@ -229,11 +230,11 @@ class StoreSupervisor:
                     address = await asyncio.to_thread(peers_address, self._cluster, number)
                     async with asyncio.timeout(_REACHING_S):
                         await garage.call("ConnectClusterNodes", [f"{self._ids[number]}@{address}"])
-            pause = _COUNT_S if number in self._connected - self._silent else _CALM_S
-            await asyncio.sleep(pause if self._serving else _POLL_S)
+            is_well = self._serving and number in self._connected - self._silent
+            await asyncio.sleep(_COUNT_S if is_well else retry_s)
 
     async def _catch_up(self, garage: Garage) -> None:
-        """Returns early if there is a layout to borrow."""
+        """Returns early if there is a layout to borrow, which Garage reads only as it starts."""
         while not self._caught_up:
             await asyncio.sleep(_POLL_S)
             with self._healing():
@@ -249,7 +250,7 @@ class StoreSupervisor:
     async def _lay_out(self, garage: Garage) -> None:
         """Once, when the store is new."""
         if (await garage.call("GetClusterLayout"))["version"]:
-            if layout := _applied_layout(self._layout_file):
+            if layout := applied_layout(self._layout_file):
                 self._keep_layout(layout)
         elif len(self._connected) == len(self._nodes):
             roles = [
@@ -400,13 +401,3 @@ class StoreSupervisor:
             detail = f"its disk may be old, so it serves nothing until it hears from {names}"
             return NodeReport(state="waiting", detail=detail if names else "starting", **fields)
         return NodeReport(state="starting", detail=f"catching up{self._setback}", **fields)
-
-
-def _applied_layout(file: Path) -> bytes:
-    """Empty unless it is whole and in force: Garage rewrites the file in place, and late."""
-    try:
-        layout = file.read_bytes()
-        versions = msgspec.msgpack.decode(layout[_LAYOUT_MARKER_BYTES:])["versions"]
-    except (FileNotFoundError, msgspec.DecodeError):
-        return b""
-    return layout if versions[-1]["version"] else b""

@@ -9,13 +9,8 @@ from collections.abc import Mapping
 
 import xxhash
 
-from cotune.core.errors import CotuneError
-from cotune.storage.ledger.members import Members
+from cotune.storage.ledger.members import LedgerDamaged, Members
 from cotune.storage.ledger.seat import CHECKSUM_KEY, DATA_PREFIX, data_key
-
-
-class LedgerDamaged(CotuneError):
-    pass
 
 
 def checksum(values: Mapping[str, bytes | None]) -> int:

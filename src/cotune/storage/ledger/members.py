@@ -46,6 +46,10 @@ class LedgerUnavailable(CotuneError):
     """No majority of the replicas answers."""
 
 
+class LedgerDamaged(CotuneError):
+    """A member's copy is not what was written."""
+
+
 class LedgerAccess(Struct, frozen=True, kw_only=True):
     # One address for each configured replica, in order, whether or not it runs.
     members: tuple[Address, ...]

@@ -4,6 +4,7 @@ That makes it three things: a fence against a deposed leader, a heartbeat, and a
 by which a write that timed out can be sent again and still be applied once.
 """
 
+import contextlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -11,8 +12,7 @@ import msgspec
 from aetcd import rpc
 from msgspec import Struct
 
-from cotune.core.errors import CotuneError
-from cotune.storage.ledger.members import Members, Point
+from cotune.storage.ledger.members import LedgerDamaged, Members, Point
 
 LEDGER_FORMAT = 1
 DATA_PREFIX = b"data/"
@@ -81,7 +81,11 @@ def _change(key: bytes, value: bytes | None) -> Any:
 def _decode(response: Any) -> Seat | None:
     if not response.kvs:
         return None
-    fields = msgspec.json.decode(response.kvs[0].value)
-    if fields["format"] != LEDGER_FORMAT:
-        raise CotuneError(f"the ledger has format {fields['format']}; this reads {LEDGER_FORMAT}")
-    return Seat(**fields)
+    value = response.kvs[0].value
+    with contextlib.suppress(msgspec.DecodeError, ValueError, LookupError, TypeError):
+        if (found := msgspec.json.decode(value)["format"]) != LEDGER_FORMAT:
+            raise LedgerDamaged(f"the ledger has format {found}; this reads {LEDGER_FORMAT}")
+        # It is compared byte for byte, so one that is spelled otherwise could never be taken.
+        if msgspec.json.encode(seat := msgspec.json.decode(value, type=Seat)) == value:
+            return seat
+    raise LedgerDamaged("the key that says who leads is damaged")
