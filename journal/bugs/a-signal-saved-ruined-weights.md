@@ -8,6 +8,13 @@ A save for a signal, a second launch or the end has no later steps to vouch for 
 a step last tried them. The job then goes on from its last checkpoint, as it would have after the divergence. Infinities and growth count only if the last update's rate times its gradient was over 1,000: without that, as a model
 found, a mask that the script wrote blocked every save. Both numbers are judgements, and were not measured.
 
-Open: weights of a usual size can diverge too. Only further steps could show that, and those would be untried in their turn. A job may not go behind an acknowledged step, so it then fails, and `cotune fork` is the remedy.
+Weights of a usual size can diverge too: a label of 100 for 1 made a weight of 20, and the loss was infinite four steps later. But the step that does such harm shows it, as its loss, or its rate times its
+clipped gradient, leaps to ten times the usual. After a leap, a save for a signal or a second launch now waits while the job trains on, until three steps have had none. If it diverges meanwhile, it goes back as it would have
+with no signal. A periodic checkpoint waits for the same. The wait ends after a fifth of the grace; the step is then saved, unless the loss has just grown tenfold twice running, beyond any level that it had held.
 
-Tests: `tests/pytorch/test_soundness.py`, whose last is expected to fail.
+Cost: such a save begins up to a fifth of the grace later. The factors are judgements.
+
+Open: weights that diverge with no leap before the save, or after a leap where no further step can be had, as at the job's end or in a long evaluation. No fix is possible within the promises. Only a further step can try
+weights, and it leaves new ones untried. Saving an earlier step loses committed steps at every signal, and going behind an acknowledged one breaks promise 4. So the job fails, and `cotune fork` is the remedy.
+
+Tests: `test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried`; `tests/pytorch/test_soundness.py`, whose last is expected to fail.

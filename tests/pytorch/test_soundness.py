@@ -5,6 +5,7 @@ import math
 import pytest
 import torch
 
+from cotune.torch.saving.calm import Calm
 from cotune.torch.saving.soundness import Soundness
 
 
@@ -39,6 +40,37 @@ def test_a_mask_that_the_script_writes_between_two_surveys_is_saved(mask, step):
     soundness.confirm(*step)
     weights[0][0] = mask
     assert soundness.objection() is None
+
+
+def after(*steps):
+    calm = Calm()
+    for step in [(1.0, 0.1, 1.0)] * 10 + list(steps):
+        calm.observe(*step)
+    return calm
+
+
+@pytest.mark.parametrize("leap", [(20, 0.1, 1), (-20, 0.1, 1), (1, 2, 1), (1, math.nan, 20)])
+def test_a_leap_of_loss_rate_or_gradient_is_owed_three_calm_steps(leap):
+    assert [after(leap, *[(1, 0.1, 1)] * steps).owed for steps in range(4)] == [3, 2, 1, 0]
+
+
+def test_a_slow_divergence_stays_unproven_but_a_new_level_does_not():
+    assert all(after(*[(1.5**n, 0.1, 1) for n in range(steps)]).owed for steps in range(15, 60))
+    assert not after(*[(100, 0.1, 1)] * 20).owed
+
+
+def test_a_warm_up_is_no_leap():
+    calm = Calm()
+    for step in range(1000):
+        calm.observe(1.0, step / 1000 or 1e-8, 1.0)
+        assert not calm.owed
+
+
+@pytest.mark.parametrize(
+    ("losses", "runs_away"), [((1e2, 1e4), True), ((1e9,), False), ((1e4, 1e4), False)]
+)
+def test_a_loss_runs_away_once_it_has_leapt_over_its_own_leap(losses, runs_away):
+    assert after(*[(loss, 0.1, 1) for loss in losses]).is_running_away == runs_away
 
 
 @pytest.mark.xfail(strict=True, reason="only later steps can show that such weights diverge")

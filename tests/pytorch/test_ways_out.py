@@ -77,10 +77,29 @@ def fail(job, model, step):
         raise ValueError("the script's own")
 
 
-def test_an_exception_in_the_loop_saves_the_last_step(launch):
-    with pytest.raises(RuntimeError, match="the script's own"):
-        launch.run(script, fail)
-    assert launch.run(script)[0][0] == [6]
+def fail_in_the_next_step(job, model, step):
+    if step == 5:
+        model.register_forward_hook(lambda *_: fail(job, model, step))
+
+
+def fail_on_rank_0(job, model, step):
+    if job.rank == 0:
+        fail(job, model, step)
+
+
+@pytest.mark.parametrize(
+    ("leave", "first", "own"),
+    [(fail_in_the_next_step, 6, STEPS), (fail, 1, STEPS), (fail_on_rank_0, 6, STEPS - 1)],
+)
+def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, leave, first, own):
+    workers = [launch.start(rank, script, leave, {"quorum": 1}) for rank in (0, 1)]
+    try:
+        with pytest.raises(RuntimeError, match="the script's own"):
+            workers[0].result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert launch.run(script)[0] == ([first], "finished", [own, STEPS, STEPS])
 
 
 def leave_after_step_6(why):
@@ -105,13 +124,25 @@ def test_a_script_that_leaves_over_its_loss_or_its_groups_is_not_saved(
     assert saved_steps(tmp_path) == saved
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the step is saved though the script left its work half done"
-)
-def test_a_resume_after_an_exception_lacks_nothing_that_followed_the_commit(launch):
-    with pytest.raises(RuntimeError, match="the script's own"):
-        launch.run(script, fail)
-    assert launch.run(script)[0][2] == [STEPS] * 3
+def raise_over_the_loss_on_rank_0():
+    model, job = line_job([[1]] * 10 + [[1000]] * 2 + [[1]] * 2, max_grad_norm=1e-6)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch) + batch[0], count=1)
+        if step.commit().loss > 100 and job.rank == 0:
+            raise ValueError("the loss is high")
+
+
+def test_no_rank_saves_weights_that_another_has_left_over(launch, tmp_path):
+    workers = [launch.start(rank, raise_over_the_loss_on_rank_0) for rank in (0, 1)]
+    try:
+        for worker, words in zip(workers, ("loss is high", "just after a leap"), strict=True):
+            with pytest.raises(RuntimeError, match=words):
+                worker.result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert saved_steps(tmp_path) == [] and not list(tmp_path.glob("stash/*/*.stash"))
 
 
 NAMED_STEPS = """
@@ -120,9 +151,10 @@ model, job = line_job([[1]] * 9)
 steps = job.steps()
 for step in steps:
     for batch in step:
+        if job.progress.step == 5:
+            raise SystemExit(3)
         step.backward(model(batch), count=1)
-    if step.commit().step == 5:
-        raise SystemExit(3)
+    step.commit()
 """
 
 
@@ -223,6 +255,18 @@ def test_a_signal_in_one_ranks_evaluation_saves_objects_that_have_seen_the_step(
     assert run_out(launch, script, evaluate_on_rank_0) == [-signal.SIGTERM] * 2
     # Only what was rank 0's alone can lack that step.
     assert launch.run(script) == [([6], "finished", [own, STEPS, STEPS]) for own in (11, 24)]
+
+
+def evaluate_on_all_ranks(job, model, step):
+    if step == 5:
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(600)
+
+
+@pytest.mark.xfail(strict=True, reason="a signal must save the step, though the script is not done")
+def test_a_resume_after_a_signal_lacks_nothing_that_followed_the_commit(launch):
+    run_out(launch, script, evaluate_on_all_ranks)
+    assert launch.run(script)[0][2] == [STEPS] * 3
 
 
 def signal_rank_1(job, model, step):
@@ -378,3 +422,36 @@ def test_a_replacement_in_the_last_settling_gets_objects_that_have_seen_the_last
     finally:
         for worker in workers:
             worker.kill()
+
+
+def misread_once(folder, label, most=None):
+    """A label that is read wrongly, once, and a signal in the same step."""
+    model = Line()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    job = Job(model, optimizer, [1] * 60, epochs=10**6, pin=(32, 1), sharded=False)
+    steps = []
+    for step in job.steps():
+        is_misread = job.progress.step == 7 and once(folder, f"misread by {job.rank}")
+        for value in step:
+            # From a weight of 10 or more, each step overshoots further.
+            weight = model(value)
+            step.backward((weight - (label if is_misread else 1)) ** 2 + weight**4 / 10, count=1)
+        if (result := step.commit()).applied:
+            steps.append(result.step)
+        if is_misread:
+            signal.raise_signal(signal.SIGTERM)
+        if len(steps) == most:
+            job.stop()
+    return steps[0], job.outcome, abs(model.weight.item()) < 1
+
+
+@pytest.mark.parametrize(("label", "is_ruinous"), [(100, True), (20, False)])
+def test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried(
+    launch, tmp_path, label, is_ruinous
+):
+    launch.environment["COTUNE_GRACE"] = 300
+    assert run_out(launch, misread_once, tmp_path, label) == [-signal.SIGTERM] * 2
+    saved = saved_steps(tmp_path)
+    assert saved == [] if is_ruinous else saved[0] >= 11
+    first = max(saved, default=0) + 1
+    assert launch.run(misread_once, tmp_path, label, 20) == [(first, "finished", True)] * 2

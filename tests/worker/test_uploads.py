@@ -10,7 +10,7 @@ from cotune.core.measurements import Signals
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import Uploaded
 from cotune.worker.core.round_uploads import Uploads
-from cotune.worker.core.snapshots import is_in_doubt
+from cotune.worker.core.snapshots import Snapshots, is_in_doubt
 
 
 @pytest.mark.parametrize(("layouts", "kind"), [("aa", Manifest), ("ab", Uploaded)])
@@ -32,3 +32,12 @@ def test_the_rank_that_is_chosen_makes_the_first_shard(apart, ranks):
 @pytest.mark.parametrize(("loss", "stays"), [(None, True), (math.nan, True), (1.0, False)])
 def test_only_a_finite_loss_clears_weights_of_doubt(loss, stays):
     assert is_in_doubt(Signals(loss), skipped=False, was_in_doubt=True) == stays
+
+
+def test_no_snapshot_is_published_while_training_has_just_leapt():
+    snapshots = Snapshots(0.0, 0, healthy_steps=3)
+    snapshots.uploaded(Manifest(1, 5, ()))
+    snapshots.committed_step, snapshots.unproven = 9, True
+    assert not snapshots.publish(finished=False)
+    snapshots.unproven = False
+    assert snapshots.publish(finished=False)

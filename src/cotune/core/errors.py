@@ -9,5 +9,9 @@ class InputError(CotuneError):
     """A file, option or argument is wrong; the message names it and the cause."""
 
 
-class WeightsDiffer(CotuneError):
+class Unsound(CotuneError):
+    """It ends the job on every rank, and none may save its weights."""
+
+
+class WeightsDiffer(Unsound):
     """Workers that must hold the same weights do not, so nobody can tell whose are right."""

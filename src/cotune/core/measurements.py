@@ -41,6 +41,8 @@ class Signals(Struct, frozen=True, array_like=True):
     held_out_loss: float | None = None
     # The job's last step was skipped for its data, and not for the weights that it leaves.
     ends_sound: bool = False
+    # The loss or the update has just leapt, and only further steps can show what comes of that.
+    unproven: bool = False
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -278,6 +278,8 @@ class Learner(Generic[Batch]):
             self.updater.count(progress, tally, accumulation)
         if result.applied:
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
+            clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
+            progress.calm.observe(result.loss, result.lr, clipped)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(offer.next_opening)
@@ -289,6 +291,7 @@ class Learner(Generic[Batch]):
         progress.finished = bool(tally.stop) or progress.target_claimed or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
+        signals = msgspec.structs.replace(signals, unproven=progress.calm.owed > 0)
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
         return result, signals
 

@@ -221,7 +221,8 @@ class Generation:
         spread = before.spread if before else None
         ending = applied.finished, applied.reached
         doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
-        self._holdings.live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
+        live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
+        self._holdings.live = replace(live, unproven=applied.signals.unproven)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams

@@ -289,8 +289,8 @@ class ChecksState(Protocol):
     # Its script was stopped between two steps, so another rank's copy of shard 0 may be newer.
     is_interrupted: bool
 
-    async def vouch(self) -> None:
-        """Before its state is stored. Raises `Unsavable` if it has gone bad."""
+    async def vouch(self, has_first_shard: bool) -> None:
+        """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
     def layout_of(self, shard: bytes) -> str:
         """The same for shards that fit together; empty for those that fit any."""

@@ -95,6 +95,8 @@ class PostingTrainer:
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0
+        # The script has failed between two steps. A resume would skip what it had yet to do there.
+        self.has_broken_off = False
 
     @property
     def gradient(self) -> Floats:
@@ -200,7 +202,12 @@ class PostingTrainer:
         mine = _whole_parts(last_shard, [self._learner.rank])
         return snapshots.bundle_of_steps(mine) if mine else None
 
-    async def vouch(self) -> None:
+    async def vouch(self, has_first_shard: bool) -> None:
+        progress = self._learner.state.progress
+        if has_first_shard and self.has_broken_off:
+            raise Unsavable("its script broke off after the commit, and may not have been done")
+        if progress.calm.is_running_away and not progress.finished:
+            raise Unsavable("its loss is growing tenfold with each step")
         if objection := await self._of_pod(self.soundness.objection):
             raise Unsavable(objection)
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import math
 import sys
 import threading
 import time
@@ -14,8 +13,10 @@ from typing import Any, TypeVar
 from torch import Tensor
 
 from cotune.core.configuration import Setting
+from cotune.core.errors import Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.exiting import at_exit
+from cotune.torch.engines.leaving import is_by_break
 from cotune.torch.engines.posting import (
     Apply,
     Call,
@@ -46,9 +47,9 @@ SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
 # exchange beside a tokenizer takes ten times as long.
 SWITCH_INTERVAL_S = 0.0005
-# A script that leaves by itself is saved only after so many steps in which its loss did not leap
-# by this factor. It may be leaving because of that, and each save pushes out a sound checkpoint.
-_CALM_STEPS, _LEAP = 4, 10.0
+# A script that leaves by itself is saved only after so many steps. It may be leaving because of
+# the weights that it began with, and each save pushes out a sound checkpoint.
+_FIRST_STEPS = 4
 
 _log = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ class Tuned:
         self._writes_weights = False
         # It has been told of a step, and has not come back for the next.
         self._is_between_steps = False
-        self._calm_steps, self._groups = 0, self._groups_now()
+        self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = self._closed = False
@@ -78,7 +79,7 @@ class Tuned:
         # For a trainer: see `Hosted.sharing_signals`.
         self.peers: Peers | None = None
         self.swap_average: Callable[[], object] = bool
-        self.hooks_lag: Callable[[], bool] = bool
+        self.hooks_lag: Callable[[], bool] | None = None
         # The job is saved, and the signal is taking its course in the middle of the script's work.
         self.has_interrupted = False
         # In `_without_average`, which a reminder of the signal must not enter again.
@@ -165,8 +166,6 @@ class Tuned:
 
     def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
         assert self._computing is not None
-        progress = self._learner.state.progress
-        recent = progress.loss_sum / progress.loss_weight if progress.loss_weight else math.inf
         with self._serving():
             self._trainer.note_order()
             self._answer(self._computing.answer, contribution)
@@ -189,8 +188,7 @@ class Tuned:
             self._is_between_steps = bool(result)
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
-                has_leapt = recent > 0 and result.loss > _LEAP * recent
-                self._calm_steps = 0 if has_leapt else self._calm_steps + 1
+                self._applied_steps += 1
                 self._trainer.soundness.confirm(result.lr, result.grad_norm)
             return result
 
@@ -211,7 +209,7 @@ class Tuned:
         return result
 
     def close(self) -> None:
-        """However the script leaves, its last step is saved first."""
+        """However the script leaves, its last step is saved first, if a resume could rely on it."""
         if self._closed:
             return
         error, preemption, self._closed = sys.exception(), self._preemption, True
@@ -220,11 +218,10 @@ class Tuned:
                 may_follow = self._learner.workers > 1 and not preemption.pending
                 with preemption.deaf_to_children():
                     time.sleep(SIGNAL_LAG_S * may_follow)
-                    if preemption.pending or self._calm_steps >= _CALM_STEPS:
+                    if preemption.pending:
                         self._save_unasked()
                     elif self._keeps_checkpoints:
-                        words = "rank %d leaves unsaved: it has only begun, or its loss has leapt"
-                        _log.warning(words, self._learner.rank)
+                        error = self._leave_by_itself() or error
             if isinstance(error, Exception) and not preemption.pending:
                 self._loop.tell(lambda: self._notice.fail(error))
                 self._loop.join(CLOSING_S)
@@ -233,6 +230,21 @@ class Tuned:
             self._loop.join(CLOSING_S)
             preemption.disarm()
         preemption.deliver()
+
+    def _leave_by_itself(self) -> Unsound | None:
+        """A script may leave over a high loss, and then no other rank is to save those weights."""
+        rank, progress = self._learner.rank, self._learner.state.progress
+        if self._applied_steps and progress.calm.owed:
+            why = f"its script left just after a leap, so step {progress.own_steps} is not saved"
+            _log.warning("rank %d ends the job: %s", rank, why)
+            return Unsound(why)
+        if self._applied_steps < _FIRST_STEPS:
+            _log.warning("rank %d leaves unsaved, as it has only begun", rank)
+            return None
+        may_lag = self.hooks_lag() if self.hooks_lag else not is_by_break()
+        self._trainer.has_broken_off = self._is_between_steps and may_lag
+        self._save_unasked()
+        return None
 
     def _save_unasked(self) -> None:
         deadline = threading.Timer(self._grace_s, self._release)
@@ -326,7 +338,7 @@ class Tuned:
     def _may_lag(self) -> bool:
         """The script may have yet to update its objects for the last step, or to report on it."""
         has_more = self._learner.state.has_scripts_objects or self._learner.goal.script_judges
-        return self._is_between_steps and (has_more or self.hooks_lag())
+        return self._is_between_steps and (has_more or bool(self.hooks_lag and self.hooks_lag()))
 
     def _save(self) -> bool:
         """Away from `next_step`. False if the model holds other weights, such as an average."""

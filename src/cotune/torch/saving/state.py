@@ -11,6 +11,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
+from cotune.torch.saving.calm import Calm
 from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
 from cotune.torch.saving.own_state import Stateful as Stateful
@@ -67,6 +68,7 @@ class Progress(msgspec.Struct):
     writes_own_rate: bool = False
     # How often a streaming pod's progress that had not landed could not be kept.
     dropped_distances: int = 0
+    calm: Calm = msgspec.field(default_factory=Calm)
 
     @property
     def own_steps(self) -> int:

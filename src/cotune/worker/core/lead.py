@@ -283,6 +283,7 @@ class Lead:
         self._holds = measurement.generation, measurement.step
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
+        snapshots.unproven = measurement.signals.unproven
         urgent = measurement.version > self._committed_version
         if urgent:
             self._committed_version = measurement.version

@@ -15,7 +15,10 @@ UNKNOWN_POD = -1
 
 
 class Muster:
-    """`pods` are by rank, as last known. `least` workers can train."""
+    """`pods` are by rank, as last known. `least` workers can train.
+
+    `has_time`: a save can wait for a few more steps.
+    """
 
     def __init__(
         self,
@@ -27,6 +30,7 @@ class Muster:
         launch: int,
         is_asked_to_save: bool,
         least: int,
+        has_time: bool,
     ) -> None:
         self.answers, self.is_asked_to_save, self._inventory = answers, is_asked_to_save, inventory
         self.crew = (lead, *(rank for rank in answers if rank != lead))
@@ -42,7 +46,9 @@ class Muster:
         self.setbacks = max((each.setbacks for each in newest), key=len)
         # A further step shows whether the weights are sound, unless enough have failed to.
         self.has_diverged = len(self.setbacks) >= NON_FINITE_LIMIT
-        tries_first = inventory.is_in_doubt and not self.has_diverged and len(answers) >= least
+        live = inventory.live
+        is_untried = inventory.is_in_doubt or (has_time and live and live.wants_proof)
+        tries_first = is_untried and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
 

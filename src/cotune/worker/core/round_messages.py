@@ -225,11 +225,17 @@ class Held(Struct, frozen=True, array_like=True):
     spread: Spread | None = None
     # Its last step had no finite loss, so it may be trained on, to see, but not saved.
     in_doubt: bool = False
+    # As in `Signals`. It is saved only if no more steps can be had.
+    unproven: bool = False
 
     @property
     def progress(self) -> Position:
         """Greater for a state that goes on from this one."""
         return self.since or self.position[0], self.position[1]
+
+    @property
+    def wants_proof(self) -> bool:
+        return self.unproven and not self.finished
 
     @property
     def made_in(self) -> int:

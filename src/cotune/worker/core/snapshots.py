@@ -49,6 +49,8 @@ class Snapshots:
         self.unhealthy_step = -1
         # The newest step had no finite loss, so its weights may be bad too.
         self.in_doubt = False
+        # As in `Signals`.
+        self.unproven = False
 
     @property
     def is_under_way(self) -> bool:
@@ -84,6 +86,7 @@ class Snapshots:
         else:
             in_doubt_until = max(manifest.step, self.risky_step, self.unhealthy_step)
             vouched = self.committed_step - in_doubt_until >= self._healthy_steps
+            vouched &= not self.unproven
         if vouched:
             self.published, self._uploaded = manifest, None
         return vouched

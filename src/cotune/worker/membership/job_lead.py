@@ -38,6 +38,7 @@ from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
+from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
 from cotune.worker.membership.vacancy import landmarks
@@ -115,6 +116,7 @@ class JobLead:
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
+        self._wants_proof = False
 
     @property
     def running(self) -> int:
@@ -132,6 +134,11 @@ class JobLead:
     @property
     def is_ending(self) -> bool:
         return self._roster.closed or self._roster.ending is not None
+
+    @property
+    def _save_can_wait(self) -> bool:
+        """After that, a worker that is being ended leaves the generation to stash its step."""
+        return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
 
     async def close(self) -> None:
         for timer in self._timers:
@@ -218,6 +225,7 @@ class JobLead:
             if not setting.streams and len(set(self._pods)) > 1:  # So that the tuner hears of it.
                 self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
         self._trained, self._reached = applied.finished, applied.reached
+        self._wants_proof = applied.signals.unproven and not applied.finished
         self._way_out.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         self._recorder.measured(measurement)
@@ -267,6 +275,8 @@ class JobLead:
         if self._trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
         if roster.is_asked_to_save and not (self._saving or roster.closed):
+            if self._wants_proof and self._save_can_wait and not self.lacks_ranks:
+                return
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
             if not roster.leaving:
@@ -315,9 +325,8 @@ class JobLead:
         if not (held := self._take_stock(answers)):
             return
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
-        muster = Muster(
-            place.rank, answers, held, self._pods, spec, self._launch, saving, self._roster.least
-        )
+        save = saving, self._roster.least, self._save_can_wait
+        muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, *save)
         self._muster, self._launch = muster, muster.launch
         self._lead.inherit(muster.setbacks)
         cause = self._roster.cause
@@ -362,6 +371,7 @@ class JobLead:
         self._uploads.enter(generation, since, bool(begin.upload), muster.crew, new)
         self.absent_parts = muster.absent_parts(begin)
         self._uploaders = uploaders(muster.plan, self._placement.store_pod)
+        self._wants_proof = bool(carried and carried.wants_proof)
         self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
         if muster.saving:
             self._lead.hurry()

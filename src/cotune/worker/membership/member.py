@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from msgspec.structs import replace
 
-from cotune.core.errors import CotuneError, WeightsDiffer
+from cotune.core.errors import CotuneError, Unsound
 from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
@@ -91,7 +91,7 @@ class Member:
     async def fail(self, error: Exception) -> None:
         """Tells the others. The trainer is whole only after an error that came from outside it."""
         why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
-        failure = Stop(why, is_newcomers=self._is_new, is_unsound=isinstance(error, WeightsDiffer))
+        failure = Stop(why, is_newcomers=self._is_new, is_unsound=isinstance(error, Unsound))
         if lead := self._succession.lead:
             lead.fail(failure)
         self._send(failure)

@@ -131,7 +131,7 @@ class Opening:
         self._holdings.unlanded = None
         await self._trainer.resume()
         if isinstance(self._trainer, ChecksState):
-            await self._trainer.vouch()
+            await self._trainer.vouch(has_first_shard=True)
         if live.apart:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)

@@ -90,7 +90,7 @@ class Shards:
             return
         try:
             if self._checks:
-                await self._checks.vouch()
+                await self._checks.vouch(has_first_shard=0 in mine)
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
         shards = {index: await self._trainer.snapshot(index) for index in mine}
