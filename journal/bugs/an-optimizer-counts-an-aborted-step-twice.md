@@ -1,9 +1,13 @@
-# An optimizer counts an aborted step twice
+# An optimizer counted an aborted step twice
 
-Ids: none. State: open.
+Ids: none. State: fixed.
 
-A model found it by restoring a check that a rewritten test had lost. One streaming pod updates for step 5, the step is aborted, and the job starts again from that pod's state. After step 5 AdamW's own count reads 6, whether or not the pods had settled. From the other pod's state it reads 5. Before, the test asked for 5 from either, with no settling.
+A model found it by restoring a check that a rewritten test had lost. One streaming pod updated for step 5, the step was aborted, and the job started again from that pod's state. After step 5 AdamW's own count read 6.
+Under momentum, most of that batch's pull was counted twice.
 
-The likely cause: the samples that the other pod had not used are now trained on, and that takes a second update of an optimizer that has made one for this step. So its moments and its bias correction are one step ahead. What that does to the loss was not measured.
+A settling or a save took the aborted update out of the weights, but not out of the optimizer's state, and the step was then done anew. A streaming worker now copies that state before each update. The copy is what is saved
+until the step lands, and what a settling goes back to. A worker that joins the pod gets both.
 
-Expected to fail: `test_adamw_counts_an_aborted_step_once`, from the pod that had updated.
+Cost: one more copy of the optimizer's state in memory, and a pass over it in each streamed step. The time was not measured.
+
+Tests: `test_adamw_counts_an_aborted_step_once`, `test_settling_takes_an_aborted_update_out_of_the_momentum`.

@@ -12,7 +12,7 @@ There were three causes.
 - A pod that came back took another's state, and dropped its distance. The others now note the last step that they landed with it. It keeps aside what it had not landed by then, and
   the settling on its return lands that at its old share.
 - An aborted step's update stayed in the weights, and the state named its micro-batches, which other workers cut differently. A worker now keeps the weights from before its update,
-  and settles or saves those. The step is done anew. The optimizer's state keeps that gradient, as one pod's state stands for all in these cases anyway.
+  and settles or saves those. The step is done anew. So it does with [the optimizer's state](an-optimizer-counts-an-aborted-step-twice.md).
 
 A distance mixes many steps and lives only in its pod, so it is lost with the pod's last worker, or in a save with no time to settle. So is that of a pod which was cut off and landed a step
 that the others did not, or which is back only after the job has stopped streaming. Each is logged, and counted in `job.progress.dropped_distances`. An older checkpoint that names spent

@@ -20,9 +20,6 @@ SAMPLES, BATCH, STEPS = 64, 8, 4
 # Each step's last pieces are still in flight when it ends.
 LATE, ON_TIME = Setting(8, 1, landing="late"), Setting(8, 1, landing="on-time")
 SPLIT = Setting(8, 1, landing="split")
-COUNTED_TWICE = pytest.mark.xfail(
-    strict=True, reason="the state of a pod that had updated takes a second update for that step"
-)
 
 
 def tallying(setting, pods=2, momentum=0.0):
@@ -107,7 +104,7 @@ def test_once_pods_have_settled_each_sample_counts_once_at_any_size(before, sett
 
 @pytest.mark.parametrize("setting", [SPLIT, SUMMED])
 @pytest.mark.parametrize("settles", [False, True])
-@pytest.mark.parametrize("giver", [pytest.param(0, marks=COUNTED_TWICE), 1])
+@pytest.mark.parametrize("giver", [0, 1])
 def test_adamw_counts_an_aborted_step_once(setting, settles, giver):
     first = EmulatedJob(WORKLOAD, SPLIT, seed=0)
     for _ in range(STEPS):
@@ -126,6 +123,25 @@ def test_adamw_counts_an_aborted_step_once(setting, settles, giver):
     assert result.applied and math.isfinite(result.loss + result.grad_norm)
     assert progress(job.pods[0]).samples == (STEPS + 1) * WORKLOAD.batch_size
     assert {state["step"].item() for state in job.optimizer.state.values()} == {STEPS + 1}
+
+
+def momentum_of(pod):
+    return next(iter(pod.script.optimizer.state.values()))["momentum_buffer"].tolist()
+
+
+@pytest.mark.parametrize("is_lent", [False, True])
+def test_settling_takes_an_aborted_update_out_of_the_momentum(is_lent):
+    job = tallying(LATE, momentum=0.5)
+    for _ in range(STEPS):
+        job.step()
+    pod, before = job.pods[0], momentum_of(job.pods[0])
+    abort(pod, LATE, is_updated=True)
+    updated = momentum_of(pod)
+    if is_lent:  # To a worker that joins the pod.
+        lend(pod, pod := tallying(LATE, momentum=0.5).pods[0])
+    assert momentum_of(pod) == updated != before
+    settle([pod, job.pods[1]], {0: 0.5, 1: 0.5})
+    assert momentum_of(pod) == before
 
 
 @pytest.mark.xfail(strict=True, reason="one pod's optimizer state stands for all")

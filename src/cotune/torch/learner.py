@@ -21,6 +21,7 @@ from cotune.torch.data.generators import States, mix
 from cotune.torch.data.places import Places
 from cotune.torch.data.resizing import Resizer
 from cotune.torch.gauges import Gauges
+from cotune.torch.saving.optimizer_part import OptimizerPart
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
 from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.update.gradients import Gradients
@@ -63,6 +64,7 @@ class Learner(Generic[Batch]):
     gradients: Gradients
     buffers: Buffers
     loss_scale: LossScale
+    optimizer_part: OptimizerPart
     updater: Updater
     state: TrainingState
     goal: Goal

@@ -152,8 +152,8 @@ class Stepper(Generic[Batch]):
         counts = has_budget and self._shows_updates
         loss_scale = LossScale(scaler)
         saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
-        saved |= {"optimizer": OptimizerPart(optimizer, model.parameters())}
-        saved |= {"scaler": loss_scale.scaler}
+        optimizer_part = OptimizerPart(optimizer, model.parameters())
+        saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
         parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
         given = (state or {}).items()
@@ -172,6 +172,7 @@ class Stepper(Generic[Batch]):
             gradients=gradients,
             buffers=Buffers(model),
             loss_scale=loss_scale,
+            optimizer_part=optimizer_part,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation, counts),
             state=TrainingState(
                 parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)

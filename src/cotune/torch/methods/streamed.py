@@ -134,6 +134,7 @@ class Streamed:
         self._last_readings, self._readings = self._readings, Readings()
         last = self._books.last = Landing(self._step, self._digest, learner.state.digest())
         self._books.shares, self._digest = dict(arrivals.shares), last.after
+        learner.optimizer_part.commit_update()
         self._forget_update()
         learner.state.progress.dropped_distances += heard.dropped
         self._has_dropped = False
@@ -220,6 +221,7 @@ class Streamed:
             "match": self._match.state(),
             "books": msgspec.msgpack.encode(self._books),
             "update": self._update and tuple(self._update),
+            "optimizer": self._learner.optimizer_part.uncommitted(),
         }
 
     def load(self, state: Mapping[str, Any] | None) -> None:
@@ -245,6 +247,9 @@ class Streamed:
             self._forget_update()
         elif state["update"]:
             self._update = Update(*state["update"])
+            if state["optimizer"]:
+                self._learner.optimizer_part.take_uncommitted(state["optimizer"])
+                self._learner.updater.reset()
 
     @property
     def _step(self) -> int:
@@ -260,6 +265,8 @@ class Streamed:
         return {pod for pod, share in self._books.shares.items() if share}
 
     def _forget_update(self) -> None:
+        if self._learner.optimizer_part.take_update_back():
+            self._learner.updater.reset()
         self._update, self._posted, self._started().is_updated = None, Posted(), False
 
     def _note_absences(self, present: Set[int], paid: Set[int]) -> None:
@@ -334,6 +341,7 @@ class Streamed:
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
         weights.begin_update()
+        learner.optimizer_part.begin_update()
         result = learner.updater.update(learner.state.progress, tally, skipped, match, count)
         weights.take_update(match)
         return result

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from copy import deepcopy
 from typing import Any
 
 import torch
@@ -9,6 +10,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.torch.data.generators import parts_of
+from cotune.torch.update.optimizers import tensors_in
 
 # A checkpoint of 0.3.0 or before has neither.
 _IN_MODELS_ORDER, _INNER = "in the model's order", "inner optimizers"
@@ -24,14 +26,50 @@ class OptimizerPart:
         self._places = {parameter: place for place, parameter in enumerate(parameters)}
         held = parts_of(optimizer, "", depth=3, without=(Tensor, torch.nn.Module)).values()
         self._all = [each for each in held if isinstance(each, Optimizer)]
+        # The state before an update that is not committed yet, and the memory for its tensors.
+        self._before: Mapping[str, Any] | None = None
+        self._room: list[Tensor] = []
 
     def state_dict(self) -> Mapping[str, Any]:
+        """Without an update that is not committed."""
+        return self._before or self._present()
+
+    def begin_update(self) -> None:
+        state = self._present()
+        tensors = list({id(each): each for each in tensors_in(state)}.values())
+        if list(map(_form, tensors)) != list(map(_form, self._room)):
+            self._room = [torch.empty_like(each) for each in tensors]
+        pairs = zip(tensors, self._room, strict=True)
+        self._before = deepcopy(state, {id(it): room.copy_(it.detach()) for it, room in pairs})
+
+    def commit_update(self) -> None:
+        self._before = None
+
+    def take_update_back(self) -> bool:
+        """False if there was none."""
+        if before := self._before:
+            self.load_state_dict(before)
+        return bool(before)
+
+    def uncommitted(self) -> Mapping[str, Any] | None:
+        """The state with such an update, for another worker's `take_uncommitted`."""
+        return self._present() if self._before else None
+
+    def take_uncommitted(self, state: Any) -> None:
+        self.begin_update()
+        self._load(state)
+
+    def load_state_dict(self, saved: Any) -> None:
+        self._before, self._room = None, []  # The optimizer may now hold those tensors.
+        self._load(saved)
+
+    def _present(self) -> Mapping[str, Any]:
         with self._in_order():
             saved = {**self._optimizer.state_dict(), _IN_MODELS_ORDER: True}
             inner = [each.state_dict() for each in self._unsaved()]
         return saved | {_INNER: inner} if inner else saved
 
-    def load_state_dict(self, saved: Any) -> None:
+    def _load(self, saved: Any) -> None:
         saved = dict(saved)
         is_sorted, inner = saved.pop(_IN_MODELS_ORDER, False), saved.pop(_INNER, ())
         unsaved = self._unsaved()
@@ -58,6 +96,10 @@ class OptimizerPart:
         finally:
             for group, lists in zip(groups, before, strict=True):
                 group.update(lists)
+
+
+def _form(tensor: Tensor) -> object:
+    return tensor.shape, tensor.dtype, tensor.stride()
 
 
 def _is_stock(optimizer: Optimizer) -> bool:

@@ -37,7 +37,7 @@ def _has_own_code(optimizer: Optimizer) -> bool:
 def holds_weights(optimizer: Optimizer, weights: Sequence[Tensor]) -> bool:
     """After a step. One that steps from a copy, such as fp32 masters, would undo each landing."""
     weight = max((each.data for each in weights), key=_length).flatten()
-    held = _tensors_in(optimizer.state_dict())
+    held = tensors_in(optimizer.state_dict())
     alike = (each.flatten() for each in held if each.numel() == weight.numel())
     return any(_length(each - weight) < _length(weight) / 2 for each in alike)
 
@@ -90,9 +90,10 @@ def _length(tensor: Tensor) -> float:
     return float(torch.linalg.vector_norm(tensor, dtype=torch.float32))
 
 
-def _tensors_in(tree: object) -> Iterator[Tensor]:
+def tensors_in(tree: object) -> Iterator[Tensor]:
+    """The dense ones of real numbers."""
     if isinstance(tree, Tensor) and tree.layout == torch.strided and tree.is_floating_point():
         yield tree
     elif isinstance(tree, Mapping | list | tuple):
         for branch in tree.values() if isinstance(tree, Mapping) else tree:
-            yield from _tensors_in(branch)
+            yield from tensors_in(branch)
