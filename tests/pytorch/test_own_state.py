@@ -62,10 +62,11 @@ def test_a_new_process_takes_its_own_from_an_earlier_checkpoint():
 
 
 def test_its_part_of_the_same_step_outranks_a_keepsake_and_a_keepsake_a_donor(caplog):
-    donor, keepsake = Rank(0, 9), snapshots.pack({"own": {"data": "kept"}})
+    donor, keepsake = Rank(0, 9), snapshots.pack({"own": {"data": {"bookmark": "kept"}}})
     parts = {(9, 0): donor.part(), (ANY_STEP, 1): keepsake}
     assert (new := Rank(1, 0)).load(donor.shared(9), parts)[0] == (0, 9)
-    assert new.rest["own"] == {"data": "kept"} and "takes another's" in caplog.text
+    assert new.rest["own"] == {"data": {"bookmark": "kept", "later": 0, "step": 9}}
+    assert "takes another's" in caplog.text
     parts[9, 1] = Rank(1, 9).part()
     assert (new := Rank(1, 0)).load(donor.shared(9), parts) == ((1, 9), 9, 9, False)
     assert new.rest["own"] == {"data": 1}

@@ -206,7 +206,7 @@ class Batches(Generic[Batch]):
         if self._loaded is not None and self._can_go_on(epoch, position):
             self._go_on(position)
         elif self._loaded is not None:
-            packed = self._loaded["bookmark"]
+            packed = self._caught_up(self._loaded, position)
             self._mark = (lambda: packed) if self.keeps_marks and packed else None
             saved = Bookmark.unpack(packed) if packed else None
             position = self._take_up(saved, epoch, position)
@@ -290,6 +290,17 @@ class Batches(Generic[Batch]):
         yield
         mark.generators |= self._generators.capture()
         self.load_state_dict({"bookmark": mark.freeze()()})
+
+    def _caught_up(self, loaded: Mapping[str, Any], position: int) -> bytes | None:
+        """The bookmark that was loaded. A keepsake comes with another rank's of a `later` step."""
+        packed: bytes | None = loaded["bookmark"]
+        if not (packed and (later := loaded.get("later")) and later["bookmark"]):
+            return packed
+        mark, theirs = Bookmark.unpack(packed), Bookmark.unpack(later["bookmark"])
+        mark.catch_up(theirs, self._generators, loaded["step"], opens=not position)
+        if self._indexed:  # A stream's processes come to where they were as it is read again.
+            mark.processes = Processes()
+        return mark.freeze()()
 
     def _can_go_on(self, epoch: int, position: int) -> bool:
         """Whether the open order serves the state that was loaded, with no replay."""

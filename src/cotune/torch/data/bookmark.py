@@ -77,6 +77,21 @@ class Bookmark(msgspec.Struct):
             self.processes = Processes()
         return apart
 
+    def catch_up(self, later: "Bookmark", generators: Generators, step: int, opens: bool) -> None:
+        """For a keepsake, whose generators have been drawn from since. `later` is another rank's.
+
+        Those that were alike on both ranks stay alike, and the others get new numbers. `opens`: the
+        next step begins an epoch, which only one of the two may have opened.
+        """
+        alike = later.seeded_alike(self.origins).keys() & self.origins.keys() if opens else set()
+        if self.draws and later.draws:
+            theirs = later.draws.opening, later.generators if opens else {}
+            opening = self.draws.opening.items()
+            alike |= {name for name, it in opening if any(it == each.get(name) for each in theirs)}
+            self.draws.passed = later.draws.reads if alike & self.draws.drawn_from else 0
+        self.generators |= generators.branches(self.generators, mix(self.layout.rank, step))
+        self.generators |= {name: it for name, it in later.generators.items() if name in alike}
+
 
 def refuse_mid_epoch(why: str) -> InputError:
     return InputError(

@@ -42,6 +42,8 @@ class Draws(msgspec.Struct):
     digest: int | None = 0
     # It covers only so many of a batch's indices, evenly spread. Up to 0.2.0 it covered all.
     sampled: int = 0
+    # The script's generators are another rank's, and so already past this many reads.
+    passed: int = 0
 
     @property
     def is_lazy(self) -> bool:
@@ -116,7 +118,7 @@ class Order(Iterator[Any]):
 
     def _read(self, read: Callable[[], T], replaying: bool) -> T:
         draws, number, own = self._draws, self._reads, self._generators.capture()
-        live = not replaying and number >= draws.reads
+        live = not replaying and number >= max(draws.reads, draws.passed)
         if live and sum(map(len, draws.jumps.values())) >= MOST_JUMPS:
             self._stop_sharing(own)
         left = self._left = own | self._left | draws.jumps.get(number, {})

@@ -125,7 +125,10 @@ class OwnState:
             name: its for name, its in (shared | self._copies(donor)).items() if name not in own
         }
         states |= {} if is_in_memory else {name: kept[name] for name in own}
-        return states, donor | {"own": donor.get("own", {}) | mine.get("own", {})}
+        rest = donor.get("own", {})
+        if keepsake := mine.get("own"):
+            rest = rest | {"data": keepsake["data"] | {"later": rest.get("data"), "step": step}}
+        return states, donor | {"own": rest}
 
     def _copies(self, part: Any) -> dict[str, Any]:
         copies = part.get("copies", {}).items()
