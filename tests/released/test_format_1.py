@@ -1,59 +1,30 @@
 """All that the first release wrote still opens. `make.py` made the pack, with that release."""
 
 import json
-import shutil
 
 import pytest
-from torch.utils.data import DataLoader
 
 from cotune.lab.scenario.recording_csv import read_recording
 from tests.pytorch.launching import Launcher
-from tests.released.commands import Commands, cotune, unpack
+from tests.released.commands import cotune
+from tests.released.resuming import EXACT, LAST_STEP, assert_ends_as_an_unbroken_run
 from tests.released.train import (
-    BATCH,
     EPOCHS,
     STEPS_AN_EPOCH,
-    WORKERS,
-    recipe,
     train,
-    weights,
     weights_in,
 )
 
-STOPPED_AFTER, LAST_STEP = 16, EPOCHS * STEPS_AN_EPOCH
-AS_STOPPED = {"epochs": EPOCHS, "pin": (32, 1)}
-
-
-@pytest.fixture(scope="module")
-def old(tmp_path_factory):
-    unpack("format-1.tar.xz", folder := tmp_path_factory.mktemp("released"))
-    yield folder
-    shutil.rmtree(folder)
-
-
-@pytest.fixture(scope="module")
-def cluster(old):
-    with Commands(old / "cluster") as cluster:
-        yield cluster
-
-
-def assert_ends_as_an_unbroken_run(ranks, after=STOPPED_AFTER):
-    model, optimizer, scheduler, data = recipe()
-    for _ in range(EPOCHS):
-        for inputs, goals in DataLoader(data, WORKERS * BATCH):
-            optimizer.zero_grad()
-            ((model(inputs) - goals).square().sum() / len(goals)).backward()
-            optimizer.step()
-            scheduler.step()
-    for rank in ranks:
-        assert rank["steps"] == list(range(after + 1, LAST_STEP + 1))
-        assert rank["weights"] == pytest.approx(weights(model), abs=1e-5)
+STOPPED_AFTER = 16
+PACK = "format-1.tar.xz"
 
 
 def test_a_stopped_job_resumes_from_its_checkpoint(cluster, tmp_path):
     told = json.loads(cluster("explain", "stopped", "--json"))
     assert told["job"]["checkpoints"] == [8, 12, STOPPED_AFTER]
-    assert_ends_as_an_unbroken_run(cluster.launcher(tmp_path, "stopped").run(train, AS_STOPPED))
+    assert_ends_as_an_unbroken_run(
+        cluster.launcher(tmp_path, "stopped").run(train, EXACT), STOPPED_AFTER
+    )
 
 
 def test_a_finished_job_keeps_its_weights_and_its_story_and_can_go_on(old, cluster, tmp_path):
@@ -75,8 +46,8 @@ def test_a_finished_job_keeps_its_weights_and_its_story_and_can_go_on(old, clust
 
 
 def test_an_export_resumes_with_no_cluster(old, tmp_path):
-    options = AS_STOPPED | {"resume": old / "export"}
-    assert_ends_as_an_unbroken_run(Launcher(tmp_path, "ddp").run(train, options))
+    options = EXACT | {"resume": old / "export"}
+    assert_ends_as_an_unbroken_run(Launcher(tmp_path, "ddp").run(train, options), STOPPED_AFTER)
 
 
 @pytest.mark.parametrize(

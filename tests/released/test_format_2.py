@@ -9,30 +9,16 @@ import pytest
 
 from tests.pytorch.launching import Launcher
 from tests.released.commands import Commands, cotune, unpack
-from tests.released.test_format_1 import assert_ends_as_an_unbroken_run
+from tests.released.resuming import EXACT, LAST_STEP, assert_stopped_job_and_export_resume
 from tests.released.train import EPOCHS, STEPS_AN_EPOCH, train, weights_in
 
-LAST_STEP = EPOCHS * STEPS_AN_EPOCH
-EXACT = {"epochs": EPOCHS, "pin": (32, 1)}
-
-
-@pytest.fixture(scope="module")
-def old(tmp_path_factory):
-    unpack("format-2.tar.xz", folder := tmp_path_factory.mktemp("released"))
-    yield folder
-    shutil.rmtree(folder)
-
-
-@pytest.fixture(scope="module")
-def cluster(old):
-    with Commands(old / "cluster") as cluster:
-        yield cluster
+PACK = "format-2.tar.xz"
 
 
 @pytest.fixture
 def restored(tmp_path):
     """Gives the old cluster with the ledger of a backup, and the last weights of the job "long"."""
-    unpack("format-2.tar.xz", tmp_path / "old")
+    unpack(PACK, tmp_path / "old")
     cluster = Commands(tmp_path / "old" / "cluster")
 
     def restore(backup):
@@ -64,11 +50,7 @@ def test_after_a_restore_its_checkpoints_wait_for_an_operator(restored, backup, 
 
 
 def test_a_stopped_job_and_its_export_resume(old, cluster, tmp_path):
-    after = cluster.job("stopped")["checkpoints"][-1]
-    assert 13 <= after < LAST_STEP
-    assert_ends_as_an_unbroken_run(cluster.launcher(tmp_path, "stopped").run(train, EXACT), after)
-    options = EXACT | {"resume": old / "export"}
-    assert_ends_as_an_unbroken_run(Launcher(tmp_path, "ddp").run(train, options), after)
+    assert_stopped_job_and_export_resume(old, cluster, tmp_path)
 
 
 @pytest.mark.parametrize(("job", "after"), [("low-rank", 16), ("local", 12)])

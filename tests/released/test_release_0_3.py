@@ -1,37 +1,22 @@
 """All that 0.3.0 wrote still opens. `make.py` made the pack, with that release."""
 
 import json
-import shutil
 
 import pytest
 
-from tests.pytorch.launching import Launcher
-from tests.released.commands import Commands, unpack
-from tests.released.test_format_1 import LAST_STEP, assert_ends_as_an_unbroken_run
-from tests.released.train import EPOCHS, train
+from tests.released.resuming import (
+    EXACT,
+    LAST_STEP,
+    assert_ends_as_an_unbroken_run,
+    assert_stopped_job_and_export_resume,
+)
+from tests.released.train import train
 
-EXACT = {"epochs": EPOCHS, "pin": (32, 1)}
-
-
-@pytest.fixture(scope="module")
-def old(tmp_path_factory):
-    unpack("release-0.3.0.tar.xz", folder := tmp_path_factory.mktemp("released"))
-    yield folder
-    shutil.rmtree(folder)
-
-
-@pytest.fixture(scope="module")
-def cluster(old):
-    with Commands(old / "cluster") as cluster:
-        yield cluster
+PACK = "release-0.3.0.tar.xz"
 
 
 def test_a_stopped_job_and_its_export_resume(old, cluster, tmp_path):
-    after = cluster.job("stopped")["checkpoints"][-1]
-    assert 13 <= after < LAST_STEP
-    assert_ends_as_an_unbroken_run(cluster.launcher(tmp_path, "stopped").run(train, EXACT), after)
-    options = EXACT | {"resume": old / "export"}
-    assert_ends_as_an_unbroken_run(Launcher(tmp_path, "ddp").run(train, options), after)
+    assert_stopped_job_and_export_resume(old, cluster, tmp_path)
 
 
 def test_a_job_resumes_from_its_stash(old, cluster, tmp_path):
