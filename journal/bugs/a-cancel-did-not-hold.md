@@ -8,10 +8,11 @@ read `ledger-behind` said that nothing was running, and left it so.
 Such a cancel made no entry, so nothing was filed in the store. `Cancel` was refused for a job that was behind, and `revoke` took
 every refusal for "no such job".
 
-A cancel is now filed, and the command waits up to 2 s for that. A survey reads the store's record even if its edition is no
+A cancel is now filed, and the command waits for that. A survey reads the store's record even if its edition is no
 higher. A job that is behind can be cancelled: its lead's entry is adopted, and its end follows that.
 
-A cancel does not wait longer for a store that is away, as a job must be stoppable then. If the ledger is lost before the store is
-back, that cancel is lost.
+While the store is away the job is still stopped at once, but nothing that outlasts the ledger can note it. The command used to
+succeed after 2 s all the same. It now fails, and says that the job is cancelled and that a restore could undo it.
 
-Tests: `test_a_restore_does_not_undo_a_cancel` and the one after it, in tests/controller/test_lives.py.
+Tests: `test_a_restore_does_not_undo_a_cancel` and the one after it, in tests/controller/test_lives.py, and the last of
+tests/controller/test_store_away.py.

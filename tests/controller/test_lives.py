@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cotune.controller import collector
 from cotune.controller.core import commands, records, retention
+from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.status import explain
 from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
@@ -301,7 +302,6 @@ async def test_a_launch_makes_an_ended_job_younger_only_by_a_step(make, steps, o
     assert world.names == {"first" if steps else "second", "last"}
 
 
-@pytest.mark.xfail(strict=True, reason="a failed job counts from its latest failure")
 @with_store
 async def test_a_launch_that_trains_no_step_makes_no_failed_job_younger(make):
     async def fail(job):
@@ -316,6 +316,68 @@ async def test_a_launch_that_trains_no_step_makes_no_failed_job_younger(make):
     await fail(await world.launch("first"))
     await world.train("last")
     assert world.names == {"second", "last"}
+
+
+async def wait(world, seconds):
+    world.now += seconds
+    await world.rest()
+
+
+async def exit_early(world, name, is_saved):
+    """Its lead exits with no word of an end."""
+    await world.checkpoint(job := await world.launch(name), 10)
+    if is_saved:
+        job.lead.hurry()
+        manifest = await world.upload(name, job.configuration.generation, job.step_number - 1)
+        job.do(job.lead.uploaded(world.now, manifest))
+        await world.rest()
+    world.kill(job)
+    await wait(world, 5)
+    assert world.status(name).state == ("stopped" if is_saved else "failed")
+
+
+@pytest.mark.parametrize("then", ["nothing", "failover", "cancel", "a failed launch"])
+@with_store
+async def test_a_killed_job_is_as_old_as_its_exit(make, then):
+    await exit_early(world := make(kept=1), "killed", is_saved=False)
+    await world.train("good")
+    if then == "failover":
+        await world.fail_over()
+    elif then == "cancel":
+        await world.order(Cancel("killed"))
+    elif then == "a failed launch":
+        (await world.launch("killed")).finish("failed")
+        await world.rest()
+    await wait(world, FORSAKEN_AFTER_S + 1)
+    assert world.names == {"good"}
+
+
+@pytest.mark.parametrize("then", ["cancel", "a failed launch"])
+@with_store
+async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
+    await exit_early(world := make(kept=1), "stopped", is_saved=True)
+    await world.train("first")
+    await wait(world, FORSAKEN_AFTER_S + 1)
+    assert world.names == {"stopped", "first"}
+    await world.train("second")
+    await world.fail_over()
+    assert world.names == {"stopped", "second"}
+    assert world.status("stopped").state == "stopped"
+    if then == "cancel":
+        await world.order(Cancel("stopped"))
+    else:
+        (await world.launch("stopped")).finish("failed")
+    await wait(world, 1)
+    assert world.names == {"stopped"}
+
+
+@with_store
+async def test_a_failed_job_that_has_only_to_finish_is_new_when_it_does(make):
+    await exit_early(world := make(kept=2), "late", is_saved=False)
+    await world.train("second")
+    await world.end(await world.launch("late"))
+    await world.train("last")
+    assert world.names == {"late", "last"}
 
 
 @pytest.mark.parametrize("choice", ["newest", "kept"])

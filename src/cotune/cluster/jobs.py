@@ -94,7 +94,8 @@ async def revoke(cluster: Cluster, job: str) -> bool:
     check_job_name(job)
     await revoke_everywhere(cluster, job)
     with contextlib.suppress(InputError):
-        await operator(cluster).command(Cancel(job))
+        with contextlib.suppress(StoreAway):  # The revocation itself outlasts any restore.
+            await operator(cluster).command(Cancel(job))
         return True
     return False
 

@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from cotune.controller.core.work import Command
-from cotune.controller.requests import Answer, Deposed, NeedsStore, Rejection, Request
+from cotune.controller.requests import Answer, Deposed, MayNeedStore, Rejection, Request
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
 from cotune.core.tickets import Address, Credentials
@@ -56,7 +56,7 @@ class Operator(NamedTuple):
         first, waited = partial(asyncio.wait, return_when=asyncio.FIRST_COMPLETED), self.patience
         try:
             done, _ = await first(tries, timeout=waited)
-            if not done and isinstance(request, NeedsStore) and _LEADS in troubles.values():
+            if not done and isinstance(request, MayNeedStore) and _LEADS in troubles.values():
                 done, _ = await first(tries, timeout=_SURVEY_S)
                 waited += _SURVEY_S
         finally:

@@ -128,6 +128,11 @@ class Collector:
         async with self._turn(job):
             return await self._survey(job, record, await self._look(job, record), thorough=True)
 
+    async def glance(self, job: str) -> Findings:
+        """All that emptying the job would go by."""
+        async with self._turn(job):
+            return (await self._look(job, None)).findings
+
     async def file(self, job: str, record: JobRecord) -> None:
         """Return once the store has this record, or a later one."""
         async with self._turn(job):

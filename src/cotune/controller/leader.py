@@ -135,7 +135,9 @@ class Leader:
                 raise StoreError(f"an old job named {request.job!r} is still being deleted")
         if isinstance(request, NeedsStore):
             findings = await self._survey(request.job)
-        elif isinstance(request, Cancel | Delete):  # After a restore, the ledger may not know it.
+        elif isinstance(request, Delete):
+            findings = await self._look_before_deleting(request.job)
+        elif isinstance(request, Cancel):  # After a restore, the ledger may not know it.
             with contextlib.suppress(StoreError, TimeoutError):
                 await asyncio.wait_for(self._survey(request.job), _FILING_S)
         await self.confirm()
@@ -182,14 +184,27 @@ class Leader:
             self._surveyed(job, findings)
         return findings
 
+    async def _look_before_deleting(self, job: str) -> Findings | None:
+        """After a restore the store may have a later record, for which it would spare the job."""
+        record = self.controller.record(now(), job)
+        if self._collector is None or (record.has_begun and record.era == self.controller.era):
+            return None
+        with contextlib.suppress(StoreError):  # It writes, and a full store must be able to delete.
+            await self._survey(job)
+        return await self._collector.glance(job)
+
     async def _file(self, command: Reserve | Seed | Cancel) -> None:
-        """So that no restore undoes it. A job must be stoppable while the store is away, though."""
-        if self._collector:
-            filing = self._collector.file(command.job, self.controller.record(now(), command.job))
-            if not isinstance(command, Cancel):
-                return await filing
-            with contextlib.suppress(StoreError, TimeoutError):
-                await asyncio.wait_for(filing, _FILING_S)
+        """So that no restore undoes it. A cancelled job stops without waiting for this."""
+        try:
+            if self._collector:
+                await self._collector.file(command.job, self.controller.record(now(), command.job))
+        except StoreError as error:
+            if isinstance(command, Cancel):
+                raise StoreError(
+                    f"job {command.job!r} is cancelled, but the store has yet to save that, so a"
+                    f" restore could undo it; repeat this once the store is back ({error})"
+                ) from None
+            raise
 
     def _spares(self, job: str, findings: Findings) -> bool:
         return self._over or self.controller.spares(job, findings)

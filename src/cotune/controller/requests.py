@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Raw, Struct
 
-from cotune.controller.core.work import Adopt, Command, Reserve, Seed
+from cotune.controller.core.work import Adopt, Cancel, Command, Delete, Reserve, Seed
 
 LAST_STEP = 2**62
 
@@ -32,6 +32,7 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
 Request: TypeAlias = Status | Explain | FindCheckpoint | Command
 # For these the leader first looks in the store, which may take a while.
 NeedsStore: TypeAlias = FindCheckpoint | Adopt | Reserve | Seed
+MayNeedStore: TypeAlias = NeedsStore | Cancel | Delete
 
 
 class Answer(Struct, frozen=True, tag=True):

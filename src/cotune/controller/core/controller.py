@@ -237,14 +237,14 @@ class Controller:
     ) -> list[Work]:
         """`Done` follows once it is saved. Raises `InputError` if it cannot be obeyed.
 
-        `Reserve`, `Seed` and `Adopt` go by `findings`, if there is a store.
+        `Reserve`, `Seed`, `Adopt` and `Delete` go by `findings`, if there is a store.
         """
         if isinstance(command, Freeze):
             self.tuner.frozen = command.frozen
             self._fleet_commands.append(command_id)
             return self._write(now)
         if isinstance(command, Delete):
-            self._delete(now, command.job)
+            self._delete(now, command.job, findings or Findings())
             self._fleet_commands.append(command_id)
             return self._write(now)
         if isinstance(command, Reserve | Seed):
@@ -275,7 +275,7 @@ class Controller:
         life = job.saved.life if job.saved.has_begun else None
         return Send(job.name, replace(job.update(resend, refusal), capacity=capacity, life=life))
 
-    def _delete(self, now: float, name: str) -> None:
+    def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)
         # A repeat is harmless, and follows a failover that hid the first one's success.
         if self._retention.refusal(job or self._blank(now, name)):
@@ -283,6 +283,11 @@ class Controller:
         if job is None:
             raise unknown_job(name, self.jobs)
         require_at_rest(job, job in self._owing)
+        if findings.outlives(job.latest.life, job.latest.edition):
+            raise InputError(
+                f"the store has a later record of job {name!r}, which the leader has yet to take"
+                " up; see `cotune status`, and try again"
+            )
         del self.jobs[name]
         self._retention.forget(name, job.latest)
 

@@ -47,6 +47,14 @@ class Findings(Struct, frozen=True):
             for shard in newest.shards
         )
 
+    def outlives(self, life: int, edition: tuple[int, int]) -> bool:
+        """Whether the store may have more under the name than that job had by that edition."""
+        theirs = self.record
+        is_other = (
+            theirs and self.holds(theirs) and (theirs.life != life or theirs.edition > edition)
+        )
+        return bool(is_other) or self.unread > edition
+
     def replaces(self, ours: JobRecord) -> bool:
         """Whether `ours` is of a job that has been deleted, and the store's of its successor."""
         theirs = self.record

@@ -12,7 +12,7 @@ from cotune.controller.core.findings import Findings
 from cotune.controller.core.holders import Holders
 from cotune.controller.core.lease import ANSWER_S, SILENCE_SAVED_EVERY_S, Lease, Rations
 from cotune.controller.core.progress import StepEstimate
-from cotune.controller.core.records import JobRecord
+from cotune.controller.core.records import JobRecord, success_in
 from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
 from cotune.controller.core.testimony import Testimony
@@ -129,7 +129,7 @@ class Job:
     @property
     def ending(self) -> Ending | None:
         if self.live:
-            return (self.concluded or EXITED) if self.lapsed == "exited" else None
+            return (success_in(self.concluded) or EXITED) if self.lapsed == "exited" else None
         return self.latest.entry.ending if self.latest.entry else None
 
     @property
@@ -139,6 +139,10 @@ class Job:
         if ending := self.ending:
             return ending.outcome
         return None if self.live or not self.number else "finished"
+
+    @property
+    def is_stopped(self) -> bool:
+        return self.latest.has_exited and self.with_account(self.latest).is_stopped
 
     @property
     def holds_share(self) -> bool:
@@ -440,7 +444,9 @@ class Job:
     def take_ending(self) -> Ending | None:
         ending = Ending("cancelled") if self.cancelled else self.finishing
         if ending and ending.outcome == "failed":
-            ending = self.concluded or ending
+            ending = success_in(self.concluded) or ending
+        elif ending and not (self.cancelled or success_in(self.concluded)):
+            self.concluded = None  # It has succeeded at last, though it may have taken no step.
         if ending:
             self.finishing, self._missed_entry, self.decision = None, 0, None
         return ending
@@ -472,9 +478,8 @@ class Job:
 
     def generation_opened(self, now: float, step: int) -> None:
         self.left_at, self._has_rounds = -inf, not (self.request and self.request.only_saves)
-        if not self.live and self.number:
-            ending = self.ending or Ending("finished")
-            self.concluded = None if ending.outcome == "failed" else ending
+        if self.ending or (self.number and not self.live):
+            self.concluded = None if self.is_stopped else self.ending or Ending("finished")
         self._ask(None)
         self.decision = self.lapsed = None
         self.rations = self.rations.widened()

@@ -117,7 +117,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     era: str = ""
     # A later era ended it with no word from its lead, so it may have gone further than this says.
     ended_unheard: bool = False
-    # When it ended, unless it has trained again; and when it was cancelled. Nothing renews them.
+    # When it ended or exited, unless it has trained again; and when it was cancelled.
     ended_at: float = 0.0
     cancelled_at: float = 0.0
     # By round, the script's steps in those checkpoints whose manifests do not say.
@@ -130,6 +130,21 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def has_ended(self) -> bool:
         return not self.is_live and bool(self.entry or self.cancelled)
+
+    @property
+    def has_exited(self) -> bool:
+        """Its lead is gone, and said nothing of an end."""
+        ending = self.entry.ending if self.entry else None
+        if self.is_live:
+            return self.lapsed == "exited" and not success_in(self.concluded)
+        return bool(ending and ending.is_presumed)
+
+    @property
+    def is_stopped(self) -> bool:
+        """As by a signal: nothing is lost, and it waits to be launched again. Needs its account."""
+        _, step = (self.account or Account()).position
+        is_saved = any(each.step >= step for each in self.checkpoints)
+        return self.has_exited and is_saved and not self.cancelled
 
     @property
     def is_forking(self) -> bool:
@@ -194,6 +209,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
             return checkpoint.own_step
         estimate = (self.account or Account()).odometer.after(checkpoint.step)
         return self.own_steps.get(checkpoint.step, estimate)
+
+
+def success_in(ending: Ending | None) -> Ending | None:
+    return ending if ending and ending.outcome != "failed" else None
 
 
 def encode(value: object) -> bytes:

@@ -3,6 +3,7 @@
 The latest stay whole. An older one is archived: one record, with its last checkpoint. Only at the
 operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job
 is neither, nor does it count among those kept, until this leader has compared it with the store.
+One that was only stopped may be archived, but is never forgotten unasked.
 """
 
 from collections import deque
@@ -44,7 +45,9 @@ class Retention:
         names = filter(None, map(records.job_of_archive, stored))
         # Encoded records; and their ages, where any are to be forgotten.
         self.archive = {name: stored[records.archive_key(name)] for name in names}
-        self._ages = {name: self._record(name).age for name in self.archive if most_kept}
+        self._ages: dict[str, float] = {}
+        for name in self.archive if most_kept else ():
+            self._note_age(name, self._record(name))
         self._holdings: dict[str, Holding] = {}
         self._unsurveyed: Holding | None = None if has_store else "newest"
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
@@ -69,12 +72,11 @@ class Retention:
 
     def spares(self, name: str, findings: Findings) -> bool:
         """Whether what the store has under a forgotten name may not be the forgotten job's."""
-        theirs, doom = findings.record, self.uncollected.get(name)
-        if findings.unread > (doom.edition if doom else (0, 0)):
-            return True
-        if theirs is None or not findings.holds(theirs) or name in self._unwritten:
-            return False
-        return doom is None or theirs.life != doom.life or theirs.edition > doom.edition
+        if name in self._unwritten:
+            findings = replace(findings, record=None)
+        # No job has that life.
+        doom = self.uncollected.get(name) or Doom(name, -1, (0, 0))
+        return findings.outlives(doom.life, doom.edition)
 
     def surveyed(self, name: str, findings: Findings, ours: JobRecord | None) -> None:
         """`ours` is None for a job that may be in the archive."""
@@ -140,16 +142,17 @@ class Retention:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
-        ages = {job.name: job.latest.age for job in ended}
-        whole = min(WHOLE_ENDED_JOBS, self._most_kept or WHOLE_ENDED_JOBS)
-        for job in (jobs[name] for name in self._beyond(whole, ages)):
+        all_ages = {job.name: job.latest.age for job in ended}
+        ages = {job.name: job.latest.age for job in ended if not job.is_stopped}
+        older = self._beyond(WHOLE_ENDED_JOBS, all_ages)
+        older += self._beyond(self._most_kept, ages) if self._most_kept else ()
+        for job in (jobs[name] for name in dict.fromkeys(older)):
             is_needed = job.request or job.behind or job.rations.silent or job in busy
             if job.saved is job.latest and not is_needed:
                 last = job.saved.checkpoints[-1:]
                 record = replace(job.saved, checkpoints=last, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)
-                if self._most_kept:
-                    self._ages[job.name] = record.age
+                self._note_age(job.name, record)
                 del jobs[job.name]
         for name in self._holdings.keys() - jobs.keys() - self._ages.keys():
             del self._holdings[name]
@@ -159,6 +162,10 @@ class Retention:
             if name in self.archive and len(self.uncollected) < _MAX_UNCOLLECTED:
                 self.forget(name, self._record(name))
                 del self.archive[name], self._ages[name]
+
+    def _note_age(self, name: str, record: JobRecord) -> None:
+        if self._most_kept and not record.is_stopped:
+            self._ages[name] = record.age
 
     def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:
         """The surveyed jobs that `count` others have outlasted, oldest first.

@@ -14,7 +14,7 @@ class Stamps:
     def __init__(self, era: str, jobs: Iterable[Job]) -> None:
         self.era = era
         # The last leader's clock may have been ahead of this one's.
-        self._last_end = max((job.latest.age for job in jobs if job.latest.has_ended), default=0.0)
+        self._last_end = max((job.latest.ended_at for job in jobs), default=0.0)
 
     def stamped(self, now: float, job: Job, record: JobRecord, is_found: bool) -> JobRecord:
         """`record` is to follow the job's latest. If it `is_found`, another ledger wrote it."""
@@ -30,17 +30,24 @@ class Stamps:
                 record = replace(record, ended_unheard=is_unheard)
         if job.cancelled and not record.cancelled:
             record = replace(record, cancelled=True, cancelled_at=now)
-        theirs = job.findings.record
-        had_ended = before.has_ended and entry is before.entry
-        is_dated = record.ended_at and not before.is_live
-        last_age = before.age if before.has_ended else before.ended_at
-        if job.concluded and last_age and not is_found:  # It has trained no step since.
-            ended_at = last_age
-        elif not record.has_ended:
-            ended_at = 0.0
-        elif is_dated or had_ended or (entry and theirs and entry is theirs.entry):
-            ended_at = record.age
-        else:
-            ended_at = max(now, self._last_end + _LEAST_GAP_S)
+        ended_at = self._ended_at(now, job, record, is_found)
         self._last_end = max(self._last_end, ended_at)
         return replace(job.findings.labelled(record), ended_at=ended_at)
+
+    def _ended_at(self, now: float, job: Job, record: JobRecord, is_found: bool) -> float:
+        before, entry, theirs = job.latest, record.entry, job.findings.record
+        fresh = max(now, self._last_end + _LEAST_GAP_S)
+        last_age = before.age if before.has_ended else before.ended_at
+        if record.cancelled and job.is_stopped:  # Only now does it end.
+            return fresh
+        if job.concluded and last_age and not is_found:  # It has trained no step since.
+            return last_age
+        if job.lapsed == "exited" and (before.is_live or record.is_live):
+            # Its end is written only minutes later.
+            return (record.ended_at if is_found or before.lapsed == "exited" else 0.0) or fresh
+        if not record.has_ended:
+            return 0.0
+        had_ended = before.has_ended and entry is before.entry
+        is_dated = record.ended_at and not before.is_live
+        is_theirs = entry and theirs and entry is theirs.entry
+        return record.age if is_dated or had_ended or is_theirs else fresh

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cotune.controller.core.advice import advise, terms_of, why_not
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
-from cotune.controller.core.job import EXITED, Job
+from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Advice, Totals
@@ -268,8 +268,8 @@ def _state(job: Job, now: float) -> JobState:
         return "waiting-for-cap" if job.opening else "starting"
     if job.latest.entry is None:
         return "forked" if job.latest.checkpoints else "starting"
-    if job.ending == EXITED and any(each.step >= job.step for each in job.latest.checkpoints):
-        return "stopped"  # As by a signal. Nothing is lost, and a launch goes on from there.
+    if job.is_stopped:
+        return "stopped"
     if outcome := job.outcome:
         return outcome
     if job.in_touch and not job.running:
