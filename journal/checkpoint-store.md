@@ -84,10 +84,3 @@ runs were not interleaved, and uploads, which did not change, were also half aga
 obstore then only signed, listed and deleted, but it took its endpoint, session token and proxy from the user's
 environment, and the time from the worker's clock. AWS's standalone signer needs Python 3.12, and botocore is a large
 dependency for one function, so `signing.py` does it in twenty lines, tested against Garage.
-
-## What is left
-
-Two store nodes asked for the same new job's ticket at the same moment could each make a bucket, and the later would
-hide the earlier. Callers always try the nodes in order, and a node takes over any bucket that another has opened to
-the key. So this needs both to find none, and one to freeze inside the call that names its own while the job goes on
-to save a checkpoint. The job would then stop at its next restart; the hidden bucket is not deleted.

@@ -10,7 +10,9 @@ Garage's rows have no checksum, and a read merges them and writes the result to 
 The small object that follows each shard now lists its blocks. If a read fails, the client fetches those straight from a node's disk,
 and checks the shard's hash as always. It costs 32 bytes for each 8 MB, and a request or two more in a read that fails.
 
-A shard that an earlier release wrote has no list. Nor does the list help if damage makes Garage take the shard for deleted.
+A shard that an earlier release wrote has no list, so a node makes one from Garage's second row. In place of a name that it lacks, it
+takes the nearest that it has of that job.
 
-Tests: `test_a_shard_is_read_though_its_row_is_damaged_on_every_node`, in tests/cluster/test_store_faults.py. Its case with no list is
-expected to fail.
+No list helps if damage makes Garage take the shard for deleted.
+
+Tests: `test_a_shard_is_read_though_its_row_is_damaged_on_every_node`, in tests/cluster/test_store_faults.py.

@@ -1,6 +1,6 @@
 # A hung store held up the others, and read `serving`
 
-Ids: vault/3, vault/4. State: partly fixed.
+Ids: vault/3, vault/4. State: fixed.
 
 A model found these as a tester, by stopping one Garage with SIGSTOP, or cutting it off. Pre-empted jobs were not saved within their
 grace, and `status` showed nothing.
@@ -12,8 +12,11 @@ A Garage that is silent for 6 s is now killed and started again, with twice the 
 every 5 s, and heals again when one is back. With no peer it reads `waiting` and turns callers away at once. `status` names a cut
 between two nodes that both serve. It costs those calls, and a restart for a Garage that was only slow.
 
-vault/4 is fixed, and vault/3 for a Garage that hangs. If a whole machine freezes or is cut off, the other Garages can still wait 10 s
-for it in each request, until they count it as down a minute later. That leaves a save little of its 25 s. Garage has no call to drop a
-peer, and its one timeout also bounds the sending of a block, so a shorter one would stop saves on slow links.
+If a whole machine froze or was cut off, the other Garages still waited 10 s for it in each request, for a minute. Garage has no call to
+drop a peer, and its one timeout also bounds the sending of a block. But one that has just started has no connection to wait on. So a node
+restarts its Garage, with no catching up, if one peer's supervisor is silent for 3 s, that peer's Garage for 2 s more, and the third answers.
 
-Tests: tests/cluster/test_store_faults.py. The one for a frozen machine is expected to fail.
+With each of three nodes stopped in turn for 25 s, every small upload took 20 s before. After, only the first was slow: under 1, 8 and
+11 s. It costs the uploads that are under way, which begin again.
+
+Tests: tests/cluster/test_store_faults.py.

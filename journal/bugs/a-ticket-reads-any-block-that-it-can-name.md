@@ -1,8 +1,11 @@
-# A ticket reads any block that it can name
+# A ticket read any block that it could name
 
-Ids: stores/3. State: open.
+Ids: stores/3. State: fixed.
 
-A model found it from outside. So that a shard with [a damaged row](a-damaged-row-made-a-shard-unreadable.md) can be read, a store serves a block by its 256-bit hash. It does not ask whose the block is, so one job's ticket read another's shard.
+A model found it from outside. So that a shard with [a damaged row](a-damaged-row-made-a-shard-unreadable.md) can be read, a store
+serves a block by its hash. It did not ask whose the block was, so one job's ticket read another's shard.
 
-The tester had the names from the other job's ticket, and found no way to learn them without it. The path stays, as what it cures loses checkpoints. `Gate._block` should serve only blocks that the caller's bucket lists.
-Not attempted, for lack of time, and it has no test yet.
+A job's own lists prove nothing, as it can write any. The node now asks Garage which buckets have uploaded the block. That costs two
+admin calls for each 8 MB, in a read that has already failed.
+
+Test: `test_a_ticket_reads_no_block_of_another_job`, in tests/cluster/test_store_faults.py.

@@ -46,6 +46,7 @@ def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage
         database.write_bytes(content.replace(field, bad))
         await rig.start()
         assert (await ledger.read("key", timeout=60)) == {"key": VALUE}
+        assert await ledger.leader(timeout=60) == 0
         await ledger.close()
 
     monkeypatch.setattr(term, "STEP_DOWN_S", 60.0)

@@ -6,14 +6,14 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from cotune.cluster import create_cluster, healing
-from cotune.cluster.garage import GarageError
+from cotune.cluster.garage import Garage, GarageError
 from cotune.cluster.store_supervisor import StoreSupervisor
 
 
 class BusyPeers:
     """Their comparisons never end. This node lacks a row until it has asked a few times."""
 
-    lag_s = 0.0
+    stretched = float
 
     def __init__(self):
         self.counts_asked = self.comparisons_queued = 0
@@ -40,10 +40,13 @@ def test_a_node_stops_waiting_once_it_lacks_no_row_and_queues_nothing_on_a_busy_
 class RestartedPeers:
     """The first message to each is lost. One that answers again gets whatever is written."""
 
-    lag_s = 0.0
+    stretched = float
 
     def __init__(self):
         self.tried, self.reached, self.have_the_key = set(), set(), set()
+
+    async def buckets(self):
+        return [{"id": "new", "localAliases": []}] if self.have_the_key else None
 
     async def call(self, operation, body=None, *, node="self"):
         if operation == "ImportKey":
@@ -58,7 +61,7 @@ class RestartedPeers:
 
 
 def test_a_new_jobs_key_is_made_only_once_every_connected_node_has_answered(tmp_path, monkeypatch):
-    monkeypatch.setattr("cotune.cluster.buckets._buckets_of", AsyncMock(return_value=None))
+    monkeypatch.setattr("cotune.cluster.buckets._buckets_of", lambda garage, _: garage.buckets())
     monkeypatch.setattr("cotune.cluster.store_supervisor._REACHING_S", 60)
     monkeypatch.setattr("cotune.cluster.store_supervisor.fetch_jobs", AsyncMock())
     supervisor, garage = StoreSupervisor(create_cluster(tmp_path), 0, Mock()), RestartedPeers()
@@ -95,6 +98,7 @@ def test_a_busy_machine_launches_no_repair_twice(monkeypatch):
 
     monkeypatch.setattr(healing, "_TIMEOUTS_S", (0.001, 60))
     for node, lag_s in [("self", 0.0), ("peer", 15.0)]:
-        garage = Mock(call=AsyncMock(side_effect=call), lag_s=lag_s)
+        garage = Garage(Mock(), Mock())
+        garage.call, garage._lag_s = AsyncMock(side_effect=call), lag_s
         asyncio.run(healing._on(garage, node, "LaunchRepairOperation"))
         garage.call.assert_awaited_once()

@@ -1,9 +1,11 @@
 """A store node that is hung, full or damaged says so, and holds up no other."""
 
 import asyncio
+import contextlib
 import os
 import re
 import signal
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -24,10 +26,12 @@ from cotune.cluster.calls import NodeReport
 from cotune.cluster.gate import Gate
 from cotune.cluster.store_supervisor import StoreSupervisor
 from cotune.storage.checkpoints import Store
+from cotune.storage.checkpoints.bucket import Bucket
 from cotune.storage.checkpoints.contents import SYNCED
-from cotune.storage.checkpoints.witnesses import block_name
+from cotune.storage.checkpoints.failures import Missing
+from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, LIST_FOLDER, block_name, block_names
 from rigs.cluster import Rig, eventually, is_alive
-from tests.cluster.test_stores import block_file, cut_short
+from tests.cluster.test_stores import block_file, cut_short, garage_of
 
 MB = 1 << 20
 
@@ -75,40 +79,62 @@ def test_a_node_that_has_caught_up_keeps_the_garage_that_its_peers_are_using(rig
     asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="the other Garages may wait for it in each request, for a minute")
-def test_a_frozen_machine_holds_up_no_upload(rig):
+def test_a_frozen_machine_is_not_waited_for(rig):
+    async def is_dropped_by(number):
+        with contextlib.suppress(garage.GarageError, IndexError):
+            async with garage_of(rig, number) as own:
+                return await own.reached() == {garage.node_id(rig.cluster, n) for n in (0, 1)}
+
     async def run():
         access = (await issue_ticket(rig.cluster, "hurried")).store
-        store = Store(msgspec.structs.replace(access, endpoints=access.endpoints[:1]))
-        # Garage asks one peer first, and which one is its own choice.
-        for peer in rig.processes[1:]:
-            peer.pause()
-            try:
-                # Less than Garage's own timeout.
-                await asyncio.wait_for(store.put(1, 1, b"weights"), 9)
-            finally:
-                peer.resume()
-                await rig.settle()
+        store = Store(msgspec.structs.replace(access, endpoints=access.endpoints[:2]))
+        rig[2].pause()
+        try:
+            # By itself, Garage needs four pings, 15 s apart.
+            async with asyncio.timeout(45):
+                for number in (0, 1):
+                    await eventually(partial(is_dropped_by, number))
+            await store.put(1, 1, b"weights")
+        finally:
+            rig[2].resume()
+            await rig.settle()
 
     asyncio.run(run())
 
 
-UNLISTED = pytest.mark.xfail(strict=True, reason="0.3.0 did not list a shard's blocks")
-
-
-@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=UNLISTED)])
-def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed):
+def test_a_ticket_reads_no_block_of_another_job(rig):
     async def run():
-        access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(50_000)
-        shard, name = await Store(access).put(1, 1, data), block_name(data)
+        mine, theirs = [(await issue_ticket(rig.cluster, job)).store for job in ("spy", "victim")]
+        shard = await Store(theirs).put(1, 1, data := os.urandom(50_000))
+        await eventually(lambda: asyncio.sleep(0, block_file(rig[0], data).exists()))
+        own, spy = (Bucket(each, each.endpoints[0], None, 0) for each in (theirs, mine))
+        await spy.put(shard.key + SYNCED, block_name(data))
+        block, listing = BLOCK_FOLDER + block_name(data).hex(), LIST_FOLDER + shard.key
+        assert (await own.get(block, 0), await own.get(listing, 0)) == (data, block_name(data))
+        for key in (block, listing):
+            with pytest.raises(Missing):
+                await spy.get(key, 0)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("is_listed", "block"), [(True, 0), (False, 0), (False, 1)])
+def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed, block):
+    """The object's row names the first block, and its version's row names them all."""
+
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(8_050_000)
+        shard, name = await Store(access).put(1, 1, data), block_names(data)[block]
         if not is_listed:
             await Store(access).delete([shard.key + SYNCED])
-        row = re.compile(rb"(FirstBlock.{20,300}?\xc4\x20)" + re.escape(name), re.S)
+        before = rb"\xa4hash" if block else rb"FirstBlock.{20,300}?"
+        row = re.compile(rb"(%b\xc4\x20)%b" % (before, re.escape(name)), re.S)
+        bad = name[:-1] + bytes([name[-1] ^ 1]) if block else bytes(32)
         files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in rig]
         await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))
         for process, file in zip(rig, files, strict=True):
             process.kill()
-            file.write_bytes(row.sub(lambda found: found[1] + bytes(32), file.read_bytes()))
+            file.write_bytes(row.sub(lambda found: found[1] + bad, file.read_bytes()))
         await rig.start()
         assert await Store(access, patience=0).get(shard) == data
 
@@ -181,7 +207,7 @@ def test_deleted_blocks_are_freed_without_the_third_node_unless_they_are_in_use_
             answer = {"versions": [{"refDeleted": each} for each in deleted[data]]}
         return {"error": {}, "success": {node: answer}}
 
-    asyncio.run(healing.free_deleted(Mock(call=call, lag_s=0.0), blocks))
+    asyncio.run(healing.free_deleted(Mock(call=call, stretched=float), blocks))
     assert [data for data in deleted if not block_file(node, data).exists()] == [b"deleted"]
 
 

@@ -268,7 +268,7 @@ class Interrupted:
         return await self.garage.call(*words, **query)
 
 
-@pytest.mark.parametrize("calls", range(5))
+@pytest.mark.parametrize("calls", range(6))
 def test_an_issuer_that_stalls_at_any_call_neither_blocks_a_job_nor_hides_its_data(rig, calls):
     async def run():
         job = f"stalled-{calls}"

@@ -49,6 +49,12 @@ class Blocks:
             return self._path(name).read_bytes() if _NAME.fullmatch(name) else None
         return None
 
+    def nearest(self, name: str) -> str | None:
+        """The block whose name differs from this in the fewest bits."""
+        names = filter(_NAME.fullmatch, (path.name for path in self._folder.glob("??/??/*")))
+        wanted = int(name, 16)
+        return min(names, key=lambda each: (int(each, 16) ^ wanted).bit_count(), default=None)
+
     @contextlib.contextmanager
     def freeing(self) -> Iterator[None]:
         """From finding that a block is unused until its `free`, as an upload may come between."""

@@ -60,6 +60,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     layout: bytes = b""
     # A store node that has had every other's list of jobs since it started.
     knows_jobs: bool = False
+    # A store node that may be naming a job's bucket.
+    is_admitting: bool = False
     # A store node that has caught up with every other since it started, and lacks no block.
     healed: bool = False
     missing_blocks: int = 0

@@ -25,6 +25,7 @@ from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, lis
 _ADMIN_SOCKET, _S3_SOCKET = "admin.sock", "s3.sock"
 _ADMIN_TIMEOUT_S = 10.0
 _TICK_S = 1.0
+_LAGS_ALLOWED = 4
 # It gets this many times the patience for its first answer, as it opens its database first.
 STARTING_FACTOR = 5
 
@@ -46,13 +47,17 @@ class Garage:
         self.child, self._session = child, session
         self.s3_socket = f"/proc/{child.pid}/cwd/{_S3_SOCKET}"
         # How long its last answer about itself took, which shows how busy this machine is.
-        self.lag_s = 0.0
+        self._lag_s = 0.0
+
+    def stretched(self, timeout: float) -> float:
+        """A call that is given up still costs its time, so a busy machine must wait longer."""
+        return timeout + _LAGS_ALLOWED * self._lag_s
 
     async def reached(self) -> set[str]:
         """The nodes that it counts as up, itself included."""
         began = time.monotonic()
         status = await self.call("GetClusterStatus")
-        self.lag_s = time.monotonic() - began
+        self._lag_s = time.monotonic() - began
         return {node["id"] for node in status["nodes"] if node["isUp"]}
 
     async def call(self, operation: str, body: object = None, **query: str) -> Any:

@@ -13,17 +13,20 @@ import time
 from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from math import inf
+from urllib.parse import unquote
 
 import yarl
 
 from cotune.cluster.blocks import Blocks
+from cotune.cluster.garage import Garage, GarageError
 from cotune.cluster.model import Cluster
 from cotune.cluster.room import Room
+from cotune.cluster.salvage import Salvage
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints.signing import signed_headers
-from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER
+from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, LIST_FOLDER
 from cotune.transport import Revoked
 from cotune.transport.certificates import context, identity_in
 from cotune.transport.hosts import listening_address
@@ -31,8 +34,7 @@ from cotune.transport.revocations import Revocations
 from cotune.transport.sockets import BACKLOG, HANDSHAKE_TIMEOUT_S
 
 _PASSED_ON = ("Content-Length", "Content-MD5", "Content-Type", "Range")
-# Only one who has had a block, or may read its shard, knows its name.
-_BLOCK_READ = re.compile(rb"GET /[^/ ]+/%b(\w+)" % re.escape(BLOCK_FOLDER).encode())
+_SALVAGE = re.compile(rf"GET /[^/ ]+/({re.escape(BLOCK_FOLDER)}|{re.escape(LIST_FOLDER)})([^? ]+)")
 _PIECE_BYTES = 1 << 20
 # Far longer than the lowest grant holds up a piece.
 _SILENCE_S = 600.0
@@ -56,8 +58,8 @@ class Gate:
         revocations.watchers.append(self._hang_up)
 
     @contextlib.asynccontextmanager
-    async def opened(self, garage_socket: str) -> AsyncIterator[None]:
-        self._garage_socket = garage_socket
+    async def opened(self, garage: Garage) -> AsyncIterator[None]:
+        self._garage_socket, self._salvage = garage.s3_socket, Salvage(garage, self._blocks)
         try:
             server = await asyncio.start_server(
                 self._serve,
@@ -86,8 +88,8 @@ class Gate:
                 head = await reader.readuntil(b"\r\n\r\n")
             self._revocations.check(identity)
             if identity.startswith((JOB, KEEPER)):
-                head, size = self._signed(head, identity.partition(":")[2])
-                if answer := self._refusal(identity, head, size) or await self._block(head):
+                head, size = self._signed(head, job := identity.partition(":")[2])
+                if answer := self._refusal(identity, head, size) or await self._salvaged(head, job):
                     caller.write(answer)
                     # To hang up on a body that is still coming would lose the answer.
                     async with asyncio.timeout(_SILENCE_S):
@@ -111,12 +113,14 @@ class Gate:
             return _error(HTTPStatus.INSUFFICIENT_STORAGE, "its disk is full")
         return None
 
-    async def _block(self, head: bytes) -> bytes | None:
-        if not (asked := _BLOCK_READ.match(head)):
+    async def _salvaged(self, head: bytes, job: str) -> bytes | None:
+        if not (asked := _SALVAGE.match(head.decode())):
             return None
-        if block := await asyncio.to_thread(self._blocks.read, asked[1].decode()):
-            return _answer(HTTPStatus.OK, block)
-        return _error(HTTPStatus.NOT_FOUND, "it lacks that block")
+        find = self._salvage.block if asked[1] == BLOCK_FOLDER else self._salvage.names
+        with contextlib.suppress(GarageError):
+            if found := await find(self._cluster.garage_access(job), unquote(asked[2])):
+                return _answer(HTTPStatus.OK, found)
+        return _error(HTTPStatus.NOT_FOUND, "it has no such block of this job")
 
     def _signed(self, head: bytes, job: str) -> tuple[bytes, int]:
         """The head of the request for Garage, and the size of its body."""

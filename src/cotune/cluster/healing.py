@@ -17,8 +17,6 @@ _POLL_S, _LONGEST_POLL_S = 0.1, 1.0
 _RETRY_S = 0.5
 _AFTER_FAILURE_S = 1.0
 _TIMEOUTS_S = (0.5, 2.0, 8.0)
-# A call that is given up still costs its time, so a busy machine must wait longer.
-_LAGS_ALLOWED = 4
 _BLOCK_RETRIES = 3
 _RESYNC = {"resync-tranquility": "0", "resync-worker-count": "4"}
 # The repair covers only these tables, so we rely on no other.
@@ -84,7 +82,7 @@ async def free_deleted(garage: Garage, blocks: Blocks) -> None:
         if not error["refcount"] and blocks.holds(error["blockHash"]):
             with blocks.freeing():
                 # A majority of the nodes say what uses it.
-                uses = await _uses(garage, error["blockHash"])
+                uses = await uses_of(garage, error["blockHash"])
                 if uses and all(use["refDeleted"] for use in uses):
                     await asyncio.to_thread(blocks.free, error["blockHash"])
 
@@ -122,7 +120,7 @@ async def _owners(garage: Garage, damaged: list[str]) -> list[str]:
     return [owner for block in sorted(lacking) if (owner := await _owner(garage, block))]
 
 
-async def _uses(garage: Garage, block: str) -> list[Any]:
+async def uses_of(garage: Garage, block: str) -> list[Any]:
     try:
         return list((await _on(garage, "self", "GetBlockInfo", {"blockHash": block}))["versions"])
     except GarageError as error:
@@ -133,7 +131,7 @@ async def _uses(garage: Garage, block: str) -> list[Any]:
 
 async def _owner(garage: Garage, block: str) -> str | None:
     """An upload that was cut short leaves a block that no node has, and no whole object needs."""
-    for use in await _uses(garage, block):
+    for use in await uses_of(garage, block):
         if not use["versionDeleted"] and (place := (use["backlink"] or {}).get("object")):
             versions = (await garage.call("InspectObject", **place))["versions"]
             whole = (v["uuid"] for v in versions if not (v["uploading"] or v["aborted"]))
@@ -226,8 +224,7 @@ def _idle(worker: Any) -> bool:
 
 async def _on(garage: Garage, node: str, operation: str, body: object = None) -> Any:
     """Garage notices that a peer has restarted only when it next writes to it, so ask again."""
-    timeouts = [timeout + _LAGS_ALLOWED * garage.lag_s for timeout in _TIMEOUTS_S]
-    for timeout in (None,) if node == "self" else timeouts:
+    for timeout in (None,) if node == "self" else map(garage.stretched, _TIMEOUTS_S):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 answer = await garage.call(operation, body, node=node)

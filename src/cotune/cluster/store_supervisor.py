@@ -10,9 +10,17 @@ from typing import Any
 import structlog
 
 from cotune.cluster.blocks import Blocks
-from cotune.cluster.buckets import give_bucket, has_key, make_bucket, named_bucket
+from cotune.cluster.buckets import (
+    Contested,
+    choose_bucket,
+    give_bucket,
+    has_key,
+    make_bucket,
+    named_bucket,
+)
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
+from cotune.cluster.freezes import await_freeze
 from cotune.cluster.garage import (
     STARTING_FACTOR,
     Garage,
@@ -58,6 +66,7 @@ _FREEING_S = 20.0
 _FIRST_PATIENCE = 6
 _FORGIVEN_AFTER_S = 600.0
 _REACHING_S = 3.0
+_CONTEST_POLLS = 20
 _QUORUM = 2
 # Every node holds every object, so this figure decides nothing.
 _CAPACITY = 10**12
@@ -70,6 +79,7 @@ class StoreSupervisor:
     def __init__(self, cluster: Cluster, number: int, revocations: Revocations) -> None:
         self._cluster, self._number, self._revocations = cluster, number, revocations
         self._nodes = cluster.nodes_of("store")
+        self._peers = [node for node in self._nodes if node.number != number]
         self._ids = [node_id(cluster, node.number) for node in self._nodes]
         self._layout_file = layout_file(cluster, number)
         self._disk = cluster.disk(Node("store", number))
@@ -103,10 +113,11 @@ class StoreSupervisor:
         await race(self._keep_running(), self._keep_room())
 
     async def _keep_room(self) -> None:
-        peers = [node for node in self._nodes if node.number != self._number]
         while True:
             await asyncio.to_thread(self._room.tend)
-            reports = zip(peers, await gather_reports(self._cluster, peers), strict=True)
+            reports = zip(
+                self._peers, await gather_reports(self._cluster, self._peers), strict=True
+            )
             self._room.of_peers = {
                 node.number: report.spare_bytes
                 for node, report in reports
@@ -122,6 +133,8 @@ class StoreSupervisor:
                 await self._install_layout()
                 async with run_garage(self._cluster, self._number) as garage:
                     await self._connected_while(garage, self._catch_up_and_serve(garage))
+                    if self._caught_up:  # Asked to stop, it would wait for the frozen peer.
+                        garage.child.kill()
             except (CotuneError, OSError) as error:
                 if isinstance(error, Hung):
                     forgiven_at = hung_at + STARTING_FACTOR * self._patience + _FORGIVEN_AFTER_S
@@ -138,8 +151,14 @@ class StoreSupervisor:
         await self._catch_up(garage)
         if self._caught_up:
             sync_database_folder(self._cluster, self._number)
-            async with self._gate.opened(garage.s3_socket):
-                await self._serve(garage)
+            async with self._gate.opened(garage):
+                await race(self._serve(garage), self._end_at_a_freeze(garage))
+
+    async def _end_at_a_freeze(self, garage: Garage) -> None:
+        """Started again, Garage has no connection to the peer, and so does not wait for it."""
+        peers = {node: self._ids[node.number] for node in self._peers}
+        frozen = await await_freeze(self._cluster, garage, peers)
+        _log.warning("peer_frozen", peer=str(frozen))
 
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
@@ -180,8 +199,7 @@ class StoreSupervisor:
                 self._keep_learning_jobs(garage),
                 self._keep_freeing(garage),
             )
-            peers = set(range(len(self._nodes))) - {self._number}
-            calling = (self._keep_calling(garage, number) for number in peers)
+            calling = (self._keep_calling(garage, node.number) for node in self._peers)
             ends = (garage.kill_when_hung(self._patience), garage.child.raise_when_ended())
             await race(work, *upkeep, *calling, *ends)
         finally:
@@ -348,8 +366,25 @@ class StoreSupervisor:
         await fetch_jobs(garage, self._connected_ids)
         if await has_key(garage, access) and not await named_bucket(garage, access):
             await learn_jobs(garage, self._connected_ids)
-        if not await named_bucket(garage, access):
-            await make_bucket(garage, access, job)
+        try:
+            if not await named_bucket(garage, access):
+                await make_bucket(garage, access, job)
+        except Contested:
+            await self._await_others_admitting()
+            await choose_bucket(garage, access)
+
+    async def _await_others_admitting(self) -> None:
+        """One that has been seen idle can then only find this one busy. The higher gives way."""
+        busy = [node for node in self._peers if node.number not in self._excused]
+        for _ in range(_CONTEST_POLLS):
+            reports = zip(busy, await gather_reports(self._cluster, busy), strict=True)
+            busy = [node for node, report in reports if getattr(report, "is_admitting", True)]
+            if not busy:
+                return
+            if busy[0].number < self._number:
+                break
+            await asyncio.sleep(_POLL_S)
+        raise CotuneError(f"{busy[0]} may be admitting it too; if that is lost, override it")
 
     @property
     def _connected_ids(self) -> list[str]:
@@ -371,6 +406,7 @@ class StoreSupervisor:
             "layout": self._layout,
             "needs": needs,
             "knows_jobs": awaited <= self._jobs_from,
+            "is_admitting": self._admitting.locked(),
             "healed": awaited <= self._healed_with and not self._missing,
             "missing_blocks": len(self._missing),
             "free_bytes": free,

@@ -41,7 +41,13 @@ from cotune.storage.checkpoints.failures import (
     WrongClock,
 )
 from cotune.storage.checkpoints.wholeness import own_step_in, whole_shards
-from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, NAME_BYTES, Witnesses, block_names
+from cotune.storage.checkpoints.witnesses import (
+    BLOCK_FOLDER,
+    LIST_FOLDER,
+    NAME_BYTES,
+    Witnesses,
+    block_names,
+)
 from cotune.transport.metering import Pacer
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
@@ -148,9 +154,10 @@ class Store:
         try:
             return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
         except (Failure, aiohttp.ClientPayloadError):
-            if self._witnesses:
+            # Releases up to 0.3.0 wrote no list, so a node's guess at one comes second.
+            for listing in (shard.key + SYNCED, LIST_FOLDER + shard.key) if self._witnesses else ():
                 with contextlib.suppress(Failure, aiohttp.ClientError):
-                    return await _verified(await _get_by_blocks(bucket, shard), shard.digest)
+                    return await _verified(await _get_by_blocks(bucket, listing), shard.digest)
             raise
 
     async def get_record(self, keys: Iterable[str]) -> bytes:
@@ -259,8 +266,8 @@ async def _verified(data: bytes, digest: str) -> bytes:
     return data
 
 
-async def _get_by_blocks(bucket: Bucket, shard: Shard) -> bytes:
-    listed, data = await bucket.get(shard.key + SYNCED, 0), io.BytesIO()
+async def _get_by_blocks(bucket: Bucket, listing: str) -> bytes:
+    listed, data = await bucket.get(listing, 0), io.BytesIO()
     for start in range(0, len(listed), NAME_BYTES):
         data.write(await bucket.get(BLOCK_FOLDER + listed[start : start + NAME_BYTES].hex(), 0))
     return data.getvalue()

@@ -23,6 +23,8 @@ BLOCK_BYTES = 8_000_000
 NAME_BYTES = 32
 # A store node answers a GET of this and a block's name from its own disk, without Garage.
 BLOCK_FOLDER = ".blocks/"
+# And a GET of this and an object's key with the names of its blocks.
+LIST_FOLDER = ".blocks-of/"
 
 _COPIES = 2
 # A smaller object is kept in Garage's database, whose failed writes are never acknowledged.
