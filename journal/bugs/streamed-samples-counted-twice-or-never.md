@@ -15,7 +15,7 @@ There were three causes.
   and settles or saves those. The step is done anew. So it does with [the optimizer's state](an-optimizer-counts-an-aborted-step-twice.md).
 
 A distance mixes many steps and lives only in its pod, so it is lost with the pod's last worker, or in a save with no time to settle. So is that of a pod which was cut off and landed a step
-that the others did not, or which is back only after the job has stopped streaming. Each is logged, and counted in `job.progress.dropped_distances`. An older checkpoint that names spent
+that the others did not, or which is back only after the job has stopped streaming. Each is logged, and counted in `job.progress.dropped_distances`. `status` and `explain` show that count as of the last step, so a loss in a save shows once the next launch has taken one. An older checkpoint that names spent
 micro-batches is read as before, and so is exact only at its own size.
 
 The audit had excused begun samples as spent, and one pod's weights in any checkpoint (part of K49). Without those excuses, one run of 2,695 streamed rounds and 169 faults on one machine broke none

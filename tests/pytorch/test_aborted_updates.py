@@ -207,6 +207,7 @@ def test_a_pod_that_is_replaced_before_it_is_missed_counts_as_lost():
     job._late = []
     trained(job, 2)
     assert [progress(pod).dropped_distances for pod in job.pods] == [1, 1]
+    assert job.signals.dropped_distances == 1
 
 
 @pytest.mark.parametrize("setting", [LATE, SPLIT])

@@ -151,6 +151,18 @@ class Clamping(Lion):
         self.param_groups[0]["params"][0].data.clamp_(-0.1, 0.1)
 
 
+def pruning_at_the_end():
+    class Pruning(Lion):
+        def step(self):
+            super().step()
+            if next(steps) == STEPS:
+                weight.data.masked_fill_(weight.abs() < weight.abs().median(), 0)
+
+    model, steps = classifier(), count(1)
+    weight = model[0].weight
+    return fit(model, Pruning(model.parameters())) | {"zeros": int((weight == 0).sum())}
+
+
 def unpinned():
     model = classifier()
     return fit(model, Clamping(model.parameters()), pin=None)
@@ -223,11 +235,12 @@ CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
+CASES |= {"pruning_at_the_end": (pruning_at_the_end,)}
 CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
 CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
 CASES |= {"hook on the head": (logging_hook, 0), "hook on another": (logging_hook, 1)}
 STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial", "stepping_old_views"
-STREAM_ON += ("hook on another",)
+STREAM_ON += "hook on another", "pruning_at_the_end"
 NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "-inf", "-1e9"
 
 
@@ -281,6 +294,11 @@ def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
 def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks, name):
     assert [result.setting.streams for result in ranks[0][name]["results"]] == [True] * STEPS
     assert len({each[name]["weights"] for each in ranks}) == 1
+
+
+def test_a_job_ends_with_the_weights_that_its_last_step_pruned(ranks):
+    ends = [each["pruning_at_the_end"] for each in ranks]
+    assert {(it["zeros"], it["weights"]) for it in ends} == {(127, ends[0]["weights"])}
 
 
 def test_a_hook_that_only_logs_on_a_worker_that_does_not_vote_changes_nothing(ranks):

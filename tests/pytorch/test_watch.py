@@ -74,23 +74,28 @@ def test_a_compiled_step_is_seen_too():
     assert not only_moves(lambda weights: partial(clamp, weights[0]))
 
 
-def pruned_at(last):
+def streaming(kind, **options):
+    def script(_):
+        model, batches = nn.Linear(4, 4), [torch.ones(4)] * 20
+        parts = model, kind(model.parameters()), batches, lambda it, row: (it(row).sum(), 1)
+        return Script(*parts, sharded=True, **options)
+
+    job = emulated(script)
+    for pod in job.pods:
+        pod.learner.updater.could_stream = True
+    return job
+
+
+def pruned_at(last, write=WRITES["mask"]):
     """A streaming job ends with the one step in which its optimizer masks the weights."""
 
     class Pruning(Lion):
         def step(self):
             super().step()
             if job.steps == last:
-                self.param_groups[0]["params"][0].data.mul_(torch.eye(4))
+                write(self.param_groups[0]["params"][0].data)
 
-    def script(_):
-        model, batches = nn.Linear(4, 4), [torch.ones(4)] * 20
-        optimizer = Pruning(model.parameters())
-        return Script(model, optimizer, batches, lambda it, row: (it(row).sum(), 1), sharded=True)
-
-    job, unites = emulated(script), []
-    for pod in job.pods:
-        pod.learner.updater.could_stream = True
+    job, unites = streaming(Pruning, max_steps=last), []
     trained(job, last, lambda _: unites.append(job.pods[0].streamed._will_unite))
     return job.model.weight, unites
 
@@ -99,9 +104,32 @@ def test_a_mask_in_one_late_streamed_step_is_seen():
     assert pruned_at(12)[1] == [False] * 11 + [True]
 
 
-@pytest.mark.xfail(strict=True, reason="no summed step follows, and settling rounds the weights")
-def test_a_mask_that_first_acts_in_the_last_step_holds():
-    assert pruned_at(12)[0].count_nonzero() == 4
+@pytest.mark.parametrize(("name", "left"), [("mask", 4), ("numpy", 0)])
+def test_a_mask_that_first_acts_in_the_last_step_holds(name, left):
+    assert pruned_at(12, WRITES[name])[0].count_nonzero() == left
+
+
+DECAYS = {
+    "scaling": lambda weight, by: weight.mul_(1 - by),
+    "adding": lambda weight, by: weight.add_(weight, alpha=-by),
+    "in the gradient": lambda weight, by: weight.grad.add_(weight, alpha=by),
+    "none": lambda weight, by: weight.sub_(weight.grad * weight.norm(), alpha=by),
+}
+
+
+@pytest.mark.parametrize("key", ["weight_decay", "wd"])
+@pytest.mark.parametrize("name", DECAYS)
+def test_a_decay_that_the_match_cannot_find_needs_one_model(key, name):
+    class Decaying(torch.optim.Optimizer):
+        @torch.no_grad()
+        def step(self):
+            for weight in self.param_groups[0]["params"]:
+                DECAYS[name](weight, self.param_groups[0][key])
+                weight.sub_(weight.grad.sign(), alpha=0.01)
+
+    job = streaming(lambda weights: Decaying(weights, {key: 0.01}))
+    trained(job, 1)
+    assert job.pods[0].streamed._will_unite == (key == "wd" and name != "none")
 
 
 def test_hugging_faces_adafactor_only_moves():

@@ -155,6 +155,7 @@ def _notes(job: JobStatus) -> str:
         job.pinned and f"pinned at {job.pinned}",
         job.current and job.current.risky and "in a trial",
         pending and f"{pending.setting} from step {pending.effective_step}",
+        (lost := job.dropped_distances) and f"lost a pod's progress {count(lost, 'time')}",
         job.state == "out-of-reach" and f"silent for {job.silent_s:.0f} s",
     )
     return "; ".join(note for note in notes if note and isinstance(note, str))

@@ -176,6 +176,8 @@ class Account(Struct, omit_defaults=True):
     odometer: Odometer = field(default_factory=Odometer)
     # As of the latter part of its run, for when it has ended.
     advice: tuple[Advice, ...] = ()
+    # As in `Signals`.
+    dropped_distances: int = 0
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -202,6 +204,7 @@ class Account(Struct, omit_defaults=True):
             seconds = self.step_s
         self.position, self.ended_at, self.step_s = (step.generation, step.step), ended_at, seconds
         self.is_setback, self.is_rest, self.cause = False, False, ""
+        self.dropped_distances = step.signals.dropped_distances
         if (own_steps := step.signals.own_steps) is not None:
             if step.step == 1:  # Beyond what one round can make, it resumes from an export.
                 self.odometer = Odometer(own_steps - 1 if own_steps > step.setting.batches else 0)

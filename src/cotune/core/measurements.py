@@ -43,6 +43,8 @@ class Signals(Struct, frozen=True, array_like=True):
     ends_sound: bool = False
     # The loss or the update has just leapt, and only further steps can show what comes of that.
     unproven: bool = False
+    # How often, so far, what a streaming pod had not landed could not be kept.
+    dropped_distances: int = 0
 
 
 class Parts(Struct, frozen=True, array_like=True):

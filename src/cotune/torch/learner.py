@@ -293,7 +293,9 @@ class Learner(Generic[Batch]):
         progress.finished = bool(tally.stop) or progress.target_claimed or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
-        signals = msgspec.structs.replace(signals, unproven=progress.calm.owed > 0)
+        signals = msgspec.structs.replace(
+            signals, unproven=progress.calm.owed > 0, dropped_distances=progress.dropped_distances
+        )
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
         return result, signals
 

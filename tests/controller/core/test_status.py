@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from cotune.cli.operate_views import show_explanation
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.lease import EXIT_GRACE_S
 from cotune.controller.core.status import explain, fleet_status, job_status
@@ -16,18 +17,30 @@ from tests.controller.core.test_leases import run
 from tests.controller.core.world import FASTER, SAFE, World, fleet_of
 
 
-def train(job, rounds, transfers=()):
+def train(job, rounds, transfers=(), **signals):
     """As a script whose own accumulation is 1."""
     for _ in range(rounds):
         ran, job.world.now = job.configuration, job.world.now + 1
         job.own_steps = getattr(job, "own_steps", 0) + ran.setting.accumulation
         stamp = (job.name, ran.generation, job.step_number, ran.version, ran.setting)
-        job.commit(Measurement(*stamp, 1, 0, 0, transfers, Signals(2.0, own_steps=job.own_steps)))
+        told = Signals(2.0, own_steps=job.own_steps, **signals)
+        job.commit(Measurement(*stamp, 1, 0, 0, transfers, told))
         job.world.settle()
 
 
 def status_of(world, name="job"):
     return job_status(world.controller.find(world.now, name), world.now)
+
+
+def test_a_pods_lost_progress_is_shown_after_the_end_and_a_failover(capsys):
+    job = (world := World()).submit()
+    world.settle()
+    train(job, 3, dropped_distances=2)
+    job.finish()
+    world.settle()
+    world.elect()
+    show_explanation(explain(world.controller, world.now, "job", 0, 10**9, world.log()))
+    assert "lost a pod's progress 2 times" in capsys.readouterr().out
 
 
 def test_a_job_with_a_larger_batch_shows_its_scripts_steps_everywhere():

@@ -63,6 +63,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     own: Setting | None
     advised: Setting | None
     totals: Totals
+    # How often, by its last step, what a streaming pod had not landed could not be kept.
+    dropped_distances: int = 0
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -175,6 +177,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         own=spec.default if spec else None,
         advised=job.books.account.advised,
         totals=replace(job.books.account.totals),
+        dropped_distances=job.books.account.dropped_distances,
     )
 
 

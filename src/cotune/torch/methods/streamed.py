@@ -6,13 +6,13 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import logging
 import math
-import struct
 from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager
 from itertools import chain
 from typing import Any
 
 import msgspec
+from torch import Tensor
 
 from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
@@ -24,15 +24,12 @@ from cotune.torch.methods.absences import Absence, Debt, Landing, Posted, Remain
 from cotune.torch.methods.counts import Counts
 from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.news import Heard, Readings, Update
+from cotune.torch.methods.riders import UNCODED, WEIGHTED, apart, take_uncoded, uncoded, with_rider
 from cotune.torch.methods.weights import PodWeights
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
-
-# A piece begins with the length of what rides with it: second moments, or else this mark of a
-# piece that has a debt in it, and so has been weighted by its sender.
-_RIDER, _WEIGHTED = struct.Struct("<I"), b"w"
 
 _log = logging.getLogger(__name__)
 
@@ -82,6 +79,8 @@ class Streamed:
         self._has_dropped = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
+        # The weights as the optimizer's last step left them, if it bounded them.
+        self._bounded: Tensor | None = None
 
     def begin(self) -> None:
         self._take_writes()
@@ -104,7 +103,7 @@ class Streamed:
             offer.buffers = {}
         has_gradient = update.applied and not is_redone
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
-        on_time, _ = _apart([piece for piece in pieces if not piece.late])
+        on_time, _ = apart([piece for piece in pieces if not piece.late])
         self._posted = Posted([*self._in_flight, *on_time], sending.shards)
         return self._news(update, tally, offer), pieces
 
@@ -130,13 +129,13 @@ class Streamed:
             result = heard.outcome(result, *self._rates(setting))
         if len(tally.sketch) and tally.count and not arrivals.non_finite_ranks:
             learner.estimate_noise(tally)
+        learner.state.progress.dropped_distances += heard.dropped
         result, signals = learner.conclude(result, tally, offer)
         self._last_readings, self._readings = self._readings, Readings()
         last = self._books.last = Landing(self._step, self._digest, learner.state.digest())
         self._books.shares, self._digest = dict(arrivals.shares), last.after
         learner.optimizer_part.commit_update()
         self._forget_update()
-        learner.state.progress.dropped_distances += heard.dropped
         self._has_dropped = False
         self._report_drops()
         # Pods that wait to unite settle at each step, and must do so before the script writes.
@@ -155,22 +154,32 @@ class Streamed:
         """Without the update of an aborted step, which is then done anew."""
         weights, stream, debt = self._started(), self._stream, self._debt
         stream.recall()
+        # No mean of the pods' would keep the bound, and no summed step follows to enforce it.
+        if self._bounded is not None and self._learner.has_ended:
+            return uncoded(self._bounded, self._pod, sending.shards, stream.shards)
         own, rider = weights.committed.whole, b""
         if debt and set(sending.shards) <= set(debt.shards):
-            own, rider = weights.agreed.whole.lerp(own, self._share).add_(debt.move), _WEIGHTED
+            own, rider = weights.agreed.whole.lerp(own, self._share).add_(debt.move), WEIGHTED
 
         def code(shard: int) -> list[Piece]:
             return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
 
         with weights.own_as(own):
             pieces = chain.from_iterable(cores.each(code, sending.shards))
-            return [_with_rider(piece, rider) for piece in pieces]
+            return [with_rider(piece, rider) for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
-        due, riders = _apart(arrivals.due)
-        plain = [piece for piece, rider in zip(due, riders, strict=True) if not rider]
-        weighted = [piece for piece, rider in zip(due, riders, strict=True) if rider]
-        if not self._take_writes():  # What the script wrote is newer than the pieces.
+        due, riders = apart(arrivals.due)
+        plain, weighted, bounded = (
+            [piece for piece, rider in zip(due, riders, strict=True) if rider == mark]
+            for mark in (b"", WEIGHTED, UNCODED)
+        )
+        is_written = self._take_writes()  # What the script wrote is newer than the pieces.
+        if bounded and not is_written:
+            take_uncoded(bounded, self._started().agreed.whole)
+            self._learner.state.progress.dropped_distances += len(arrivals.shares) - 1
+            self._bounded = None
+        elif not is_written:
             self._stream.land(plain, (), arrivals.shares, cores.each)
             if weighted:
                 self._stream.land(weighted, (), dict.fromkeys(arrivals.shares, 1.0), cores.each)
@@ -218,6 +227,7 @@ class Streamed:
             "weights": self._weights.hidden(),
             "is_updated": self._weights.is_updated,
             "will_unite": self._will_unite,
+            "bounded": self._bounded,
             "match": self._match.state(),
             "books": msgspec.msgpack.encode(self._books),
             "update": self._update and tuple(self._update),
@@ -233,7 +243,8 @@ class Streamed:
             self._debt = self._remains.debt(absence) if self._remains and absence else None
         self._remains = None
         if not state:
-            return self._report_drops()
+            self._report_drops()
+            return
         weights = self._started()
         weights.is_updated = state["is_updated"]
         for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
@@ -245,11 +256,11 @@ class Streamed:
             self._stream.adopt_agreed()
             self._has_dropped = bool(self._share)
             self._forget_update()
-        elif state["update"]:
-            self._update = Update(*state["update"])
-            if state["optimizer"]:
-                self._learner.optimizer_part.take_uncommitted(state["optimizer"])
-                self._learner.updater.reset()
+            return
+        self._bounded, self._update = state["bounded"], state["update"] and Update(*state["update"])
+        if state["optimizer"]:
+            self._learner.optimizer_part.take_uncommitted(state["optimizer"])
+            self._learner.updater.reset()
 
     @property
     def _step(self) -> int:
@@ -267,6 +278,7 @@ class Streamed:
     def _forget_update(self) -> None:
         if self._learner.optimizer_part.take_update_back():
             self._learner.updater.reset()
+            self._bounded = None
         self._update, self._posted, self._started().is_updated = None, Posted(), False
 
     def _note_absences(self, present: Set[int], paid: Set[int]) -> None:
@@ -306,6 +318,7 @@ class Streamed:
     def _take_writes(self) -> bool:
         if is_written := self._find_writes():
             self._started().start_over()
+            self._bounded = None
             self._stream.adopt_agreed()
             self._forget_update()
             self._digest, self._is_written = self._learner.state.digest(), True
@@ -322,6 +335,8 @@ class Streamed:
     def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> Update:
         learner = self._learner
         result = learner.skipped_step(setting, commit.non_finite_ranks)
+        if tally.count > 0:  # A job may end with an empty round.
+            self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
             result = self._apply(tally, result)
         self._is_written |= self._started().glance() != self._glance
@@ -343,6 +358,8 @@ class Streamed:
         weights.begin_update()
         learner.optimizer_part.begin_update()
         result = learner.updater.update(learner.state.progress, tally, skipped, match, count)
+        if result.applied and learner.updater.has_bounded:
+            self._bounded = weights.held_whole()
         weights.take_update(match)
         return result
 
@@ -360,12 +377,12 @@ class Streamed:
         def code(shard: int) -> list[Piece]:
             *first, last = self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
             rider = self._moments.part(singles, seed, shard, shards, rows)
-            return [*(_with_rider(piece, b"") for piece in first), _with_rider(last, rider)]
+            return [*(with_rider(piece, b"") for piece in first), with_rider(last, rider)]
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
 
     def _land(self, arrivals: Arrivals) -> None:
-        (due, riders), (leaving, _) = _apart(arrivals.due), _apart(arrivals.leaving)
+        (due, riders), (leaving, _) = apart(arrivals.due), apart(arrivals.leaving)
         landing = due
         if self._will_unite:  # A late piece may be older than what the script has written.
             self._stream.recall()
@@ -388,18 +405,3 @@ class Streamed:
         is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
         offer = Offer(drifts.shrink(offer.buffers, self._learner.buffers), offer.next_opening)
         return Contribution(packed, is_finite, 0.0, offer.pack() if offered else None)
-
-
-def _with_rider(piece: Piece, rider: bytes) -> Piece:
-    return piece._replace(payload=b"".join([_RIDER.pack(len(rider)), rider, piece.payload]))
-
-
-def _apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
-    """The coder's pieces and their riders, in an order that is the same on every worker."""
-    plain, riders = [], []
-    for piece in sorted(pieces, key=lambda piece: piece[:3]):
-        (length,) = _RIDER.unpack_from(piece.payload)
-        rest = memoryview(piece.payload)[_RIDER.size :]
-        plain.append(piece._replace(payload=rest[length:]))
-        riders.append(rest[:length])
-    return plain, riders

@@ -63,6 +63,12 @@ class PodWeights:
             seen.update(raw(parameter.data.reshape(-1)[:_GLANCE]))
         return seen.intdigest()
 
+    def held_whole(self) -> Tensor:
+        """What the model holds, laid out as a `Copy`."""
+        copy = Copy(self._parameters)
+        torch._foreach_copy_(copy.shaped, self._held())
+        return copy.whole
+
     def hidden(self) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
         pairs = zip(self._parameters, self.agreed.shaped, strict=True)

@@ -42,6 +42,11 @@ def holds_weights(optimizer: Optimizer, weights: Sequence[Tensor]) -> bool:
     return any(_length(each - weight) < _length(weight) / 2 for each in alike)
 
 
+def names_its_decay(optimizer: Optimizer) -> bool:
+    """If not, `matched` cannot keep a longer step from decaying the weights more."""
+    return all("weight_decay" in group for group in optimizer.param_groups)
+
+
 def ignores_scale(optimizer: Optimizer) -> bool:
     """Whether its step is the same for gradients, and an `eps`, that are all twice as large."""
     is_decoupled = isinstance(optimizer, optim.AdamW)

@@ -13,10 +13,16 @@ from cotune.torch.saving.state import Progress
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.lookahead import Lookahead
-from cotune.torch.update.optimizers import holds_weights, ignores_scale, is_stock, may_stream
+from cotune.torch.update.optimizers import (
+    holds_weights,
+    ignores_scale,
+    is_stock,
+    may_stream,
+    names_its_decay,
+)
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.tally import Tally
-from cotune.torch.update.watch import Watch, is_watched_closely
+from cotune.torch.update.watch import Watch, is_watched
 
 # The smoothed loss forgets over about 1 / (1 - LOSS_DECAY) micro-batches a worker.
 LOSS_DECAY = 0.98
@@ -69,6 +75,8 @@ class Updater:
     # The job has a use for streaming; and its optimizer has done what streaming cannot serve.
     could_stream: bool = False
     needs_one_model: bool = False
+    # Its last step did more to the weights than move them.
+    has_bounded: bool = False
     # A trainer's hooks. They may write a rate, so they come before the job scales it.
     before_update: Callable[[], object] = bool
     clipping: Clipping = field(init=False)
@@ -138,11 +146,13 @@ class Updater:
 
     def _step(self, setting: Setting, step: int) -> None:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
-        bits, closely = setting.gradient_bits, is_watched_closely(step)
-        if self.could_stream and (closely or setting.streams) and not is_stock(optimizer):
-            with (watch := Watch(weights, closely)).over_step():
+        bits, self.has_bounded = setting.gradient_bits, False
+        if self.could_stream and (is_watched(step) or setting.streams) and not is_stock(optimizer):
+            with (watch := Watch(weights)).over_step():
                 self.lookahead.step(bits)
-            self.needs_one_model |= not watch.saw_only_moves
+            self.has_bounded = not watch.saw_only_moves
+            hides_decay = watch.saw_decay and not names_its_decay(optimizer)
+            self.needs_one_model |= self.has_bounded or hides_decay
         else:
             self.lookahead.step(bits)
         if self.could_stream and not self._has_stepped:

@@ -28,15 +28,15 @@ _BOUNDS |= {"where", "masked_fill", "softshrink", "hardshrink", "round", "renorm
 _FIRST_STEPS, _INTERVAL = 10, 17
 
 
-def is_watched_closely(step: int) -> bool:
-    """By the number alone, as watched code runs uncompiled, and workers must get the same bits."""
+def is_watched(step: int) -> bool:
+    """Under a sum. By the number, as watched code runs uncompiled, and all need the same bits."""
     return step <= _FIRST_STEPS or step % _INTERVAL == 0
 
 
 class Watch(TorchDispatchMode):
-    """If it watches `closely`, it also finds writes that go round PyTorch, as through numpy."""
+    """It also finds writes that go round PyTorch, as through numpy."""
 
-    def __init__(self, weights: Sequence[Tensor], closely: bool = True) -> None:
+    def __init__(self, weights: Sequence[Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._weights, self._memory = weights, _memory_of(weights)
         self._seen: set[str] = set()
@@ -44,7 +44,7 @@ class Watch(TorchDispatchMode):
         self._derived: dict[int, StorageWeakRef] = {}
         # By memory and weight, as of the last write that was seen.
         self._digests: dict[int, dict[Tensor, int]] = {}
-        for weight in weights if closely else ():
+        for weight in weights:
             self._digests.setdefault(_memory(weight), {})[weight] = _digest(weight)
 
     @contextmanager
@@ -60,6 +60,11 @@ class Watch(TorchDispatchMode):
         """A step that both measures the weights and scales them may be holding their norm."""
         is_replaced = _memory_of(self._weights) != self._memory
         return not (is_replaced or "write" in self._seen or {"read", "scale"} <= self._seen)
+
+    @property
+    def saw_decay(self) -> bool:
+        """The step scales the weights, or adds a multiple of them to something."""
+        return not self._seen.isdisjoint({"scale", "decay"})
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
@@ -88,10 +93,12 @@ class Watch(TorchDispatchMode):
 
     def _kind(self, name: str, args: Any, is_written: bool) -> str:
         is_in_place = is_written and self._are_weights(args[:1])
-        if (name in _MOVES and is_in_place == is_written) or name.endswith("_like"):
+        if name.endswith("_like"):
             return "move"
+        if name in _MOVES and is_in_place == is_written:
+            return "decay" if self._are_weights(args[is_in_place:]) else "move"
         if name in _SCALINGS and not any(each.numel() > 1 for each in _tensors(args[1:])):
-            return "scale" if is_in_place else "write" if is_written else "move"
+            return "scale" if is_in_place else "write" if is_written else "decay"
         others = (each for each in _tensors(args) if _memory(each) not in self._memory)
         is_masking = name == "mul" and any(each.numel() > 1 for each in others)
         return "write" if is_written or is_masking else "read"
