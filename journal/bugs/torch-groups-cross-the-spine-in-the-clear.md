@@ -1,9 +1,19 @@
-# `torch.distributed` groups cross the spine in the clear
+# `torch.distributed` groups crossed the spine in the clear
 
-Ids: K47. State: open.
+Ids: K47. State: partly fixed.
 
-A model found it by reading. What a script or a trainer sends through a `torch.distributed` group is neither encrypted nor paced. Gradients and checkpoints do not go that way, but gathered metrics and predictions do.
+A model found it by reading, and a packet tap showed it. What a script or a trainer sent through a `torch.distributed` group was neither encrypted nor paced. Gradients and checkpoints do not go that way, but gathered metrics and predictions do.
 
-The group's sockets are PyTorch's own, and are opened before cotune is called. A fix needs a backend over cotune's transport, with connections between all ranks. Refusing such groups would refuse both trainers. Neither was done.
+The group's sockets are PyTorch's own, and are opened before cotune is called. PyTorch's wheels have no TLS for gloo, and refusing such groups would refuse both trainers.
 
-Expected to fail: `test_a_torch_group_between_pods_is_encrypted`.
+So the payloads are sealed instead (torch/groups.py). Once a `Job` or `Trainer` has a ticket for a cluster of several pods, each collective that Python calls is made of gloo's broadcast, gather or exchange of AES-256-GCM records, under a key derived from the ticket's. A reduction is done by the ranks, a slice each.
+
+The cost, not measured: a few copies of each tensor, and two exchanges for a reduction. A collective with `async_op` has ended when it returns, so ranks must start theirs in one order across groups. Sums of three or more floats may round otherwise than gloo's.
+
+Open:
+
+- The bytes are outside the grant. Only gateways have a pacer, and any rank may send.
+- The group's store, collectives before the job or trainer is made, and those that C++ calls are not sealed.
+- A record cannot be read or forged, but one of the same job could be played again in another's place.
+
+Tests: `test_a_torch_group_between_pods_is_encrypted`, and tests/pytorch/test_groups.py. Expected to fail: `test_a_torch_group_counts_against_the_grant`.

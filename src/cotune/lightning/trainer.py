@@ -33,6 +33,7 @@ from cotune.torch.hosts import (
     is_asked_for,
     place_as_torchrun,
     refuse,
+    seal_own_groups,
 )
 
 _REFUSED_CALLBACKS = {
@@ -56,6 +57,7 @@ class Trainer(pl.Trainer):
         super().__init__(**kwargs)
         if not asked:
             return
+        seal_own_groups()
         strategy = self.strategy
         is_whole = isinstance(strategy, DDPStrategy | SingleDeviceStrategy)
         is_sharded = not is_whole or isinstance(strategy, DeepSpeedStrategy)

@@ -18,9 +18,11 @@ from torch import Tensor
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
+from cotune.core.tickets import read_ticket
 from cotune.torch.contents import digest
 from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
+from cotune.torch.groups import seal_groups
 from cotune.torch.launch import Launch
 from cotune.torch.peers import Peers, interruptible_collectives
 from cotune.torch.saving.state import Stateful
@@ -238,6 +240,12 @@ def is_asked_for() -> bool:
         # Where Lightning starts the processes itself, it sets no RANK.
         Launch.read({"RANK": "0", **os.environ}).ticket_file()
     return bool(ticket_path(os.environ) or os.environ.get("COTUNE_RESUME"))
+
+
+def seal_own_groups() -> None:
+    """A trainer may gather metrics and predictions before it has made a job."""
+    if path := ticket_path(os.environ):
+        seal_groups(read_ticket(path))
 
 
 def place_as_torchrun() -> None:

@@ -35,6 +35,7 @@ from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
+from cotune.torch.groups import seal_groups
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
@@ -134,6 +135,8 @@ class Stepper(Generic[Batch]):
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
         self._placement = launch.placement(checkpoint_every, quorum)
+        if self._placement and self.workers > 1:
+            seal_groups(self._placement.ticket)
         batch_size = getattr(loader, "batch_size", None) or getattr(
             getattr(loader, "batch_sampler", None), "batch_size", None
         )

@@ -17,6 +17,7 @@ from cotune.torch.hosts import (
     is_asked_for,
     refuse,
     require_same_workers,
+    seal_own_groups,
     swapped,
 )
 from cotune.transformers.loop import Loop
@@ -50,6 +51,7 @@ class Trainer(transformers.Trainer):
             given = kwargs.get("args", args[1] if len(args) > 1 else None)
             refuse("DeepSpeed", getattr(given, "deepspeed", None), WHOLE_MODEL)
             refuse("FSDP", getattr(given, "fsdp", None), WHOLE_MODEL)
+        seal_own_groups()
         super().__init__(*args, **kwargs)
         self._job_options = DEFAULTS | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)

@@ -45,7 +45,7 @@ def unpaid_bytes():
     return psutil.net_io_counters(pernic=True)["lo"].bytes_sent - paid
 
 
-def broadcast_while_training():
+def broadcast_while_training(message=KNOWN):
     import torch
 
     from cotune.torch import Job
@@ -57,7 +57,15 @@ def broadcast_while_training():
         for batch in step:
             step.backward(model(batch).sum(), count=1)
         step.commit()
-        torch.distributed.broadcast_object_list([KNOWN])
+        torch.distributed.broadcast_object_list([message])
+
+
+def paid_for_a_broadcast(size):
+    from cotune.transport.pacing import TokenBucket
+
+    with mock.patch.object(TokenBucket, "take", autospec=True, return_value=0.0) as take:
+        broadcast_while_training(bytes(size))
+    return sum(call.args[1] for call in take.call_args_list)
 
 
 def readable_packets():
@@ -78,8 +86,13 @@ def test_roll_calls_count_against_the_grant():
     assert probed(unpaid_bytes) <= BURST_BYTES
 
 
-# Not strict: a kernel that keeps the tap's buffer small may drop the packet.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its sockets are PyTorch's own")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sockets are PyTorch's own")
+def test_a_torch_group_counts_against_the_grant(tmp_path):
+    from tests.pytorch.launching import Launcher
+
+    assert sum(Launcher(tmp_path, "cotune").run(paid_for_a_broadcast, size := 10**6)) >= size
+
+
 def test_a_torch_group_between_pods_is_encrypted():
     assert not probed(readable_packets)
 

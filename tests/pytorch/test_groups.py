@@ -1,0 +1,85 @@
+"""A script's own collectives give what gloo's would, once they are encrypted."""
+
+import os
+
+import pytest
+import torch
+import torch.distributed as dist
+
+from cotune.core.tickets import Ticket
+from cotune.torch import groups
+from tests.pytorch.launching import Launcher
+
+WORKERS = 3
+
+
+def own(*shape, dtype=torch.float32):
+    count = torch.Size(shape).numel()
+    return (torch.arange(count) + 10 * dist.get_rank() + 1).reshape(shape).to(dtype)
+
+
+def after(collective, tensor, *arguments, **options):
+    collective(tensor, *arguments, **options)
+    return tensor
+
+
+def reductions():
+    for name in "SUM", "PRODUCT", "MIN", "MAX", "BAND", "BOR", "BXOR":
+        yield after(dist.all_reduce, own(2, 4, dtype=torch.int64), getattr(dist.ReduceOp, name))
+    for dtype in torch.bfloat16, torch.float64, torch.complex64:
+        yield after(dist.all_reduce, own(dtype=dtype))
+    yield after(dist.all_reduce, own(5) > 12, dist.ReduceOp.MAX)
+    yield after(dist.all_reduce, own(0))
+    yield after(dist.all_reduce, own(2, 3).t())
+    yield after(dist.all_reduce, own(4, 2).to_sparse(1)).to_dense()
+    yield after(dist.broadcast, torch.nn.Parameter(own(3)), 2).detach()
+    with torch.inference_mode():
+        evaluated = after(dist.all_reduce, own(7))
+    yield after(dist.all_reduce, evaluated).clone()
+    yield after(dist.reduce, own(4), 1) * (dist.get_rank() == 1)
+    dist.all_reduce(later := own(2), async_op=True).wait()
+    yield later
+    if (pair := dist.new_group([0, 2])) != dist.GroupMember.NON_GROUP_MEMBER:
+        yield after(dist.broadcast, after(dist.all_reduce, own(3), group=pair), 2, group=pair)
+
+
+def exchanges():
+    rank, objects = dist.get_rank(), [None] * WORKERS
+    yield from after(dist.all_gather, [torch.zeros(2, 9) for _ in objects], own(2, 9))
+    yield after(dist.all_gather_into_tensor, torch.zeros(6), own(2))
+    yield after(dist.scatter, torch.zeros(2), None if rank else list(own(3, 2)))
+    yield after(dist.all_to_all_single, torch.zeros(6), own(6))
+    yield after(dist.all_to_all_single, torch.zeros(3 * rank), own(3), [rank] * 3, [0, 1, 2])
+    yield from map(torch.tensor, after(dist.all_gather_object, objects, [rank] * rank))
+    dist.gather_object(-rank, objects if rank == 1 else None, dst=1)
+    if rank == 1:
+        yield torch.tensor(objects)
+    sending = dist.isend(own(20), (rank + 1) % WORKERS)
+    yield torch.tensor(dist.recv(received := torch.zeros(20)))
+    sending.wait()
+    yield received
+
+
+def before_and_after_sealing():
+    dist.init_process_group("gloo")
+    stock = [*reductions(), *exchanges()]
+    groups._RECORD_BYTES = 24
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    return [[each.tolist() for each in run] for run in (stock, [*reductions(), *exchanges()])]
+
+
+def test_encrypted_collectives_give_what_gloos_own_do(tmp_path):
+    for stock, sealed in Launcher(tmp_path, "cotune", WORKERS).run(before_and_after_sealing):
+        assert sealed == stock
+
+
+def under_another_ticket():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=os.urandom(32)))
+    with pytest.raises(RuntimeError, match="changed on its way"):
+        dist.all_gather([torch.zeros(1), torch.zeros(1)], own(1))
+    dist.barrier()
+
+
+def test_what_was_not_sealed_under_the_jobs_ticket_is_refused(tmp_path):
+    Launcher(tmp_path, "cotune").run(under_another_ticket)
