@@ -8,6 +8,6 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | --- | --- |
 | K49, the audit | no excuse for a second launch, a trial, one bad batch, a healed cut, spent samples or one pod's weights. It still excuses [a last step that one pod applied alone](one-pod-can-apply-a-last-step-alone.md) |
 | K50, the explorer | "another lead has begun" needs a rival, and a bad batch excuses only its own step. It still expects [the failure after a ruinous last save](a-signal-saved-ruined-weights.md) |
-| K51, `cotune check` | evidence no longer excuses a harmful setting of a job with a budget. It looks for every skipped version, and compares the weights of every restart. It is lenient while a version runs under a lowered ceiling |
-| K52, limits | herding is back at 0.1, and a cut shard has one try. The sparse sum still fails at 0.1, by an error of 0.12 at 8 bits, so it and the hindsight rival are as loose as they were |
+| K51, `cotune check` | evidence no longer excuses a harmful setting of a job with a budget. It looks for every skipped version, and compares the weights of every restart. It [asks for evidence of a withdrawal](the-check-believes-any-withdrawal.md), and holds a version to a lowered ceiling |
+| K52, limits | herding is back at 0.1, and a cut shard has one try. The sparse sum must now be exact at 32 and 16 bits, keep every zero, and at 8 bits be within 0.02 of its norm. Its first limit, 0.1 for each value, was wrong for a rung that bounds only the norm: 3 values of 45,248 pass it. The hindsight rival is back at 0.7 for both knobs, on a recording with no streaming; with streaming one knob alone comes within 4% of the best fixed setting, so there it must match that setting |
 | K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |

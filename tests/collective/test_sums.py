@@ -245,8 +245,8 @@ def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live
         torch.set_flush_denormal(False)
 
 
-@pytest.mark.parametrize("bits", [32.0, 16.0, 8.0])
-def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits):
+@pytest.mark.parametrize(("bits", "tolerance"), [(32.0, 0), (16.0, 0), (8.0, 0.02)])
+def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits, tolerance):
     async def run():
         async with crew([0] * 18, SHAPES) as members:
             draw = np.random.default_rng(0)
@@ -254,6 +254,9 @@ def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits):
                 for member in members:
                     member.gradient[:] = draw.random(len(member.gradient)) < 0.002
                 await members.round(step, bits)
-                assert members[-1].result == pytest.approx(members.plain_sum(), abs=0.25)
+                result, exact = members[-1].result, members.plain_sum()
+                assert not result[exact == 0].any()
+                assert np.linalg.norm(result - exact) <= tolerance * np.linalg.norm(exact)
+                assert result == pytest.approx(exact, abs=0.25)
 
     asyncio.run(run())

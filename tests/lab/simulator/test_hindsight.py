@@ -48,9 +48,16 @@ def test_best_per_job_gives_the_heavy_job_its_own_setting(tmp_path):
 
 
 def test_best_single_knob_holds_the_other_knobs_at_their_best(tmp_path):
-    scenario = uneven(tmp_path, 0.94)
+    scenario = uneven(tmp_path, 0.94, RECORDING)  # With no streaming, both knobs must move.
     best = run_policy(scenario, "best-single-knob", tmp_path / "run")
     assert best.policy.startswith(("precision-only", "accumulation-only"))
     assert results(read_history(tmp_path / "run")).geomean_s == best.geomean_s
-    for policy, share in ("precision-only", 1.0), ("accumulation-only", 0.7):
-        assert best.geomean_s < share * run_policy(scenario, policy).geomean_s
+    for policy in "precision-only", "accumulation-only":
+        assert best.geomean_s < 0.7 * run_policy(scenario, policy).geomean_s
+
+
+def test_best_single_knob_may_hold_a_setting_that_streams(tmp_path):
+    scenario = uneven(tmp_path, 0.94)
+    best = run_policy(scenario, "best-single-knob")
+    assert "streaming" in best.policy
+    assert best.geomean_s <= run_policy(scenario, "best-fixed").geomean_s
