@@ -1,9 +1,13 @@
-# The check believes any withdrawal
+# The check believed any withdrawal
 
-Ids: none. State: open.
+Ids: K51. State: fixed.
 
-A model found it in a review, by reading. `cotune check` excuses a version that never ran if the next entry names it as `withdrawn`. That is the controller's own word, so a controller that withdrew a version for no reason would pass.
+A model found it in a review, by reading. `cotune check` excused a version that never ran if the next entry named it as `withdrawn`. That is the controller's own word, so a controller that withdrew a version for no reason would have passed.
 
-A version may be withdrawn if the relaunch forbids its setting, or the job has failed at it. A history holds too little to tell: `RecipeDeclared` lacks the launch's mode and the settings on offer. A fix needs those, and the workers' account of each failure. The audit, whose launches all have the same options, now asks for a step that was skipped at that setting.
+A history held too little to tell. The lead now logs `GenerationAsked`, with its launch's options. A withdrawal passes only if those forbid the version, or if the lead's own measurements show a divergence at its setting: a skipped step, a loss that is not finite, or one that gave back a quarter of its fall. If the generation never began, the options of any launch that asked will do.
 
-Expected to fail: `test_the_check_finds_a_version_that_was_withdrawn_for_no_reason`.
+A stall is the tuner's judgement, which no log can bear out. So a stall no longer withdraws a version. The cost: such a version runs for the few steps that it would have run without the relaunch.
+
+The check was also lenient under a lowered ceiling, in simulations: their `GrantHeard` named no generation, so a version was held to the ceiling that it was first saved with. It now names one.
+
+Tests: `test_the_check_lets_a_version_be_withdrawn_only_if_workers_saw_it_diverge` and the two after it; `test_a_simulated_gateway_names_the_generation_whose_ceiling_it_obeys`.

@@ -10,7 +10,7 @@ from msgspec import Struct
 from cotune.core.accounts import Account
 from cotune.core.configuration import Setting, Stamp, Warrant
 from cotune.core.entries import Ending, Entry
-from cotune.core.jobs import FleetSpec, StartCause
+from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import Measurement
 
 FORMAT = 1
@@ -150,7 +150,7 @@ class GrantHeard(Event, frozen=True):
     pod: int
     version: int
     share: float
-    # Tells a replaced process from its successor. The simulator has no such pair, and leaves it 0.
+    # Tells a replaced process from its successor. Simulations up to 0.3.0 left it 0.
     generation: int = 0
 
 
@@ -166,6 +166,18 @@ class RecipeDeclared(Event, frozen=True):
     harmless: tuple[Setting, ...]
     # It has a budget, so that only somebody's word allows any other.
     finite: bool = False
+    launch: int = 0
+
+
+class GenerationAsked(Event, frozen=True):
+    """Why a launch asks for one, and with what options. It may never begin it."""
+
+    job: str
+    launch: int
+    cause: StartCause
+    # The newest generation that the lead knows of.
+    after: int
+    spec: JobSpec
 
 
 class Regrouped(Event, frozen=True):
@@ -234,6 +246,7 @@ AnyEvent = (
     | RoundAborted
     | GrantHeard
     | RecipeDeclared
+    | GenerationAsked
     | Regrouped
     | StepMeasured
     | CheckpointAcknowledged

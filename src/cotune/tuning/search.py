@@ -100,7 +100,9 @@ class SearchPolicy:
             held = (view.pending or view.current).grant
             grant = replace(grant, priority=held.priority) if is_stale(held, grant) else held
         failed = belief.hazards.failed
-        return Decision(job, setting, grant, reason, risky, "evidence", failed=failed)
+        diverged = tuple(filter(belief.hazards.has_diverged, failed))
+        decision = Decision(job, setting, grant, reason, risky, "evidence")
+        return replace(decision, failed=failed, diverged=diverged)
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
         if not self._beliefs:

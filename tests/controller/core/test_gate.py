@@ -1,14 +1,17 @@
 """Every setting passes the present launch's limits, the freeze, and what has failed."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core.work import Freeze
 from cotune.core.configuration import Grant
 from cotune.history.check import check
+from cotune.history.events import GenerationAsked
 from cotune.tuning.policy import Decision
 from cotune.worker.core.lead_work import Alarm
-from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of
+from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of, spec_of
 
 
 def left_pending(world, setting, grant=OPEN):
@@ -45,18 +48,37 @@ def test_a_pending_version_runs_unless_the_relaunch_forbids_it(limits, runs):
     assert check(world.history).violations == []
 
 
-def test_a_pending_version_whose_setting_has_failed_is_withdrawn():
+@pytest.mark.parametrize(
+    ("losses", "breaches"),
+    [((math.inf, 2.0), []), ((1.0, 1.9), []), ((2.0, 1.0), ["saved-first"]), ((), ["saved-first"])],
+)
+def test_the_check_lets_a_version_be_withdrawn_only_if_workers_saw_it_diverge(losses, breaches):
     world = World()
-    job = left_pending(world, BAD)
-    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(BAD,))
-    assert relaunched(world, job).ran[0][1:] == (3, SAFE)
+    job = world.start()
+    world.change(job, BAD)
+    for loss in losses:
+        job.step(loss=loss)
+    world.wish(job, BAD, Grant(500.0, 1.0))
+    world.settle()
+    world.tick()
+    world.settle()
+    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(BAD,), diverged=(BAD,))
+    assert relaunched(world, job).ran[0][1:] == (4, SAFE)
+    assert [each.promise for each in check(world.history).violations] == breaches
 
 
-@pytest.mark.xfail(strict=True, reason="a history cannot show why a version was withdrawn")
-def test_the_check_finds_a_version_that_was_withdrawn_for_no_reason():
+def test_a_pending_version_runs_though_its_setting_has_stalled():
     world = World()
     job = left_pending(world, FAST)
     world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(FAST,))
+    assert relaunched(world, job).ran[0][1:] == (2, FAST)
+
+
+def test_the_check_holds_a_withdrawal_to_the_options_of_the_launch_that_began():
+    world = World()
+    world.note(GenerationAsked, "job", 99, "first", 0, spec_of("job", mode="observe"))
+    job = left_pending(world, FAST)
+    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, diverged=(FAST,))
     relaunched(world, job)
     assert [each.promise for each in check(world.history).violations] == ["saved-first"]
 

@@ -92,7 +92,7 @@ class Runner:
         self.world, self.spec, self.name = world, spec, spec.name
         self.lead = world.lead_class(world.fleet.control_interval)
         self.configuration = self.stopped = None
-        self.step_number = 0
+        self.step_number, self.launch = 0, next(world.launches)
         self.heard, self.ran = [], []
 
     def do(self, work):
@@ -108,6 +108,8 @@ class Runner:
                 self.step_number = item.configuration.effective_step
                 generation, after = item.configuration.generation, self.step_number - 1
                 world.note(events.GenerationEntered, self.name, 0, generation, after, 0)
+                recipe = self.spec.default, self.spec.harmless, self.spec.finite, self.launch
+                world.note(events.RecipeDeclared, self.name, generation, *recipe)
             elif isinstance(item, Acknowledged):
                 saved = item.checkpoint
                 world.note(events.CheckpointAcknowledged, self.name, saved.generation, saved.step)
@@ -117,6 +119,7 @@ class Runner:
     def request(self, cause="first", after=0, doors=()):
         self.configuration = None
         token = next(self.world.tokens)
+        self.world.note(events.GenerationAsked, self.name, self.launch, cause, after, self.spec)
         self.do(
             self.lead.request_generation(
                 self.world.now, self.spec, cause, token, after, doors=doors
@@ -144,6 +147,7 @@ class Runner:
                 signals,
                 skipped,
             )
+            world.note(events.StepMeasured, measurement)
             self.commit(measurement)
 
     def commit(self, measurement, every=None):
@@ -179,7 +183,7 @@ class World:
         self.fleet = fleet or fleet_of()
         self.controller_class, self.lead_class = controller_class, lead_class
         self.now = 0.0
-        self.tokens, self.command_ids = count(1), count()
+        self.tokens, self.command_ids, self.launches = count(1), count(), count()
         self.ledger, self.wishes, self.runners = {}, {}, []
         self.make_policy = make_policy or (lambda: Wishful(self.wishes))
         self.history, self.collected, self.done = [], [], []

@@ -293,3 +293,9 @@ def test_a_crowd_simulated_in_beats_ends_when_it_would_have(tmp_path, monkeypatc
     assert not beaten.violations
     assert beaten.geomean_s != exact.geomean_s
     assert beaten.geomean_s == pytest.approx(exact.geomean_s, rel=0.03)
+
+
+def test_a_simulated_gateway_names_the_generation_whose_ceiling_it_obeys(tmp_path):
+    """Or the check would hold it to the ceiling of a version as that was first saved."""
+    events = simulate(sample(tmp_path, rest=all_workers(50, "kill", 5)), "untuned")
+    assert {event.generation for event in of_kind(events, ev.GrantHeard)} == {1, 2}

@@ -32,8 +32,8 @@ def why_withdrawn(pending: Configuration, opening: Decision, spec: JobSpec) -> s
     """Why a new generation must not run the version that is pending, if it must not."""
     if not spec.permits(pending.setting, pending.warrant):
         return f"the job's options forbid {pending.setting}"
-    if pending.setting in opening.failed and pending.setting != opening.setting:
-        return f"the job has failed at {pending.setting}"
+    if pending.setting in opening.diverged and pending.setting != opening.setting:
+        return f"the job has diverged at {pending.setting}"
     return None
 
 

@@ -168,6 +168,7 @@ class JobActor:
         held = self._live, self._copy[0] if self._copy else None
         now, spec, token = self._clock.now, self.job.spec(), next(self._tokens)
         cause, after = self._why[0], self._generation
+        self._record(ev.GenerationAsked(now, self.job.name, 0, cause, after, spec))
         self._perform(self._lead.request_generation(now, spec, cause, token, after, held))
 
     def _end_generation(self, cause: StartCause, why: str) -> None:
@@ -256,7 +257,8 @@ class JobActor:
     def _obey(self, version: int, grant: Grant) -> None:
         self._count_bytes()
         self._gateways.obey(grant)
-        self._record(ev.GrantHeard(self._clock.now, self.job.name, 0, self.job.pods[0], version, 1))
+        gateway = self.job.name, 0, self.job.pods[0]
+        self._record(ev.GrantHeard(self._clock.now, *gateway, version, 1, self._generation))
 
     def _count_bytes(self) -> None:
         now = self._counted_at = self._clock.now

@@ -12,7 +12,7 @@ from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
-from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
+from cotune.history.events import CheckpointAcknowledged, GenerationAsked, RecipeDeclared, Regrouped
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.handover import Inventory, uploaders
@@ -354,6 +354,7 @@ class JobLead:
             len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
             self._uploads.survivor(senders) if senders else None,
         )
+        self._recorder.record(GenerationAsked, muster.launch, cause, muster.after, muster.spec)
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
 
     def _begin(self, begin: ledger_side.Begin) -> None:
@@ -385,8 +386,8 @@ class JobLead:
         elif carried and carried.in_doubt:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
-        spec = muster.spec
-        self._recorder.record(RecipeDeclared, generation, spec.default, spec.harmless, spec.finite)
+        recipe = muster.spec.default, muster.spec.harmless, muster.spec.finite
+        self._recorder.record(RecipeDeclared, generation, *recipe, muster.launch)
         if generation > 1:
             self._recorder.record(Regrouped, generation, roster.cause, roster.why, muster.absent)
         level = logging.INFO if roster.cause == "first" else logging.WARNING
