@@ -14,5 +14,5 @@ higher. A job that is behind can be cancelled: its lead's entry is adopted, and 
 While the store is away the job is still stopped at once, but nothing that outlasts the ledger can note it. The command used to
 succeed after 2 s all the same. It now fails, and says that the job is cancelled and that a restore could undo it.
 
-Tests: `test_a_restore_does_not_undo_a_cancel` and the one after it, in tests/controller/test_lives.py, and the last of
-tests/controller/test_store_away.py.
+Tests: `test_a_restore_does_not_undo_a_cancel` and the one after it, in tests/controller/test_lives.py, and
+`test_a_cancel_that_the_store_lacks_stops_the_job_but_is_unconfirmed` in tests/controller/test_store_away.py.

@@ -318,6 +318,35 @@ async def test_a_launch_that_trains_no_step_makes_no_failed_job_younger(make):
     assert world.names == {"second", "last"}
 
 
+async def end_with_an_empty_round(world, name):
+    """As the launch of a job that has finished does, which saves that round too."""
+    job, own_step = await world.launch(name), world.status(name).checkpoints[-1]
+    job.step(loss=None, own_steps=float(own_step))
+    manifest = await world.upload(name, job.configuration.generation, job.step_number - 1, own_step)
+    job.do(job.lead.uploaded(world.now, replace(manifest, own_step=own_step)))
+    await world.end(job)
+
+
+@with_store
+async def test_an_empty_round_makes_no_job_younger(make):
+    world = make(kept=2)
+    for name in ("first", "second"):
+        await world.train(name)
+    await end_with_an_empty_round(world, "first")
+    await world.train("last")
+    assert world.names == {"second", "last"}
+
+
+@with_store
+async def test_a_checkpoint_of_the_same_step_pushes_out_no_earlier_one(make):
+    world = make()
+    first, *_ = [await world.train("run") for _ in range(3)]
+    before = world.status("run").checkpoints
+    await end_with_an_empty_round(world, "run")
+    assert world.controller.jobs["run"].checkpoint.generation == 4
+    assert world.status("run").checkpoints == before and world.holds(first)
+
+
 async def wait(world, seconds):
     world.now += seconds
     await world.rest()
@@ -460,6 +489,24 @@ async def test_a_job_that_is_ahead_of_the_ledger_can_be_cancelled_and_deleted(ma
     assert (world.status("run").state, job.stopped) == ("cancelled", "cancelled")
     await world.delete("run")
     assert not world.objects
+
+
+@with_store
+async def test_a_job_that_its_lead_vouches_for_keeps_its_earlier_checkpoints(make):
+    world = make()
+    (job := await world.launch("run")).step()
+    await world.rest()
+    backup = dict(world.ledger)
+    kept = [await world.checkpoint(job, 10) for _ in range(4)][-3:]
+    world.ledger, world.is_cut_off = backup | {records.ERA: b"restored"}, True
+    world.elect()
+    await world.rest()
+    await world.order(Cancel("run"))
+    world.is_cut_off = False
+    for _ in range(2):
+        await world.fail_over()
+    assert world.status("run").checkpoints == tuple(each.step for each in kept)
+    assert all(map(world.holds, kept))
 
 
 @with_store

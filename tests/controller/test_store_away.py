@@ -1,4 +1,4 @@
-"""A command that a restore could undo is confirmed only with the store's help."""
+"""Commands that a restore could undo or mislead, at a leader whose store may be slow or away."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock
@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.controller import leader
-from cotune.controller.core.work import Cancel, Delete
+from cotune.controller.core.work import Adopt, Cancel, Delete
 from cotune.core.errors import CotuneError
 from cotune.core.transactions import Outcome
 from cotune.storage.checkpoints import Store, StoreError
@@ -79,3 +79,22 @@ async def test_a_cancel_that_the_store_lacks_stops_the_job_but_is_unconfirmed(ma
     await leading.answer(Cancel("run"))
     await world.restore(backup)
     assert await world.resumes_from("run") == "cancelled"
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+@with_store
+async def test_adopt_gives_a_lead_time_to_call_before_it_ends_the_job(make, is_alive, monkeypatch):
+    async def pause(_):
+        clock.return_value = world.now = world.now + 1
+        if is_alive:
+            world.controller = leading.controller
+            job.do(job.lead.connected(world.now))
+            world.settle()
+
+    await (world := make()).checkpoint(job := await world.launch("run"), 10)
+    await world.upload("run", 1, job.step_number - 1)
+    world.ledger[leader.records.ERA] = b"restored"
+    monkeypatch.setattr(leader, "now", clock := Mock(return_value=world.now))
+    monkeypatch.setattr(leader, "asyncio", Mock(wraps=asyncio, sleep=pause))
+    await (leading := leader_of(world)).answer(Adopt("run"))
+    assert leading.controller.jobs["run"].live == is_alive

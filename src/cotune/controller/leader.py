@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -15,6 +16,7 @@ from cotune.controller.core import records, status
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.work import (
+    Adopt,
     Cancel,
     Collect,
     Delete,
@@ -46,6 +48,8 @@ from cotune.tuning.policies import make_policy
 _GATHERING_S = 0.1
 # A lead hears of a checkpoint once the store has its record too, or after this long.
 _FILING_S = 2.0
+# After a restore, leads are heard only once the store has said which tickets are revoked.
+_CALLING_S, _POLL_S = 15.0, 0.2
 _UNIX_AT_ZERO = time.time() - time.monotonic()
 
 _log = structlog.get_logger()
@@ -87,6 +91,7 @@ class Leader:
         self._command_ids = itertools.count()
         self._commands: dict[int, asyncio.Future[bool]] = {}
         self._over = False
+        self._store_seen_at = math.inf
 
     async def run(self) -> str:
         """Lead until the term ends, and say why it did."""
@@ -133,6 +138,8 @@ class Leader:
             await self._survey(request.job)  # It takes its turn after a deletion that is under way.
             if self.controller.is_emptying(request.job):
                 raise StoreError(f"an old job named {request.job!r} is still being deleted")
+        if isinstance(request, Adopt):
+            await self._await_lead(request.job)
         if isinstance(request, NeedsStore):
             findings = await self._survey(request.job)
         elif isinstance(request, Delete):
@@ -180,9 +187,19 @@ class Leader:
         if self._collector is None:
             return None
         findings = await self._collector.survey(job, self.controller.record(now(), job))
+        self._store_seen_at = min(self._store_seen_at, now())
         if findings.record or findings.own_steps:
             self._surveyed(job, findings)
         return findings
+
+    async def _await_lead(self, name: str) -> None:
+        """To adopt a snapshot ends the job, which may be training and have yet to call."""
+        findings = await self._survey(name)
+        while findings and findings.strays and now() < self._store_seen_at + _CALLING_S:
+            job = self.controller.jobs.get(name)
+            if job and (job.running or job.testimony.evidence or job.outcome):
+                return
+            await asyncio.sleep(_POLL_S)
 
     async def _look_before_deleting(self, job: str) -> Findings | None:
         """After a restore the store may have a later record, for which it would spare the job."""
@@ -210,6 +227,7 @@ class Leader:
         return self._over or self.controller.spares(job, findings)
 
     def _surveyed(self, job: str, findings: Findings) -> None:
+        self._store_seen_at = min(self._store_seen_at, now())
         self._step(partial(self.controller.surveyed, now(), job, findings))
 
     def _collect(self, collect: Collect) -> None:

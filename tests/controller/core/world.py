@@ -126,14 +126,14 @@ class Runner:
             )
         )
 
-    def step(self, times=1, seconds=1.0, loss=2.0, skipped=False):
+    def step(self, times=1, seconds=1.0, loss=2.0, skipped=False, own_steps=None):
         for _ in range(times):
             world, step, ran = self.world, self.step_number, self.configuration
             world.now += seconds
             self.ran.append((step, ran.version, ran.setting))
             stamp = Stamp(ran.generation, step, 0, ran.version)
             world.note(events.RoundApplied, self.name, 0, stamp, ran.setting, 0)
-            signals = Signals(loss, None, ((ran.setting.bits, 0.1),), 0.01)
+            signals = Signals(loss, None, ((ran.setting.bits, 0.1),), 0.01, own_steps=own_steps)
             measurement = Measurement(
                 self.name,
                 ran.generation,

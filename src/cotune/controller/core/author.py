@@ -44,8 +44,12 @@ class Author:
             return None
         newest = job.newest
         if newest and (manifest := job.take_manifest()):
-            kept = (*job.latest.checkpoints, manifest)[-KEPT_CHECKPOINTS:]
-            return _appended(job, "checkpoint", newest, kept)
+            # Of two with one step, as after an empty round, no command can name the earlier.
+            own_step = job.with_account(job.latest).own_step
+            others = [
+                each for each in job.latest.checkpoints if own_step(each) != manifest.own_step
+            ]
+            return _appended(job, "checkpoint", newest, (*others, manifest)[-KEPT_CHECKPOINTS:])
         if newest and job.live and (ending := job.take_ending()):
             return _appended(job, "finish", newest, ending=ending)
         if job.request:

@@ -84,7 +84,7 @@ class Findings(Struct, frozen=True):
         if theirs.cancelled and not ours.cancelled:
             ours = replace(ours, cancelled=True, cancelled_at=theirs.cancelled_at)
         if (theirs.life, theirs.edition) <= (ours.life, ours.edition):
-            return ours
+            return self._completed(ours, theirs) if ours.lacks_earlier else ours
         is_later = theirs.number > ours.number and theirs.generation >= ours.generation
         if is_later or ours.entry is None:
             return replace(theirs, cancelled=ours.cancelled)
@@ -92,6 +92,12 @@ class Findings(Struct, frozen=True):
         number, newest = max(ours.number, theirs.number) + 1, theirs.checkpoints[-1]
         entry = replace(ours.entry, number=number, checkpoint=newest)
         return replace(ours, entry=entry, checkpoints=theirs.checkpoints, account=theirs.account)
+
+    def _completed(self, ours: JobRecord, theirs: JobRecord) -> JobRecord:
+        first = ours.checkpoints[0].step
+        earlier = (c for c in theirs.checkpoints if c.step < first and c.position in self.positions)
+        kept = (*earlier, *ours.checkpoints)[-KEPT_CHECKPOINTS:]
+        return replace(ours, checkpoints=kept, lacks_earlier=False)
 
     def labelled(self, record: JobRecord) -> JobRecord:
         """With what the headers of its checkpoints say of their steps."""

@@ -264,8 +264,12 @@ class Job:
         """Note a measurement; return whether it is new to the policy."""
         position = (measurement.generation, measurement.step)
         self.progress.step_s = measurement.step_s
-        if measurement.generation == self.generation:
-            self.concluded = None
+        if self.concluded and measurement.generation == self.generation:
+            # The launch of a job that has finished ends it again with an empty round.
+            own, record = measurement.signals.own_steps, self.with_account(self.latest)
+            saved = record.own_step(self.checkpoint) if self.checkpoint else -1
+            if own is None or round(own, 4) >= saved + 1:
+                self.concluded = None
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)
             self.books.add(measurement, ended_at, self.newest, self.latest.checkpoints)

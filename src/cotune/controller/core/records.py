@@ -94,6 +94,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     proven: Setting | None = None
     # Acknowledged and kept, oldest first. Their steps only rise.
     checkpoints: tuple[Manifest, ...] = ()
+    # They are from a lead, which knows only the last. The store's record may have more.
+    lacks_earlier: bool = False
     pinned: Setting | None = None
     cancelled: bool = False
     # Why the job has no grant in force, though it has not ended. `rations` may still hold a part.

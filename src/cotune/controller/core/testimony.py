@@ -34,6 +34,7 @@ class Testimony:
         kept = record.checkpoints
         if entry.checkpoint and entry.checkpoint not in kept:
             kept = (entry.checkpoint,)  # Earlier ones may have been collected since.
+            record = replace(record, lacks_earlier=True)
         life = record.life if record.has_begun else entry.life
         record = replace(record, spec=spec, entry=entry, checkpoints=kept, life=life)
         return replace(record, token=None, doors=self._doors)
