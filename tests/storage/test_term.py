@@ -16,11 +16,14 @@ from rigs.cluster import Rig
 numbers = itertools.count()
 
 
-@pytest.fixture(scope="module")
-def rig(tmp_path_factory):
+def started(tmp_path_factory):
     with Rig(tmp_path_factory.mktemp("ledger"), "controller", scribes=False) as rig:
         asyncio.run(rig.start())
         yield rig
+
+
+rig = pytest.fixture(started, scope="module", name="rig")
+rig_to_break = pytest.fixture(started, name="rig_to_break")
 
 
 @pytest.fixture(autouse=True)
@@ -117,8 +120,9 @@ def test_another_clusters_certificate_is_refused(rig):
     )
 
 
-def test_etcds_own_majority_does_not_save_a_write(rig, monkeypatch):
-    """As when two replicas rejoin at once. This leaves the ledger broken, so it comes last."""
+def test_etcds_own_majority_does_not_save_a_write(rig_to_break, monkeypatch):
+    """As when two replicas rejoin at once."""
+    rig = rig_to_break
 
     async def test(ledger):
         connections = ledger._members.all
