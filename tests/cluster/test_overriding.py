@@ -1,6 +1,12 @@
+import asyncio
+import time
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from cotune.cluster import backup, create_cluster
 from cotune.cluster.calls import NodeReport
+from cotune.cluster.copies import Copies
 from cotune.cluster.model import Node
 from cotune.cluster.status import can_go_on_without
 from cotune.storage.rejoin import Phase, Position, Standing
@@ -14,3 +20,16 @@ def test_full_replicas_are_overridden_only_if_a_majority_of_copies_remains(full,
         for number, standing in enumerate(standings)
     }
     assert can_go_on_without(Node("controller", 0), reports) == may
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clock stands for its epoch")
+def test_a_restored_copy_outranks_a_replica_that_is_off_whatever_the_clock(tmp_path, monkeypatch):
+    cluster = create_cluster(tmp_path)
+    here, away, _ = cluster.nodes_of("controller")
+    theirs, ours = Copies(cluster.disk(away)), Copies(cluster.disk(here))
+    theirs.seal(theirs.draft(), epoch=int(time.time()) + 86400)
+    (file := tmp_path / "backup").write_bytes(b"a ledger")
+    monkeypatch.setattr(backup, "_verify", Mock())
+    monkeypatch.setattr(backup, "revision_of", AsyncMock())
+    asyncio.run(backup.restore(cluster, [here], file, discard=True))
+    assert ours.promised > theirs.promised

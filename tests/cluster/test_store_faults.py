@@ -118,6 +118,15 @@ def test_a_ticket_reads_no_block_of_another_job(rig):
     asyncio.run(run())
 
 
+async def damage(rig, processes, row, change):
+    files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in processes]
+    await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))
+    for process, file in zip(processes, files, strict=True):
+        process.kill()
+        file.write_bytes(row.sub(change, file.read_bytes()))
+    await rig.start()
+
+
 @pytest.mark.parametrize(("is_listed", "block"), [(True, 0), (False, 0), (False, 1)])
 def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed, block):
     """The object's row names the first block, and its version's row names them all."""
@@ -130,13 +139,37 @@ def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed,
         before = rb"\xa4hash" if block else rb"FirstBlock.{20,300}?"
         row = re.compile(rb"(%b\xc4\x20)%b" % (before, re.escape(name)), re.S)
         bad = name[:-1] + bytes([name[-1] ^ 1]) if block else bytes(32)
-        files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in rig]
-        await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))
-        for process, file in zip(rig, files, strict=True):
-            process.kill()
-            file.write_bytes(row.sub(lambda found: found[1] + bad, file.read_bytes()))
-        await rig.start()
+        await damage(rig, rig.processes, row, lambda found: found[1] + bad)
         assert await Store(access, patience=0).get(shard) == data
+
+    asyncio.run(run())
+
+
+def test_a_read_saves_a_shard_that_one_bit_has_marked_as_deleted(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "marked")).store, os.urandom(8_050_000)
+        shard, name = await Store(access).put(1, 1, data), re.escape(block_names(data)[0])
+        row = re.compile(rb"\xa7deleted\xc2(\xa6blocks.{20,80}?%b)" % name, re.S)
+        await damage(rig, rig.processes, row, lambda found: b"\xa7deleted\xc3" + found[1])
+        assert await Store(access).get(shard) == data
+        assert await Bucket(access, access.endpoints[0], None, 0).get(shard.key, 0) == data
+
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, reason="Garage takes it for a newer version, and drops the blocks")
+def test_a_listing_frees_no_shard_whose_time_is_damaged_on_one_node(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "late")).store, os.urandom(50_000)
+        await Store(access).put(1, 1, data)
+        name = block_name(data)
+        time = rb"(\xa9timestamp\xcf\0\0)\x01(.{5}\xa5state.{9,40}?FirstBlock.{20,300}?%b)"
+        row = re.compile(time % re.escape(name), re.S)
+        await damage(rig, rig.processes[:1], row, lambda found: found[1] + b"\3" + found[2])
+        async with garage_of(rig, 1) as own:
+            for _ in range(1000):
+                await Bucket(access, access.endpoints[0], None, 0).names("")
+                assert not any(use["refDeleted"] for use in await healing.uses_of(own, name.hex()))
 
     asyncio.run(run())
 

@@ -54,6 +54,7 @@ _CLOCK_SLACK_S = 60.0
 _FULL_CODE = re.compile("quota|storagefull|insufficientstorage", re.IGNORECASE)
 _FULL_MESSAGE = re.compile("no space left|kind: storagefull|quota is reached", re.IGNORECASE)
 _GARAGE_LACKS_KEY = "Forbidden: No such key"
+_GARAGE_LACKS_VERSION = "version is deleted"
 _PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
 _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
@@ -301,7 +302,8 @@ def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
     why = message.partition(": [")[0][:200] or code or response.reason
     if message.startswith(_GARAGE_LACKS_KEY):
         return Unknown(f"{status} {why}")
-    if status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", ""):
+    is_absent = status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", "")
+    if is_absent or message.endswith(_GARAGE_LACKS_VERSION):
         return Missing(f"{status} {why}")
     return (Failure if passing else Final)(f"{status} {why}")
 

@@ -107,26 +107,29 @@ class Store:
     async def _put(self, folder: str, data: bytes, tag: str = "") -> Shard:
         digest = await _digest(data)
         shard = Shard(f"{self._folder}/{folder}/{tag}{digest}", len(data), digest)
+        await self._anywhere(f"save {shard.key}", self._putter(shard.key, data))
+        return shard
+
+    def _putter(self, key: str, data: bytes) -> Callable[[Bucket], Awaitable[None]]:
         naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
 
         async def put_durably(bucket: Bucket) -> None:
             try:
-                await bucket.put(shard.key, data)
+                await bucket.put(key, data)
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
-                await bucket.put(shard.key + SYNCED, b"")
+                await bucket.put(key + SYNCED, b"")
                 raise
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
             # could undo the newest write of all. Let that be one that is only a spare.
             names = await naming if naming else []
-            await bucket.put(shard.key + SYNCED, b"".join(names))
+            await bucket.put(key + SYNCED, b"".join(names))
             if self._witnesses and names:
                 await self._witnesses.prove(names)
-            elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
+            elif data and await bucket.byte_at(key, len(data) - 1) != data[-1:]:
                 raise Failure("it could not read back what it acknowledged")
 
-        await self._anywhere(f"save {shard.key}", put_durably)
-        return shard
+        return put_durably
 
     async def check(self) -> None:
         """Raise unless the key may write and read. Generation and step 0 are no checkpoint's."""
@@ -153,11 +156,16 @@ class Store:
         """Garage's rows have no checksum, and a read copies a damaged one to every node."""
         try:
             return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
-        except (Failure, aiohttp.ClientPayloadError):
+        except (Failure, aiohttp.ClientPayloadError) as failure:
             # Releases up to 0.3.0 wrote no list, so a node's guess at one comes second.
             for listing in (shard.key + SYNCED, LIST_FOLDER + shard.key) if self._witnesses else ():
                 with contextlib.suppress(Failure, aiohttp.ClientError):
-                    return await _verified(await _get_by_blocks(bucket, listing), shard.digest)
+                    data = await _verified(await _get_by_blocks(bucket, listing), shard.digest)
+                    # If Garage takes the shard for deleted, it frees the blocks in ten minutes.
+                    with contextlib.suppress(Failure, aiohttp.ClientError, OSError):
+                        if isinstance(failure, Missing):
+                            await self._putter(shard.key, data)(bucket)
+                    return data
             raise
 
     async def get_record(self, keys: Iterable[str]) -> bytes:
