@@ -54,6 +54,7 @@ def test_a_garage_that_hangs_is_replaced(rig):
 
 def test_a_stall_stops_no_ticket_while_another_node_is_down(rig):
     async def run():
+        await issue_ticket(rig.cluster, "before a stall")
         rig[2].kill()
         (hung := rig[1].family[1]).send_signal(signal.SIGSTOP)
         await eventually(lambda: asyncio.sleep(0, not is_alive(hung)))
