@@ -114,9 +114,8 @@ def live(name):
         pairs = (each.split("=") for each in advice.option.split(", "))
         advised = run({option: json.loads(value) for option, value in pairs})
         gain = 1 - advised.job.totals.seconds / tuned.job.totals.seconds
-        shares = (100 * each for each in (gain, advice.least_gain, advice.most_gain))
         took = f"{advice.option} ({advised.job.current.setting})"
-        found.append((f"{name} {took}", "percent advised", *shares))
+        found.append((f"{name} {took}", "percent gained", 100 * gain, 0, 100))
     return found
 
 

@@ -2,8 +2,7 @@
 
 from collections.abc import Iterator
 
-from cotune.controller.core.status import ENDED, Explanation
-from cotune.core.accounts import Advice
+from cotune.controller.core.status import ENDED, Explanation, Suggestion
 from cotune.history.report.formats import rate
 
 # Each part of an account that is not the script's own work, and what to do about it.
@@ -42,7 +41,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
     if explanation.terms:
         yield f"Its owner's terms: {explanation.terms}."
     if explanation.advice:
-        yield f"What would help{' next time' * has_ended}, by a rough forecast:"
+        yield f"What may be quicker{' next time' * has_ended}, though only a run can tell:"
         yield from map(_advice_line, explanation.advice)
 
 
@@ -54,10 +53,6 @@ def _why_the_spine_is_slow(explanation: Explanation) -> str:
     return "The link is too slow, or too full of other traffic."
 
 
-def _advice_line(advice: Advice) -> str:
-    least = f"{advice.least_gain:.0%} to" if advice.least_gain >= 0.005 else "up to"
+def _advice_line(advice: Suggestion) -> str:
     risk = " It could raise the final loss." * advice.can_hurt
-    risk += " It might take longer." * (advice.least_gain < 0)
-    return (
-        f"  {advice.option}: {least} {advice.most_gain:.0%} less time, at {advice.setting}.{risk}"
-    )
+    return f"  {advice.option}: it could then run at {advice.setting}.{risk}"

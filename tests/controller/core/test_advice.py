@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import msgspec
 import pytest
 
 from cotune.cli.operate_views import show_explanation
@@ -53,7 +54,7 @@ def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(cap
         ("min_bits=0.5", COARSE),
         ("max_accumulation=8", LARGE),
     ]
-    assert "min_bits=0.5: 75% to 89% less time, at 0.5 bits x1. It could raise the final" in text
+    assert "min_bits=0.5: it could then run at 0.5 bits x1. It could raise the final" in text
     assert "waiting for gradients to cross the spine, for 90% of its time" in text
 
 
@@ -73,9 +74,14 @@ def test_the_options_that_are_named_do_allow_the_setting():
         assert setting in allowing.offered() and not allowed.needs_evidence(setting)
 
 
-def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys):
-    told, _ = explained(capsys, parts=(1.2, 0, 0, 0, 4.8, 0))
-    assert [each.most_gain for each in told.advice] == pytest.approx([0.8, 0.8])
+def test_no_figure_is_shown_for_an_option_that_has_not_run(capsys):
+    told, text = explained(capsys)
+    assert told.advice and b"gain" not in msgspec.json.encode(told.advice)
+    assert not any("%" in line for line in text.splitlines() if line.startswith("  min_bits"))
+
+
+def test_no_option_is_advised_where_computing_leaves_it_nothing_to_gain(capsys):
+    assert not explained(capsys, parts=(6, 0, 0, 0, 0, 0))[0].advice
 
 
 def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys):

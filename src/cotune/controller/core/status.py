@@ -13,7 +13,7 @@ from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account, Advice, Totals
+from cotune.core.accounts import Account, Totals
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome
 from cotune.core.jobs import Mode
@@ -118,6 +118,14 @@ class Steps(Struct, frozen=True, kw_only=True):
     step_s: float
 
 
+class Suggestion(Struct, frozen=True):
+    """An option that may be quicker. Its forecast gain is not shown, as that was often wrong."""
+
+    option: str
+    setting: Setting
+    can_hurt: bool
+
+
 class Explanation(Struct, frozen=True, kw_only=True):
     job: JobStatus
     steps: tuple[Steps, ...]
@@ -126,7 +134,7 @@ class Explanation(Struct, frozen=True, kw_only=True):
     assessments: tuple[Assessment, ...]
     # Why each setting that looks faster than the preferred one is not.
     passed_over: tuple[tuple[Setting, str], ...]
-    advice: tuple[Advice, ...]
+    advice: tuple[Suggestion, ...]
     terms: str
     # Its last few steps, or all if it has ended; and the share of their time on the spine in which
     # its ceiling set the pace, if this leader has seen any.
@@ -218,7 +226,7 @@ def explain(
         entries=tuple(entries),
         assessments=assessments,
         passed_over=tuple(passed_over),
-        advice=advice,
+        advice=tuple(Suggestion(it.option, it.setting, it.can_hurt) for it in advice),
         terms=terms_of(job.latest.spec) if job.latest.spec else "",
         lately=lately.totals if recent and job.live else replace(account.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
