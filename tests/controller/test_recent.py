@@ -3,10 +3,8 @@
 import pytest
 
 from cotune.controller import live
-from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account
-from cotune.core.measurements import LinkSample, Measurement, Signals
+from cotune.core.measurements import LinkSample
 from cotune.history.report.content import LinkPoint
 from tests.controller.core.world import FASTER, SAFE, World
 
@@ -40,7 +38,6 @@ def test_a_restart_is_not_listed_under_the_last_decisions_reason():
     assert reasons[2].code == "restarted" != reasons[1].code
 
 
-@pytest.mark.xfail(strict=True, reason="a span of old steps keeps only its last step's setting")
 def test_a_setting_is_not_drawn_from_before_it_was_chosen():
     earlier, later = (
         Span(1, n, n, 1, it, None, 1.0, None, 0, 5.0, 5.0 * n) for n, it in [(1, SAFE), (2, FASTER)]
@@ -49,8 +46,13 @@ def test_a_setting_is_not_drawn_from_before_it_was_chosen():
     assert sum(it.seconds for it in live._steps([earlier], 0) if it.setting == FASTER) == 5
 
 
-@pytest.mark.xfail(strict=True, reason="steps are dated by their report's arrival")
-def test_steps_whose_report_waited_out_a_pause_leave_no_gap():
-    step = Measurement("job", 1, 2, 1, SAFE, 1.0, 1.0, 0.0, (), Signals(1.0))
-    books = Bookkeeper(Account(position=(1, 1), ended_at=10.0))
-    assert books.ends(50.0, [step], is_running=True) == [11.0]
+@pytest.mark.parametrize("is_new_term", [False, True])
+def test_steps_whose_report_waited_out_a_pause_leave_no_gap(is_new_term):
+    world = World()
+    (job := world.start()).step(3)
+    world.now += 40
+    if is_new_term:
+        world.elect()
+    world.settle()
+    ends = [span.ended_at for span in world.controller.jobs[job.name].trace.spans()]
+    assert ends == pytest.approx([1, 2, 3, 4], abs=0.1)

@@ -120,8 +120,12 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
 
 
 def _steps(spans: list[Span], since: float) -> list[StepPoint]:
-    recent = (span for span in spans if span.ended_at > since)
-    return [StepPoint(span.ended_at, span.seconds, span.setting, span.loss) for span in recent]
+    return [
+        StepPoint(stay.ended_at, stay.seconds, stay.setting, span.loss)
+        for span in spans
+        for stay in span.stays
+        if stay.ended_at > since
+    ]
 
 
 def _decisions(

@@ -196,6 +196,8 @@ class Account(Struct, omit_defaults=True):
         if (step.generation, step.step) <= self.position:
             return
         totals, seconds = self.totals, step.step_s
+        if step.since_s is not None and step.generation == self.position[0] + 1:
+            self.ended_at = ended_at - step.since_s  # Another leader's clock may have dated that.
         if step.generation > self.position[0] > 0:
             self._restart(step.step, ended_at - seconds)
         if step.attempts > 1 and seconds > self.step_s > 0:

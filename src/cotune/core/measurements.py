@@ -63,7 +63,7 @@ class Parts(Struct, frozen=True, array_like=True):
 
 
 class Measurement(Struct, frozen=True, array_like=True):
-    """One committed step of one job. It holds durations only, as clocks may disagree."""
+    """One committed step of one job. It holds no time of day, as clocks may disagree."""
 
     job: str
     generation: int
@@ -85,6 +85,9 @@ class Measurement(Struct, frozen=True, array_like=True):
     parts: Parts | None = None
     # Only 0.2.0 gave this: the updates of a round of local steps that was cut short.
     updates: int | None = None
+    # The lead adds these for the controller: its steady clock, and the time since its last step.
+    clock: float | None = None
+    since_s: float | None = None
 
     @property
     def is_spoiled(self) -> bool:

@@ -115,6 +115,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     doors: tuple[Address, ...] = ()
     # It is no lead, but a new process that asks for the job's last entry and its doors.
     inquires: bool = False
+    # The lead's steady clock, against which its measurements have an age.
+    clock: float = 0.0
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):

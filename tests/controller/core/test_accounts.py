@@ -84,7 +84,13 @@ def test_steps_whose_measurements_were_lost_with_their_lead_are_no_fault():
     assert (totals.faults_s, totals.seconds) == pytest.approx((4, 54))
 
 
-@pytest.mark.xfail(strict=True, reason="a hold is timed across two leaders' clocks")
+@pytest.mark.parametrize("skew", [3600, -3600])
+def test_a_restart_that_one_lead_has_timed_is_booked_whatever_the_leaders_clocks_say(skew):
+    run(account := tuned(), range(1, 11))
+    assert run(account, [11], generation=2, gap=4 + skew, since_s=5.0).faults_s == pytest.approx(4)
+
+
+@pytest.mark.xfail(strict=True, reason="with a new lead too, only two leaders' clocks time a hold")
 def test_a_leader_whose_clock_is_ahead_books_no_time_to_faults():
     run(account := tuned(), range(1, 11))
     assert run(account, range(11, 21), generation=2, gap=4 + (skew := 3600)).faults_s < skew

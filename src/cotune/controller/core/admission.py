@@ -88,7 +88,7 @@ def report_fault(job: str, report: Report) -> str | None:
         counts += (saved.generation, saved.version, saved.effective_step)
         manifests += [entry.checkpoint] if entry.checkpoint else []
     counts += (manifest.step for manifest in manifests)
-    if not all(0 <= count < _MAX_COUNT for count in counts):
+    if not all(0 <= count < _MAX_COUNT for count in (*counts, abs(report.clock))):
         return "a count is out of range"
     if any(len(text) > _MAX_REASON for text in texts):
         return f"it has a text of over {_MAX_REASON} characters"
@@ -117,6 +117,7 @@ def _is_setting(setting: Setting) -> bool:
 
 def _is_plausible(m: Measurement) -> bool:
     amounts = [m.generation, m.step, m.version, m.attempts, m.step_s, m.compute_s, m.codec_s]
+    amounts += abs(m.clock or 0.0), abs(m.since_s or 0.0)
     amounts += astuple(m.parts) if m.parts else ()
     for transfer in m.transfers:
         amounts += (transfer.sent_bytes, transfer.busy_s, transfer.capped_s)

@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Sequence
-from itertools import accumulate
 from math import inf
 
 from msgspec.structs import replace
@@ -13,10 +12,13 @@ from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
+from cotune.core.messages import Report
 from cotune.tuning.policy import Policy
 
 _QUOTE_LASTS_S = 2.0
 _RECENT_STEPS = 10
+# The most by which two machines' clocks differ in pace.
+_DRIFT = 1e-3
 
 
 class Bookkeeper:
@@ -25,20 +27,27 @@ class Bookkeeper:
         self.recent: deque[Measurement] = deque(maxlen=_RECENT_STEPS)
         self._quoted: tuple[float, Setting | None] = (-inf, None)
         self._advised_s = 0.0
+        # Of its lead: the generation, how far the leader's clock is ahead, and when that was seen.
+        self._clocks = (0, inf, 0.0)
 
-    def ends(self, now: float, steps: Sequence[Measurement], is_running: bool) -> list[float]:
-        """Leads report only durations, so steps are laid back from their report's arrival.
+    def ends(self, now: float, report: Report) -> list[float]:
+        """When each of its steps ended, on the leader's clock.
 
-        A job that has stopped may have done so long ago, in an outage. Its steps follow the last.
+        A report may have waited, so the quickest of its lead's shows how the two clocks differ.
         """
-        account, seconds = self.account, [step.step_s for step in steps]
-        new = [step for step in steps if (step.generation, step.step) > account.position]
-        if not is_running:
-            last = max(account.ended_at, account.opened_at)
-            now = (
-                min(now, last + sum(step.step_s for step in new)) if last or account.cause else now
-            )
-        return [now - later for later in accumulate(reversed(seconds), initial=0.0)][-2::-1]
+        if not report.measurements:
+            return []
+        generation, ahead_s, seen_at = self._clocks
+        if generation != report.generation:  # Its lead may be another.
+            ahead_s = inf
+        ahead_s = min(now - report.clock, ahead_s + _DRIFT * (now - seen_at))
+        self._clocks = report.generation, ahead_s, now
+        ends, last = [], self.account.ended_at or now
+        for step in report.measurements:
+            # One that a lost lead timed is taken to have followed the step before it.
+            last = min(now, last + step.step_s if step.clock is None else step.clock + ahead_s)
+            ends.append(last)
+        return ends
 
     def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
         """A policy with no prediction, as just after a failover, leaves the last one standing."""

@@ -5,6 +5,7 @@ The newest steps are kept one by one. The whole run is kept in spans, which wide
 
 from copy import copy
 from math import isfinite
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -15,6 +16,15 @@ from cotune.core.messages import ORIGIN
 
 RECENT_STEPS = 100
 MAX_SPANS = 128
+_KEPT_STAYS = 8
+
+
+class Stay(NamedTuple):
+    """Steps in a row at one setting."""
+
+    setting: Setting
+    seconds: float
+    ended_at: float
 
 
 class Span(Struct, array_like=True, gc=False):
@@ -34,8 +44,20 @@ class Span(Struct, array_like=True, gc=False):
     seconds: float
     # On the leader's clock. 0 in a ledger that was written before this was kept.
     ended_at: float = 0.0
+    # Its last few, if it has had more than one.
+    several: tuple[Stay, ...] = ()
+
+    @property
+    def stays(self) -> tuple[Stay, ...]:
+        return self.several or (Stay(self.setting, self.seconds, self.ended_at),)
 
     def absorb(self, later: "Span") -> None:
+        (*stays, last), (first, *rest) = self.stays, later.stays
+        if last.setting == first.setting:
+            stays += first._replace(seconds=last.seconds + first.seconds), *rest
+        else:
+            stays += last, first, *rest
+        self.several = tuple(stays[-_KEPT_STAYS:]) if len(stays) > 1 else ()
         steps = self.steps + later.steps
         if self.loss is None:
             self.loss = later.loss

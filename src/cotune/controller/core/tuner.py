@@ -66,7 +66,7 @@ class Tuner:
     def observe(self, now: float, job: Job, report: Report) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
-        ends = job.books.ends(now, report.measurements, report.phase == "running")
+        ends = job.books.ends(now, report)
         for measurement, ended_at in zip(report.measurements, ends, strict=True):
             if job.admitted:
                 job.books.price(now, job.admitted, measurement.setting, self.policy)

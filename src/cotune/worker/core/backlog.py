@@ -3,6 +3,8 @@
 from collections import deque
 from itertools import islice
 
+from msgspec.structs import replace
+
 from cotune.core.configuration import Position
 from cotune.core.measurements import Measurement
 from cotune.core.messages import MEASUREMENTS_PER_REPORT
@@ -16,9 +18,15 @@ class Backlog:
         self._sent: deque[Measurement] = deque()
         self.unsent: deque[Measurement] = deque(maxlen=CAPACITY)
         self._last_sent: Position | None = None
+        self._added_at: float | None = None
 
     def __len__(self) -> int:
         return len(self._sent) + len(self.unsent)
+
+    def add(self, now: float, measurement: Measurement) -> None:
+        since_s = None if self._added_at is None else now - self._added_at
+        self.unsent.append(replace(measurement, clock=now, since_s=since_s))
+        self._added_at = now
 
     def next_batch(self) -> tuple[Position | None, tuple[Measurement, ...]]:
         """Mark the oldest unsent measurements as sent; return what they follow, and them."""

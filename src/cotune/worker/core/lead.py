@@ -279,7 +279,7 @@ class Lead:
         return in_force
 
     def committed(self, now: float, measurement: Measurement) -> list[Work]:
-        self._backlog.unsent.append(measurement)
+        self._backlog.add(now, measurement)
         self._holds = measurement.generation, measurement.step
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
@@ -540,6 +540,7 @@ class Lead:
                     committed=self._committed_version,
                     missed=self._missed,
                     measurements=batch,
+                    clock=now,
                     follows=follows,
                     more=more,
                     request=self._request,
