@@ -135,7 +135,7 @@ class LiveJob:
 
 
 class Rig:
-    def __init__(self, policy="untuned", cap=None):
+    def __init__(self, policy="untuned", cap=None, http_credentials=(None, None)):
         links = (
             LinkSpec(0, 1e9, fleet_cap=cap, monitored=not cap),
             LinkSpec(1, 1e9, monitored=False),
@@ -144,7 +144,7 @@ class Rig:
         addresses = free_addresses(4)
         self.replicas, self.web = tuple(addresses[:2]), addresses[2:]
         self.operator = Operator(self.replicas, issue(SECRET, OPERATOR), PATIENCE_S)
-        self.tasks = []
+        self.tasks, self.http_credentials = [], http_credentials
 
     async def __aenter__(self):
         self.ledger = MemoryLedger()
@@ -159,6 +159,7 @@ class Rig:
                 ledger=None,
                 http=http,
                 all_http=tuple(self.web),
+                http_credentials=self.http_credentials[number],
             )
             self.spawn(replica.run_replica(plan))
         self.term = self.ledger.elect(0)

@@ -5,14 +5,15 @@ import re
 from datetime import UTC, datetime
 
 import pytest
-from playwright.async_api import expect
+from playwright.async_api import Error, expect
 
+from cotune.cluster import create_cluster
 from cotune.controller import web
 from cotune.controller.core.work import Cancel, Freeze, Pin
-from tests.controller.core.world import FAST
+from tests.controller.core.world import FAST, fleet_of
 from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
 from tests.controller.test_replica import get
-from tests.history.browser import PHONE, needs_browser, shown_jobs, tab
+from tests.history.browser import PHONE, install_authority, needs_browser, shown_jobs, tab
 
 expect.set_options(timeout=1000 * PATIENCE_S)
 
@@ -22,11 +23,11 @@ def hasty(monkeypatch):
     monkeypatch.setattr(web, "REFRESH_S", 0.3)
 
 
-def viewer_of(rig, replica):
+def viewer_of(rig, replica, home=None):
     """A browser knows the password only for the replica at which it was typed."""
     origin, password = web.origin(rig.web[replica]), web.viewer_password(SECRET)
     known = {"username": web.VIEWER, "password": password, "origin": origin}
-    return tab(viewport=PHONE, http_credentials=known)
+    return tab(home, viewport=PHONE, http_credentials=known)
 
 
 @needs_browser
@@ -125,6 +126,30 @@ async def test_an_old_pass_is_renewed_at_home_or_else_the_page_asks_to_sign_in(m
         monkeypatch.setattr(web, "_passes", lambda _: ["later still"])
         await expect(page.locator("#age")).to_contain_text("pass has expired")
         await expect(page.locator("#age a")).to_have_attribute("href", f"{web.origin(rig.web[0])}/")
+
+
+@needs_browser
+@synchronous
+async def test_over_https_a_browser_with_the_viewers_authority_follows_the_leader(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(web, "is_loopback", lambda _: False)
+    cluster = create_cluster(tmp_path / "cluster", fleet_of(policy="untuned"))
+    async with Rig(http_credentials=[cluster.web_certificates(n) for n in (0, 1)]) as rig:
+        await rig.start()
+        address = f"https://{rig.web[0]}"
+        async with viewer_of(rig, 0) as page:
+            with pytest.raises(Error, match="ERR_CERT_AUTHORITY_INVALID"):
+                await page.goto(address)
+
+        install_authority(tmp_path, cluster.web_certificates(0).authority)
+        async with viewer_of(rig, 0, tmp_path) as page:
+            await page.goto(address)
+            await expect(page.locator("#timeline [data-job=job]")).to_be_visible()
+            rig.tasks[0].cancel()
+            rig.ledger.elect(1)
+            await rig.operator.command(Freeze(True))
+            await expect(page.locator(".figures")).to_contain_text("Frozen")
 
 
 @synchronous
