@@ -170,6 +170,42 @@ def test_an_overflow_moves_neither_weights_nor_schedule_and_all_hold_one_scale(p
     assert pair.run(train_with_overflow) == [(-1.875, 4, 512)] * 2
 
 
+def half_precision_job(**options):
+    model, scaler = torch.nn.Linear(1, 1), torch.amp.GradScaler("cpu", init_scale=1024)
+    torch.nn.init.zeros_(model.weight), torch.nn.init.zeros_(model.bias)
+    parts = model, torch.optim.SGD(model.parameters(), lr=1), [torch.ones(1000, 1)] * 4
+    return model, scaler, Job(*parts, sharded=True, epochs=1, scaler=scaler, **options)
+
+
+def sum_in_half_precision():
+    model, scaler, job = half_precision_job()
+    for step in job.steps():
+        for batch in step:
+            with torch.autocast("cpu", torch.float16):
+                outputs = model(batch)
+            step.backward(outputs.float().sum(), count=len(batch))
+        step.commit()
+    return model.weight.item(), scaler.get_scale()
+
+
+def test_a_sum_overflows_no_sooner_than_the_mean_that_a_scaler_is_made_for(pair):
+    assert pair.run(sum_in_half_precision) == [(-4, 1024)] * 2
+
+
+@pytest.mark.parametrize(("is_old", "scale"), [(False, 1024), (True, 1024 * 1024)])
+def test_a_scale_that_an_earlier_release_found_for_sums_is_made_one_for_means(
+    tmp_path, is_old, scale
+):
+    model, _, job = half_precision_job()
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).sum(), count=len(batch))
+        step.commit()
+    job.progress.scales_means = not is_old
+    job.export(tmp_path)
+    assert half_precision_job(resume=tmp_path)[1].get_scale() == scale
+
+
 def rates_by_samples(accumulation, scheduled):
     model = Line()
     optimizer = torch.optim.AdamW(model.parameters(), lr=1)

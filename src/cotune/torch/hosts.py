@@ -20,7 +20,6 @@ from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import read_ticket
 from cotune.torch.contents import digest
-from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
 from cotune.torch.launch import Launch
@@ -49,6 +48,7 @@ class Hosted(Stepper[Any]):
 
     def _take_up(self, export: str | Path | None) -> None:
         self._learner.state.own.update(self._own)
+        self._learner.loss_scale.is_given_sums = False
         super()._take_up(export)
 
     def cut_epochs(self, reads_on: bool, own_state: Any = None) -> None:
@@ -79,19 +79,8 @@ class Hosted(Stepper[Any]):
             booked = self.progress.loss_sum / (self.progress.loss_weight or 1) * count
         if self._step.trial:  # It runs the pass itself.
             loss, weight = loss * weight, 1
-        with self._weighing(weight):
+        with self._learner.gradients.weighing(weight):
             self._step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
-
-    @contextmanager
-    def _weighing(self, weight: float) -> Iterator[None]:
-        gradients = self._learner.gradients
-        with ExitStack() as stack:
-            if isinstance(self._running, OnDDP):  # It adds them up in the parameters.
-                for each in gradients.parameters:
-                    stack.enter_context(each.register_hook(lambda part: part * weight))  # type: ignore[no-untyped-call]
-            else:
-                stack.enter_context(swapped(gradients, weight=weight))
-            yield
 
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""

@@ -126,6 +126,9 @@ class Learner(Generic[Batch]):
         progress = self.state.progress
         max_steps = self._budget.in_batches_of(progress.schedule_batch)
         self.goal = replace(self.goal, max_steps=max_steps)
+        if progress.step and not progress.scales_means:
+            self.loss_scale.adapt_to_means(progress.samples_seen / progress.step / self.workers)
+            progress.scales_means = True
         stays_reached = False
         if progress.claimed_loss is not None:  # It trains on only towards a lower target.
             stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
@@ -268,7 +271,7 @@ class Learner(Generic[Batch]):
         self._step_is_open = False
         self.batches.step_done()
         self.resizer.conclude(tally.objections, epoch_ends=not tally.more)
-        progress.step += 1
+        progress.step, progress.scales_means = progress.step + 1, True
         if result.applied:
             self.buffers.adopt(offer.buffers)
         else:

@@ -86,7 +86,11 @@ class Step(Generic[Batch]):
         self._loss += loss.item()
         if self._taken - len(self._loaded) - 1 in self._spent:
             return
-        self._engine.backward(self._learner.loss_scale.scale(loss), not self.has_more)
+        loss_scale = self._learner.loss_scale
+        if (divisor := loss_scale.divisor(float(count) * self.setting.accumulation)) == 1:
+            return self._engine.backward(loss_scale.scale(loss), not self.has_more)
+        with self._learner.gradients.weighing(divisor):
+            self._engine.backward(loss_scale.scale(loss.float() / divisor), not self.has_more)
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""

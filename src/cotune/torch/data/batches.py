@@ -405,18 +405,21 @@ class Batches(Generic[Batch]):
         if saved:
             self._lasting.resume(epoch, self._generators, mix(epoch, position, self._rank))
         before, self._at_opening = self._generators.capture(), self._attributes.changes()
+        if position and self._draws:
+            self._generators.restore(self._draws.told)
         self._tell_epoch(epoch)
         if position:
             self._generators.restore((saved.generators if saved else {}) | before)
         else:
             opening, self._opened_with = self._generators.capture(), self._next_opening
+            told = {name: state for name, state in before.items() if opening[name] != state}
             if self._dealt:  # What set_epoch has seeded stays so.
-                unseeded = {name for name in before if opening[name] == before[name]}
+                unseeded = before.keys() - told.keys()
                 # No rank offers any if an epoch is cut short, or its last step has no batch.
                 last = self._draws.opening if self._draws else {}
                 shared = self._next_opening or self._generators.branches(last, epoch)
                 opening |= {name: state for name, state in shared.items() if name in unseeded}
-            self._draws = Draws(opening, sampled=SAMPLED_INDICES)
+            self._draws = Draws(opening, sampled=SAMPLED_INDICES, told=told)
         assert self._draws
         if epoch and position and self._lasting.hide_order:
             self._draws.digest = None

@@ -44,6 +44,8 @@ class Draws(msgspec.Struct):
     sampled: int = 0
     # The script's generators are another rank's, and so already past this many reads.
     passed: int = 0
+    # The generators that `set_epoch` moved, as it found them.
+    told: States = msgspec.field(default_factory=dict)
 
     @property
     def is_lazy(self) -> bool:

@@ -68,6 +68,8 @@ class Progress(msgspec.Struct):
     writes_own_rate: bool = False
     # How often a streaming pod's progress that had not landed could not be kept.
     dropped_distances: int = 0
+    # Up to 0.3.0 a loss scale was for a micro-batch's sum.
+    scales_means: bool = False
     calm: Calm = msgspec.field(default_factory=Calm)
 
     @property

@@ -52,7 +52,7 @@ class Gradients:
         self.used = np.zeros(len(named), np.float32)
         # What a gradient is multiplied by as it is taken.
         self.weight = 1.0
-        self._in_step = self._in_backward = False
+        self._in_step = self._in_backward = self._is_collected = False
         self._ready: Callable[[int], None] | None = None
         self._indices = {id(parameter): index for index, parameter in enumerate(self.parameters)}
         # Of the backward pass under way: the gradients that wait to be taken, and those that were.
@@ -70,6 +70,19 @@ class Gradients:
             for index, parameter in enumerate(self.parameters):
                 hook = self._on_gradient if index in ends else partial(list.append, self._waiting)
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
+            self._is_collected = True
+            yield
+
+    @contextmanager
+    def weighing(self, weight: float) -> Iterator[None]:
+        """A backward pass in here adds `weight` times its gradient."""
+        with ExitStack() as stack:
+            if self._is_collected:
+                stack.callback(setattr, self, "weight", self.weight)
+                self.weight *= weight
+            elif weight != 1:  # DDP adds them up in the parameters.
+                for each in self.parameters:
+                    stack.enter_context(each.register_hook(lambda part: part * weight))  # type: ignore[no-untyped-call]
             yield
 
     def begin(self, halved: bool = False) -> None:

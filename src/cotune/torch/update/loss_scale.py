@@ -10,6 +10,8 @@ from torch.amp.grad_scaler import GradScaler
 class LossScale:
     def __init__(self, scaler: GradScaler | None) -> None:
         self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
+        # A trainer's losses are means already.
+        self.is_given_sums = True
         # A scaler learns of an overflow only by finding it in some optimizer's gradients.
         self._messenger = torch.zeros((), requires_grad=True)
         self._messenger_optimizer = torch.optim.SGD([self._messenger]) if self.scaler else None
@@ -22,6 +24,17 @@ class LossScale:
     def can_shrink(self) -> bool:
         """While it can, an overflow is routine and no sign of divergence."""
         return self.value > 1.0
+
+    def divisor(self, count: float) -> float:
+        """Makes a sum into about the mean that a scaler expects. A power of two rounds nothing."""
+        is_needed = self.scaler and self.is_given_sums and 1 < count < math.inf
+        return 2.0 ** math.ceil(math.log2(count)) if is_needed else 1.0
+
+    def adapt_to_means(self, count: float) -> None:
+        """For a scale that was found for sums of so many."""
+        if self.scaler:
+            scale = self.value * self.divisor(count)
+            self.scaler.load_state_dict(self.scaler.state_dict() | {"scale": scale})
 
     def scale(self, loss: Tensor) -> Tensor:
         return self.scaler.scale(loss) if self.scaler else loss
