@@ -1,10 +1,11 @@
-"""A generator can tell a `break` from an exception that ends the loop over it."""
+"""A generator can tell a `break` or an exit from an exception that ends the loop over it."""
 
+import sys
 from contextlib import suppress
 
 import pytest
 
-from cotune.torch.engines.leaving import is_by_break
+from cotune.torch.engines.leaving import is_on_purpose
 
 
 def passed_on(steps):
@@ -26,6 +27,11 @@ def by_return(steps):
         return step
 
 
+def by_exit(steps):
+    for _ in steps():
+        sys.exit()
+
+
 def by_raise(steps):
     for _ in steps():
         raise ValueError
@@ -42,17 +48,20 @@ def by_raise_with_a_name(steps):
         raise ValueError
 
 
+ON_PURPOSE = by_break, by_return, by_exit
+
+
 @pytest.mark.parametrize("wrap", [iter, enumerate, passed_on, tqdm])
-@pytest.mark.parametrize("leave", [by_break, by_return, by_raise, by_call, by_raise_with_a_name])
-def test_only_a_break_or_a_return_is_taken_for_one(wrap, leave):
+@pytest.mark.parametrize("leave", [*ON_PURPOSE, by_raise, by_call, by_raise_with_a_name])
+def test_an_error_is_told_from_leaving_on_purpose(wrap, leave):
     seen = []
 
     def steps():
         try:
             yield from range(3)
         finally:
-            seen.append(is_by_break())
+            seen.append(is_on_purpose())
 
-    with suppress(ValueError):
+    with suppress(ValueError, SystemExit):
         leave(lambda: wrap(steps()))
-    assert seen == [leave in (by_break, by_return)]
+    assert seen == [leave in ON_PURPOSE]

@@ -77,6 +77,37 @@ def fail(job, model, step):
         raise ValueError("the script's own")
 
 
+def test_an_exception_in_the_loop_saves_the_last_step(launch):
+    with pytest.raises(RuntimeError, match="the script's own"):
+        launch.run(script, fail, {"state": {}})
+    assert launch.run(script, None, {"state": {}})[0][0] == [6]
+
+
+def cut_the_rate(at, fails):
+    model, job = line_job([[1]] * 9)
+    (group,) = job._learner.updater.schedule.optimizer.param_groups
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        number = step.commit().step
+        if fails:
+            fail(job, model, number)
+        if number in at:
+            group["lr"] /= 2
+    return group["lr"]
+
+
+FIRST_CUT = pytest.mark.xfail(strict=True, reason="nothing showed that the script had more to do")
+
+
+@pytest.mark.parametrize("at", [(2, 5), pytest.param((5,), marks=FIRST_CUT)])
+def test_an_exception_loses_no_cut_of_the_rate(launch, at):
+    launch.workers = launch.environment["WORLD_SIZE"] = 1
+    with pytest.raises(RuntimeError, match="the script's own"):
+        launch.run(cut_the_rate, at, True)
+    assert launch.run(cut_the_rate, at, False) == [0.5 ** len(at)]
+
+
 def fail_in_the_next_step(job, model, step):
     if step == 5:
         model.register_forward_hook(lambda *_: fail(job, model, step))
@@ -146,15 +177,15 @@ def test_no_rank_saves_weights_that_another_has_left_over(launch, tmp_path):
 
 
 NAMED_STEPS = """
+import torch
 from tests.pytorch.toys import line_job
-model, job = line_job([[1]] * 9)
+model, job = line_job([[1]] * 9, state={"meter": torch.nn.Linear(1, 1)})
 steps = job.steps()
 for step in steps:
     for batch in step:
-        if job.progress.step == 5:
-            raise SystemExit(3)
         step.backward(model(batch), count=1)
-    step.commit()
+    if step.commit().step == 5:
+        raise SystemExit(3)
 """
 
 

@@ -16,7 +16,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.exiting import at_exit
-from cotune.torch.engines.leaving import is_by_break
+from cotune.torch.engines.leaving import is_on_purpose
 from cotune.torch.engines.posting import (
     Apply,
     Call,
@@ -241,7 +241,9 @@ class Tuned:
         if self._applied_steps < _FIRST_STEPS:
             _log.warning("rank %d leaves unsaved, as it has only begun", rank)
             return None
-        may_lag = self.hooks_lag() if self.hooks_lag else not is_by_break()
+        learner = self._learner
+        has_more = learner.state.has_scripts_objects or learner.updater.schedule.was_set_by_hand
+        may_lag = self.hooks_lag() if self.hooks_lag else has_more and not is_on_purpose()
         self._trainer.has_broken_off = self._is_between_steps and may_lag
         self._save_unasked()
         return None
