@@ -105,3 +105,14 @@ def test_a_second_launch_waits_for_the_ranks_of_one_that_gave_way_to_wind_down()
     assert first.stopped and not second.configuration
     run(world, 1)
     assert second.configuration
+
+
+def test_a_new_leader_books_no_ceiling_that_a_job_has_given_up_to_another():
+    world = World(fleet_of(cap=100.0))
+    first, second = world.start("a"), world.submit("b")
+    while not second.configuration:
+        first.step()
+        world.tick()
+        world.settle()
+    world.elect()
+    assert fleet_status(world.controller, world.now).links[0].granted == 100

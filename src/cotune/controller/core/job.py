@@ -543,6 +543,8 @@ class Job:
             return
         if not (confirmed and confirmed.risky):
             self._trial_began_at = now
+        # Others may now be given what it has left, so a new leader must not book that for it too.
+        self.must_save |= bool(confirmed and confirmed.grant.ceiling > newest.grant.ceiling)
         self.confirmed = newest
         self.progress.landed()
         if newest.risky:
