@@ -39,6 +39,7 @@ from cotune.torch.groups import seal_groups
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
+from cotune.torch.methods.disparity import STEPS_TO_RECOVER
 from cotune.torch.methods.weights import have_extremes, share_memory
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.optimizer_part import OptimizerPart
@@ -219,6 +220,13 @@ class Stepper(Generic[Batch]):
             self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()
+        is_short = spec.length is not None and spec.length < STEPS_TO_RECOVER
+        would_stream = codes and (tolerance or extra_training) and self._spec.may_stream
+        if would_stream and is_short and self._learner.doubts_split and not batches.elastic:
+            self._spec = self._spec.as_one_model()
+            if self.rank == 0:
+                words = "the job is too short to find out whether its pods' data is alike"
+                _log.warning("%s, so it does not stream: pass min_bits if it is", words)
         self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False
         self._running: Engine | None = None
