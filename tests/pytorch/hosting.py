@@ -113,14 +113,17 @@ no_dropout = partial(patch.object, torch.nn.functional, "dropout", lambda inputs
 
 @contextmanager
 def aborting(saves_before, aborts):
-    """One worker, whose step `aborts` is aborted once, as when another worker is replaced."""
+    """One worker, whose step `aborts` is aborted once, as when another worker is replaced.
+
+    It goes back to the state before step `saves_before`, or with None keeps its own.
+    """
 
     class Aborting(Alone):
         saved, goes_back, has_aborted = None, False, False
 
         def next_step(self):
             if self.goes_back:
-                self._learner.restore(self.saved)
+                self._learner.restore(self.saved) if self.saved else self._learner.resume()
                 self.goes_back = False
             elif self._learner.state.progress.step + 1 == saves_before:
                 self.saved = self._learner.state.pack()
@@ -133,6 +136,7 @@ def aborting(saves_before, aborts):
             return super().commit(contribution, setting)
 
     def engine(job, stack):
+        job._learner.batches.keeps_marks = True
         stack.enter_context(job._learner.gradients.collected_during_backward())
         return Aborting(job._learner, job._spec.default)
 

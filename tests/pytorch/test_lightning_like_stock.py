@@ -113,40 +113,6 @@ def test_a_checkpoints_hook_may_read_what_the_validation_gave(tmp_path):
         assert fit(Trainer, SavesItsScore(), points(8))[1] == 6
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="the job notes its start before any step")
-def test_a_checkpoints_hook_is_not_called_before_the_first_step(tmp_path):
-    class ReadsTheMetric(Module):
-        def on_save_checkpoint(self, checkpoint):
-            checkpoint["score"] = self.trainer.callback_metrics["val_loss"]
-
-    with hosting.ticket(tmp_path):
-        fit(Trainer, ReadsTheMetric(), points(8))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relaunch calls the hook again")
-def test_a_save_just_after_an_epochs_opening_hook_has_it_count_once(tmp_path, monkeypatch):
-    class Halves(Module):
-        saves = False
-
-        def on_train_epoch_start(self):
-            self.trainer.optimizers[0].param_groups[0]["lr"] /= 2
-            if self.saves and self.current_epoch == 1:
-                self.trainer.job.export(tmp_path / "export")
-                raise hosting.Crash
-
-    def run(saves):
-        (module := Halves()).saves = saves
-        module.configure_optimizers = lambda: torch.optim.SGD(module.parameters(), lr=0.1)
-        return fit(Trainer, module, points(8))
-
-    with hosting.ticket(tmp_path):
-        unbroken = run(False)
-        with suppress(hosting.Crash):
-            run(True)
-    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
-    assert run(False)[0].expected == unbroken[0]
-
-
 @pytest.mark.parametrize(
     ("name", "change"),
     [

@@ -4,7 +4,7 @@ import io
 import pickle
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from copy import copy, deepcopy
 from typing import Any
 
@@ -14,8 +14,8 @@ from lightning.pytorch.trainer import call
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
-from cotune.core.errors import InputError
-from cotune.torch.hosts import swapped
+from cotune.core.errors import CotuneError, InputError
+from cotune.torch.hosts import has_own_hook, swapped
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart
 
@@ -74,10 +74,12 @@ class Books:
         """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
         if self._latest is None and self.has_begun:
             trainer, loop = self._trainer, self._trainer.fit_loop
+            checkpoint, is_whole = self._dump()
             self._latest = {
                 "format": FORMAT,
                 "step": trainer.global_step,
-                "checkpoint": self._pack(self._dump()),
+                "checkpoint": self._pack(checkpoint, is_whole),
+                "is_whole": is_whole,
                 "should_stop": trainer.should_stop,
                 "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
                 "is_validating": loop.epoch_loop.is_validating,
@@ -88,14 +90,17 @@ class Books:
         return self._latest or {}
 
     def load_state_dict(self, saved: Any) -> None:
-        if not saved or (self._latest and snapshots.pack(saved) == snapshots.pack(self._latest)):
+        trainer, loop = self._trainer, self._trainer.fit_loop
+        if not saved:
+            return
+        is_latest = self._latest and snapshots.pack(saved) == snapshots.pack(self._latest)
+        if is_latest and (not self.has_begun or saved["epoch"][0] == loop.open_epoch):
             return  # Nothing has happened since, so there is no resume for hooks to hear of.
         if not self.has_begun and saved.get("step", -1) == self._own_step:
             self._latest = saved
             return  # The script's own checkpoint is as new, and has been loaded.
-        trainer, loop = self._trainer, self._trainer.fit_loop
         if "format" in saved:
-            self._restore(self._unpack(saved["checkpoint"]))
+            self._restore(self._unpack(saved["checkpoint"]), saved.get("is_whole", True))
             trainer._logger_connector._callback_metrics = dict(saved["metrics"])
         else:
             call._call_callbacks_load_state_dict(trainer, saved)
@@ -109,6 +114,8 @@ class Books:
         trainer.should_stop = saved["should_stop"] and (self.has_begun or has_converged)
         self.was_restored = True
         self.thaw()
+        if "format" in saved and loop.open_epoch is None:  # As they were when they were saved.
+            self._latest, self.is_frozen = deepcopy(saved), True
         if self.has_begun:
             self.restore_counters()
             loop.forget_restart()
@@ -121,23 +128,59 @@ class Books:
             connector.restore_loops()
         connector._loaded_checkpoint = {}
 
-    def _dump(self) -> dict[str, Any]:
+    def _dump(self) -> tuple[dict[str, Any], bool]:
+        """And whether it has what `on_save_checkpoint` adds, which may need a later metric."""
         trainer, noted = self._trainer, self._data_state
+        dump = trainer._checkpoint_connector.dump_checkpoint
         with nullcontext() if noted is None else swapped(trainer.datamodule, state_dict=noted.copy):
-            return dict(trainer._checkpoint_connector.dump_checkpoint(False))
+            try:
+                return dict(dump(False)), True
+            except Exception as error:
+                with self._without("on_save_checkpoint"):
+                    checkpoint = dict(dump(False))
+                if trainer.global_step and self._is_read:  # Else a relaunch loses nothing.
+                    raise InputError(
+                        f"on_save_checkpoint raised {error!r} for the cluster's checkpoint of step "
+                        f"{trainer.global_step}, which on_load_checkpoint would need: let it work "
+                        "after any step"
+                    ) from error
+                return checkpoint, False
 
-    def _restore(self, checkpoint: dict[str, Any]) -> None:
+    @property
+    def _hearers(self) -> list[Any]:
+        return [self._trainer.lightning_module, *self._trainer.callbacks]
+
+    @property
+    def _is_read(self) -> bool:
+        return has_own_hook(self._hearers, "on_load_checkpoint", "lightning")
+
+    @contextmanager
+    def _without(self, hook: str) -> Iterator[None]:
+        """Lightning's own callbacks keep theirs."""
+        with ExitStack() as stack:
+            for each in self._hearers:
+                if has_own_hook([each], hook, "lightning"):
+                    stack.enter_context(swapped(each, **{hook: lambda *_: None}))
+            yield
+
+    def _restore(self, checkpoint: dict[str, Any], is_whole: bool) -> None:
         """The job has restored the model, the optimizer and the schedulers, and they stay so."""
+        if self.has_begun and not is_whole and self._is_read and self._trainer.global_step:
+            raise CotuneError(
+                "the job must go back to its start, for which on_save_checkpoint raised: launch it "
+                "again"
+            )
         trainer, model = self._trainer, ModelPart(self._trainer.lightning_module)
         connector, weights = trainer._checkpoint_connector, deepcopy(model.state_dict())
         connector._loaded_checkpoint = self._counters = checkpoint
-        call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)
-        trainer.strategy.load_model_state_dict(checkpoint, strict=False)
-        connector.restore_datamodule()
-        connector.restore_callbacks()
+        with nullcontext() if is_whole else self._without("on_load_checkpoint"):
+            call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)
+            trainer.strategy.load_model_state_dict(checkpoint, strict=False)
+            connector.restore_datamodule()
+            connector.restore_callbacks()
         model.load_state_dict(weights)
 
-    def _pack(self, checkpoint: dict[str, Any]) -> dict[str, Any]:
+    def _pack(self, checkpoint: dict[str, Any], is_whole: bool) -> dict[str, Any]:
         names = {_place(tensor): name for name, tensor in self._held().items() if tensor.numel()}
 
         def refer(value: Any) -> Any:
@@ -154,7 +197,7 @@ class Books:
             else:
                 pickled[key] = self.pickled(value)
         if not self._is_checked:
-            self._is_checked = True
+            self._is_checked = is_whole
             self._unpickle(pickled)
         return {"plain": plain, "pickled": pickled}
 

@@ -1,8 +1,7 @@
 """Lightning's loop over epochs, around a job's steps."""
 
 import os
-from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from copy import deepcopy
 from typing import Any
 
@@ -17,8 +16,9 @@ from cotune.lightning.books import Books
 from cotune.lightning.loaders import LoaderStates, as_one
 from cotune.lightning.meeting import Meeting
 from cotune.lightning.signals import terminated
-from cotune.lightning.steps import AVERAGING, StepLoop
-from cotune.torch.hosts import Hosted, refuse, require_same_workers, swapped
+from cotune.lightning.steps import StepLoop
+from cotune.torch.holding import Options, swap_options
+from cotune.torch.hosts import Hosted, has_own_hook, refuse, require_same_workers, swapped
 
 
 class FitLoop(_FitLoop):
@@ -35,7 +35,7 @@ class FitLoop(_FitLoop):
         self._options = options
         self._loader_states: LoaderStates | None = None
         self._unread: list[dict[str, Any]] = []
-        self._restored_options: list[dict[str, Any]] = []
+        self._restored_options: Options = []
         # Callbacks have heard it begin, but not end; maybe in another process.
         self.open_epoch: int | None = None
 
@@ -57,14 +57,15 @@ class FitLoop(_FitLoop):
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
-        as_written = self._swap_options()
+        as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()
+        self.job.holding.frozen = ["shared trainer"]
         self.job.cut_epochs(reads_on=False, own_state=self._loader_states)
         self._fix_options(self.job)
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         if self.job.progress.step or self.books.was_restored:
-            self._restored_options = self._swap_options(as_written)
+            self._restored_options = swap_options(self.trainer.optimizers[0], as_written)
 
     def _fix_options(self, job: Hosted) -> None:
         trainer = self.trainer
@@ -79,15 +80,8 @@ class FitLoop(_FitLoop):
 
     def restore_options(self) -> None:
         """Under the stock trainer, `on_fit_start` neither sees nor overrules a checkpoint's."""
-        self._swap_options(self._restored_options)
+        swap_options(self.trainer.optimizers[0], self._restored_options)
         self._restored_options = []
-
-    def _swap_options(self, new: Sequence[dict[str, Any]] = ()) -> list[dict[str, Any]]:
-        groups = self.trainer.optimizers[0].param_groups
-        old = [deepcopy({k: v for k, v in group.items() if k != "params"}) for group in groups]
-        for group, options in zip(groups, new, strict=False):
-            group.update(options)
-        return old
 
     def _make_job(self) -> Hosted:
         trainer, steps = self.trainer, self.epoch_loop
@@ -162,16 +156,18 @@ class FitLoop(_FitLoop):
 
         def validate_and_report() -> None:
             steps.has_validated = True
-            with books.frozen():  # If a signal interrupts it, the next launch begins it again.
+            held = job.holding.over_evaluation(in_step=steps.is_in_step)
+            # If a signal interrupts it, the next launch begins it again.
+            with books.frozen(), held if books.is_frozen else nullcontext():
                 validate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
         self.held.enter_context(job.before_updates(steps.before_update))
-        sharing = job.sharing_signals(lambda: not books.is_frozen, self._swap_average)
+        sharing = job.sharing_signals(lambda: not books.is_frozen)
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
-            self._before_step()
+            self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
                 books.note_data_module()
                 result = steps.train(job, step)
@@ -185,33 +181,29 @@ class FitLoop(_FitLoop):
         self._end_epoch()
         self.on_run_end()
 
-    def _swap_average(self) -> None:
-        """As Lightning's callback does at each end of a validation."""
-        trainer: Any = self.trainer
-        for each in trainer.callbacks:
-            if isinstance(each, AVERAGING) and each._average_model is not None:
-                each._swap_models(trainer.lightning_module)
-
     def forget_restart(self) -> None:
         """The job knows its place, so Lightning need not guess."""
         for loop in self, self.epoch_loop, self.epoch_loop.val_loop:
             loop.on_iteration_done()
 
-    def _before_step(self) -> bool:
+    def _before_step(self, opens: bool = True) -> bool:
         """Whether to stop. After a restore, an epoch may have yet to end."""
         assert self.job
         progress = self.job.progress
         if self.open_epoch != progress.epoch:
             self._end_epoch()
-            if not (self.stops or progress.finished):
+            if opens and not (self.stops or progress.finished):
                 self._count_epochs(progress.epoch, is_open=False)
                 self.open_epoch = progress.epoch
-                self.on_advance_start()
+                hearers = self.trainer.lightning_module, *self.trainer.callbacks  # type: ignore[attr-defined]
+                is_heard = has_own_hook(hearers, "on_train_epoch_start", "lightning")
+                with self.job.opening_epoch(is_held=is_heard and self.books.is_frozen):
+                    self.on_advance_start()
                 if not progress.position:
                     self.epoch_loop.reset()
         self.job.refuse_changes()
         self.books.outdate()
-        if self.stops or progress.finished:
+        if self.open_epoch is None or self.stops or progress.finished:
             return self.stops
         self._count_epochs(progress.epoch)
         return False

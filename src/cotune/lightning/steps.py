@@ -17,9 +17,9 @@ from cotune.torch import Step, StepResult
 from cotune.torch.hosts import Hosted, swapped
 
 # Lightning 2.5 has none.
-AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
+_AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
 # Even on a worker that had no batch. These meet in the process group, or keep an average.
-_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, AVERAGING
+_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, _AVERAGING
 
 
 class StepLoop(_TrainingEpochLoop):
@@ -49,6 +49,10 @@ class StepLoop(_TrainingEpochLoop):
     def global_step(self) -> int:
         """A schedule may read it, as the job steps that before Lightning has counted."""
         return self._job.progress.own_steps if self._is_committing else super().global_step
+
+    @property
+    def is_in_step(self) -> bool:
+        return hasattr(self, "step") and not self.step.committed
 
     def follow(self, job: Hosted) -> None:
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
@@ -98,6 +102,7 @@ class StepLoop(_TrainingEpochLoop):
                         trainer, trainer.lightning_module, None, None, self.batch_idx
                     )
             if self._result.outcome == "aborted":
+                job.holding.take_back_options()
                 return None
             self._log_job()
             self._validate_if_due(fetcher)

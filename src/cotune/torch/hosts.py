@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from functools import partial
 from importlib import metadata
@@ -22,9 +22,11 @@ from cotune.core.tickets import read_ticket
 from cotune.torch.contents import digest
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
+from cotune.torch.holding import Holding
 from cotune.torch.launch import Launch
 from cotune.torch.peers import Peers, interruptible_collectives
 from cotune.torch.saving.state import Stateful
+from cotune.torch.step import Step
 from cotune.torch.stepper import Stepper
 from cotune.torch.update.updater import StepResult
 
@@ -49,7 +51,37 @@ class Hosted(Stepper[Any]):
     def _take_up(self, export: str | Path | None) -> None:
         self._learner.state.own.update(self._own)
         self._learner.loss_scale.is_given_sums = False
+        self.holding = Holding(self._learner, self._model)
         super()._take_up(export)
+
+    def next_step(self, ends: Callable[[], bool] = bool) -> Step[Any] | None:
+        with ExitStack() as saving:
+            saving.enter_context(self.holding.earlier_weights())
+
+            def after_saves() -> bool:
+                saving.close()
+                return ends()
+
+            step = super().next_step(after_saves)
+        self.holding.begin_step()
+        return step
+
+    def export(self, folder: str | Path) -> None:
+        with self.holding.earlier_weights():
+            super().export(folder)
+
+    @contextmanager
+    def opening_epoch(self, is_held: bool) -> Iterator[None]:
+        """Around its hooks. What they change `is_held` if a relaunch would call them again.
+
+        A new job's first epoch opens before the job notes its start, which so includes that.
+        """
+        with ExitStack() as stack:
+            if is_held and self.progress.step:
+                stack.enter_context(self.holding.over_opening())
+            if not self.progress.position:
+                stack.enter_context(self.drawing_on())
+            yield
 
     def cut_epochs(self, reads_on: bool, own_state: Any = None) -> None:
         """At the loader's length, as stock does. `own_state` resumes a loader that has one."""
@@ -148,13 +180,10 @@ class Hosted(Stepper[Any]):
             parameter.grad = torch.full_like(parameter, math.nan if skipped.non_finite_ranks else 0)
 
     @contextmanager
-    def sharing_signals(
-        self, hooks_lag: Callable[[], bool], swap_average: Callable[[], object] = bool
-    ) -> Iterator[None]:
+    def sharing_signals(self, hooks_lag: Callable[[], bool]) -> Iterator[None]:
         """Enter it on all ranks together, and leave it after `running`.
 
         `hooks_lag` while some have yet to hear of the last step, for which a signal then waits.
-        `swap_average` exchanges the model's weights with an average that is kept of them.
         """
         with ExitStack() as stack:
             if self.workers > 1 and dist.is_initialized():
@@ -162,7 +191,7 @@ class Hosted(Stepper[Any]):
                 stack.enter_context(interruptible_collectives())
             if isinstance(self._running, Tuned):
                 self._running.peers, self._running.hooks_lag = self._peers, hooks_lag
-                self._running.swap_average = swap_average
+                self._running.earlier_weights = self.holding.earlier_weights
             yield
 
     def pass_on(self, signal: int) -> None:
@@ -208,6 +237,12 @@ def swapped(owner: object, **values: object) -> Iterator[None]:
         for name in values:
             del held[name]
         held.update(before)
+
+
+def has_own_hook(owners: Iterable[object], hook: str, library: str) -> bool:
+    """Whether one of them has it from elsewhere than the library."""
+    homes = (getattr(getattr(owner, hook), "__module__", None) or "" for owner in owners)
+    return any(home.partition(".")[0] != library for home in homes)
 
 
 def require_tested_version(library: str) -> None:

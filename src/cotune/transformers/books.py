@@ -32,6 +32,7 @@ class Books:
         self.unlogged: tuple[int, float] | None = None
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
+        self.step_is_open = False
 
     def state_dict(self) -> dict[str, Any]:
         state, control = self._trainer.state, self._trainer.control
@@ -47,6 +48,7 @@ class Books:
         }
 
     def load_state_dict(self, saved: Any) -> None:
+        self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
         if self.has_begun and saved == self.state_dict():
             return
         trainer, notes = self._trainer, json.loads(saved["json"])

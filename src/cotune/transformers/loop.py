@@ -14,7 +14,7 @@ from transformers.trainer_utils import has_length
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.data.sameness import OTHER_DATA
-from cotune.torch.hosts import Hosted, swapped
+from cotune.torch.hosts import Hosted, has_own_hook, swapped
 from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import unprepare
 from cotune.transformers.passes import Passes
@@ -71,7 +71,6 @@ class Loop:
         )
         self._passes = Passes(trainer, model, self._epoch_batches)
         self._is_sized = has_length(prepared)
-        self._step_is_open = False
         # Callbacks are hearing that a step or an epoch has ended.
         self._is_ending = False
         # Of the latest step, for the log.
@@ -85,6 +84,13 @@ class Loop:
             self._trainer._load_scaler(self._checkpoint)
         held.enter_context(self.job.running())
         self._held = held
+        evaluate = self._trainer._evaluate
+
+        def evaluate_held(*arguments: Any, **options: Any) -> Any:
+            with self.job.holding.over_evaluation(in_step=False):
+                return evaluate(*arguments, **options)
+
+        held.enter_context(swapped(self._trainer, _evaluate=evaluate_held))
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
         self._trainer.state.max_steps = self.job.max_steps
 
@@ -109,20 +115,23 @@ class Loop:
             skipped = 0 if trainer.args.ignore_data_skip else steps * self._accumulation
             job.start_at(trainer.state.global_step, epoch, skipped)
         with job.sharing_signals(lambda: self._is_ending), self._held, self._optimizer_events():
-            self._before_step()
+            self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
                 self._train(step)
         self._end_steps()
         self._end_epoch()
 
-    def _before_step(self) -> bool:
+    def _before_step(self, opens: bool = True) -> bool:
         """Whether to stop. After a restore, an epoch may have yet to end."""
         books, progress = self._books, self.job.progress
         if books.open_epoch != progress.epoch:
             self._end_epoch()
-            if not (books.stops or progress.finished):
-                books.open_epoch = progress.epoch
-                self._tell("on_epoch_begin")
+            if opens and not (books.stops or progress.finished):
+                callbacks = self._trainer.callback_handler.callbacks
+                is_heard = has_own_hook(callbacks, "on_epoch_begin", "transformers")
+                with self.job.opening_epoch(is_held=is_heard):
+                    books.open_epoch = progress.epoch
+                    self._tell("on_epoch_begin")
         self.job.refuse_changes()
         return books.stops
 
@@ -146,8 +155,8 @@ class Loop:
                 if trainer.control.should_training_stop and job.step_is_own:
                     self._note_stop()
                     return job.stop_in_step()
-            elif not self._step_is_open:
-                self._step_is_open = True
+            elif not self._books.step_is_open:
+                self._books.step_is_open = True
                 self._tell("on_step_begin")
             done += step.has_more
         result = self._commit(step)
@@ -209,11 +218,11 @@ class Loop:
         trainer, requests = self._trainer, set()
         passed = range(trainer.state.global_step + 1, self.job.progress.own_steps + 1)
         for number in passed:
-            if not self._step_is_open:
+            if not self._books.step_is_open:
                 self._tell("on_step_begin")
             trainer.state.global_step = number
             self._tell("on_step_end")
-            self._step_is_open = False
+            self._books.step_is_open = False
             requests |= {name for name in REQUESTS if getattr(trainer.control, name)}
         vars(trainer.control).update(dict.fromkeys(requests, True))
         return bool(passed)

@@ -78,8 +78,9 @@ class Tuned:
         self._left_at = time.monotonic()
         # For a trainer: see `Hosted.sharing_signals`.
         self.peers: Peers | None = None
-        self.swap_average: Callable[[], object] = bool
         self.hooks_lag: Callable[[], bool] | None = None
+        self.earlier_weights: Callable[[], contextlib.AbstractContextManager[None]]
+        self.earlier_weights = contextlib.nullcontext
         # The job is saved, and the signal is taking its course in the middle of the script's work.
         self.has_interrupted = False
         # In `_without_average`, which a reminder of the signal must not enter again.
@@ -329,11 +330,9 @@ class Tuned:
     @contextlib.contextmanager
     def _without_average(self) -> Iterator[None]:
         """A script that leaves from in here keeps the trained weights."""
-        swap = bool if self._holds_its_weights() else self.swap_average
         self._is_swapped = True
-        swap()
-        yield
-        swap()
+        with self.earlier_weights():
+            yield
         self._is_swapped = False
 
     @property

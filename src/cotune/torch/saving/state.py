@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -116,6 +116,14 @@ class TrainingState:
         self.saw_unsettled = False
         self._recipe, self._buffers = recipe, buffers
         snapshots.check_storable(self._tree())
+
+    def wrap_parts(self, wrap: Callable[[str, Stateful], Stateful]) -> None:
+        """Each part that hooks can change is then saved and loaded through what `wrap` gives."""
+        self._parts = {name: wrap(name, part) for name, part in self._parts.items()}
+        objects = self.extra.objects.items()
+        self.extra.objects = {name: wrap(f"state {name}", part) for name, part in objects}
+        self._buffers = wrap("buffers", self._buffers)
+        self.own["data"] = wrap("data", self.own["data"])
 
     def check_storable(self) -> None:
         parts = {**self._parts, **self.extra.objects}

@@ -1,0 +1,247 @@
+"""A save in the middle of a trainer's hooks holds nothing that the next launch does again."""
+
+from contextlib import suppress
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+
+from cotune.core.errors import CotuneError, InputError
+from cotune.lightning import Trainer
+from tests.pytorch import hosting
+from tests.pytorch.test_lightning_like_stock import QUIET, Module
+from tests.pytorch.test_transformers import build
+from tests.pytorch.toys import points, weights
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def halve_the_rate(model, optimizer):
+    optimizer.param_groups[0]["lr"] /= 2
+
+
+def halve_the_moments(model, optimizer):
+    for state in optimizer.state.values():
+        state["momentum_buffer"] /= 2
+
+
+def shake_the_weights(model, optimizer):
+    if getattr(model, "current_epoch", None) == 0:
+        return  # The stock trainer has drawn its loader's first seed by then, and the job has not.
+    for weight in model.parameters():
+        weight.data.mul_(0.9).add_(0.01 * torch.randn_like(weight))
+
+
+def halve_a_buffer(model, optimizer):
+    model.scale /= 2
+
+
+class Average:
+    def __init__(self, model):
+        self.model, self.kept = model, [each.detach().clone() for each in model.parameters()]
+
+    def update(self):
+        for weight, kept in zip(self.model.parameters(), self.kept, strict=True):
+            kept.lerp_(weight.data, 0.2)
+
+    def swap(self):
+        for weight, kept in zip(self.model.parameters(), self.kept, strict=True):
+            weight.data, kept.data = kept.data, weight.data
+
+    def state_dict(self):
+        return {"kept": self.kept}
+
+    def load_state_dict(self, state):
+        self.kept = [each.clone() for each in state["kept"]]
+
+
+class Changing(Module):
+    def __init__(self, hook, change):
+        super().__init__()
+        self.register_buffer("scale", torch.ones(()))
+        setattr(self, hook, lambda *_: change(self, self.trainer.optimizers[0]))
+
+    def training_step(self, batch, batch_idx):
+        return self.scale * super().training_step(batch, batch_idx)
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=0.1, momentum=0.9)
+
+
+def fit(kind, module, **options):
+    pl.seed_everything(0, verbose=False)
+    kind(**QUIET | {"max_epochs": 3} | options).fit(module, points(8, shuffle=True), points(8))
+    return weights(module).tolist()
+
+
+def leave(job, folder):
+    job.export(folder / "export")
+    raise hosting.Crash
+
+
+def fit_twice(folder, monkeypatch, make, hook, steps, options=lambda _: {}):
+    """Each launch but the last saves and leaves in the module's `hook`, at the next of `steps`."""
+    for step in steps:
+        module = make()
+
+        def leaving(*given, module=module, step=step, own=getattr(module, hook)):  # noqa: B008
+            result = own(*given)
+            if module.global_step == step:
+                leave(module.trainer.job, folder)
+            return result
+
+        setattr(module, hook, leaving)
+        with hosting.ticket(folder), pytest.raises(hosting.Crash):
+            fit(Trainer, module, **options(module))
+        monkeypatch.setenv("COTUNE_RESUME", str(folder / "export"))
+    return fit(Trainer, module := make(), **options(module))
+
+
+CHANGES = halve_the_rate, halve_the_moments, shake_the_weights, halve_a_buffer
+
+
+@pytest.mark.parametrize("leaves_in", ["on_train_epoch_start", "on_before_backward"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_what_lightnings_opening_hook_changes_counts_once(tmp_path, monkeypatch, change, leaves_in):
+    def make():
+        return Changing("on_train_epoch_start", change)
+
+    stock = fit(pl.Trainer, make())
+    ours = fit_twice(tmp_path, monkeypatch, make, leaves_in, steps=(2, 2))
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("hook", "change"),
+    [*(("on_train_epoch_start", each) for each in CHANGES), ("on_train_batch_start", CHANGES[0])],
+)
+def test_it_also_counts_once_if_the_epochs_first_step_is_aborted(tmp_path, hook, change):
+    stock = fit(pl.Trainer, Changing(hook, change))
+    for saves_before in 3, None:
+        with hosting.ticket(tmp_path), hosting.aborting(saves_before, aborts=3):
+            assert fit(Trainer, Changing(hook, change)) == pytest.approx(stock, abs=1e-6)
+
+
+def test_a_rate_that_a_batchs_hook_changes_counts_once(tmp_path, monkeypatch):
+    def make():
+        return Changing("on_train_batch_start", halve_the_rate)
+
+    stock = fit(pl.Trainer, make())
+    ours = fit_twice(tmp_path, monkeypatch, make, "on_before_backward", steps=[3])
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+class Averaged(Module):
+    def __init__(self):
+        super().__init__()
+        self.average = Average(self)
+
+    def on_train_batch_end(self, *_):
+        self.average.update()
+
+    def on_validation_start(self):
+        self.average.swap()
+
+    on_validation_end = on_train_end = on_validation_start
+
+
+@pytest.mark.parametrize("option", ["state", "shared"])
+def test_an_average_that_the_script_swaps_in_to_validate_is_saved_as_such(
+    tmp_path, monkeypatch, option
+):
+    def options(module):
+        return {"cotune": {option: {"average": module.average}}}
+
+    stock = fit(pl.Trainer, Averaged())
+    ours = fit_twice(tmp_path, monkeypatch, Averaged, "validation_step", [4], options)
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+class SavesItsScore(Module):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["score"] = float(self.trainer.callback_metrics["val_loss"])
+
+
+class LoadsItsScore(SavesItsScore):
+    def on_load_checkpoint(self, checkpoint):
+        self.score = checkpoint["score"]
+
+
+@pytest.mark.parametrize(("kind", "step"), [(SavesItsScore, 1), (LoadsItsScore, 0)])
+def test_a_checkpoints_hook_may_need_a_later_metric_if_no_relaunch_misses_it(
+    tmp_path, monkeypatch, kind, step
+):
+    stock = fit(pl.Trainer, kind())
+    ours = fit_twice(tmp_path, monkeypatch, kind, "on_before_backward", [step])
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+def test_no_checkpoint_lacks_what_its_loading_hook_needs(tmp_path, monkeypatch):
+    with pytest.raises(InputError, match="on_save_checkpoint raised KeyError"):
+        fit_twice(tmp_path, monkeypatch, LoadsItsScore, "on_before_backward", [1])
+    with (
+        hosting.ticket(tmp_path),
+        hosting.aborting(saves_before=1, aborts=2),
+        pytest.raises(CotuneError, match="launch it again"),
+    ):
+        fit(Trainer, LoadsItsScore())
+
+
+def with_callback(folder, hook, change, leaves_at=None, **options):
+    def call(args, state, control, model, optimizer, **_):
+        change(model, optimizer)
+        if state.global_step == leaves_at:
+            leave(trainer.job, folder)
+
+    trainer, _ = build(folder, "still", lr_scheduler_type="reduce_lr_on_plateau", **options)
+    trainer.add_callback(callback := transformers.TrainerCallback())
+    setattr(callback, hook, call)
+    with suppress(hosting.Crash):
+        trainer.train()
+    return weights(trainer.model).tolist()
+
+
+@pytest.mark.parametrize(
+    ("hook", "change"),
+    [
+        ("on_epoch_begin", halve_the_rate),
+        ("on_epoch_begin", shake_the_weights),
+        ("on_step_begin", halve_the_rate),
+    ],
+)
+def test_what_hugging_faces_opening_hooks_change_counts_once(tmp_path, monkeypatch, hook, change):
+    stock = with_callback(tmp_path / "stock", hook, change, stock=True)
+    with hosting.ticket(tmp_path):
+        with_callback(tmp_path, hook, change, leaves_at=7)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert with_callback(tmp_path, hook, change) == pytest.approx(stock, abs=1e-5)
+
+
+def test_an_average_that_a_subclass_evaluates_is_saved_as_such(tmp_path, monkeypatch):
+    def run(leaves_at=None, stock=False):
+        def subclass(kind):
+            class Averaging(kind):
+                def evaluate(self, **options):
+                    average.swap()
+                    if self.state.global_step == leaves_at:
+                        leave(self.job, tmp_path)
+                    metrics = super().evaluate(**options)
+                    average.swap()
+                    return metrics
+
+            return Averaging
+
+        options = {"subclass": subclass, "cotune": {"pin": (32, 2), "shared": (shared := {})}}
+        trainer, _ = build(tmp_path, "still", stock, lambda _: average.update(), **options)
+        shared["average"] = average = Average(trainer.model)
+        with suppress(hosting.Crash):
+            trainer.train()
+        average.swap()
+        return weights(trainer.model).tolist()
+
+    stock = run(stock=True)
+    with hosting.ticket(tmp_path):
+        run(leaves_at=6)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert run() == pytest.approx(stock, abs=1e-5)
