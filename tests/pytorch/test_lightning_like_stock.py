@@ -2,17 +2,20 @@
 
 import os
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 import lightning.pytorch as pl
 import pytest
 import torch
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning.pytorch.plugins import Precision
+from lightning.pytorch.strategies import DDPStrategy
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader, IterableDataset
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.lightning import Trainer
 from tests.pytorch import hosting
 from tests.pytorch.toys import classifier, points, weights
@@ -62,6 +65,11 @@ class ClampsGradients(Module):
         self.net[0].weight.register_hook(lambda gradient: gradient.clamp(-0.01, 0.01))
 
 
+class SkipsBatches(Module):
+    def training_step(self, batch, batch_idx):
+        return super().training_step(batch, batch_idx) if batch_idx % 7 in (0, 3, 4) else None
+
+
 class SavesItsScore(Module):
     def on_validation_end(self):
         self.score = 1
@@ -99,6 +107,7 @@ def fit(kind, module, loader, resume=None, **options):
         pytest.param(ReadsGlobalStep, points, id="a schedule by global_step"),
         pytest.param(KeepsGradients, points, id="a hook that keeps gradients"),
         pytest.param(ClampsGradients, points, id="a hook on a gradient"),
+        pytest.param(SkipsBatches, points, id="a step that returns None"),
     ],
 )
 def test_it_ends_as_the_stock_trainer(tmp_path, module, loader):
@@ -132,6 +141,75 @@ def test_what_a_hook_changes_and_the_job_cannot_follow_is_refused(tmp_path, name
 
     with hosting.ticket(tmp_path), pytest.raises(InputError, match=f"changing {name}"):
         fit(Trainer, Changing(), points(8))
+
+
+class ClipsLess(Precision):
+    def clip_grad_by_norm(self, optimizer, clip_val):
+        super().clip_grad_by_norm(optimizer, 3 * clip_val)
+
+
+def test_a_plugins_own_clipping_is_followed(tmp_path):
+    stock = fit(pl.Trainer, Module(), points(), plugins=ClipsLess(), gradient_clip_val=0.1)
+    with hosting.ticket(tmp_path):
+        ours = fit(Trainer, Module(), points(), plugins=ClipsLess(), gradient_clip_val=0.1)
+    assert (ours[0].expected, ours[1]) == stock
+
+
+class OwnBackward(Precision):
+    def backward(self, tensor, *others):
+        super().backward(2 * tensor, *others)
+
+
+def test_a_plugins_own_backward_pass_and_a_batch_that_is_none_are_refused(tmp_path):
+    with hosting.ticket(tmp_path):
+        with pytest.raises(InputError, match="backward in OwnBackward"):
+            fit(Trainer, Module(), points(), plugins=OwnBackward())
+        with pytest.raises(InputError, match="a batch that is None"):
+            fit(Trainer, Module(), DataLoader(range(8), 4, collate_fn=lambda _: None))
+
+
+class Normalised(Module):
+    def __init__(self):
+        super().__init__()
+        self.net.append(torch.nn.BatchNorm1d(3))
+
+
+class Unshared(Module):
+    _ddp_params_and_buffers_to_ignore = ("net.0.bias",)
+
+
+class SeedsABuffer(Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("own", torch.tensor(int(os.environ["RANK"])))
+
+
+class OwnWrapping(DDPStrategy):
+    def configure_ddp(self):
+        super().configure_ddp()
+
+
+BY_WORKER = [
+    ("running_mean differs", Normalised, partial(DDPStrategy, broadcast_buffers=False)),
+    ("own differs", SeedsABuffer, partial(DDPStrategy, broadcast_buffers=False)),
+    ("to_ignore", Unshared, DDPStrategy),
+    ("init_sync", Module, partial(DDPStrategy, init_sync=False)),
+    ("configure_ddp", Module, OwnWrapping),
+]
+
+
+def refuse_each(folder):
+    torch.distributed.init_process_group("gloo")
+    for number, (words, module, strategy) in enumerate(BY_WORKER):
+        with (
+            hosting.on_cluster(folder, f"pl-own-{number}"),
+            pytest.raises(CotuneError, match=words),
+        ):
+            fit(Trainer, module(), points(), devices=2, strategy=strategy())
+
+
+def test_options_of_ddp_that_let_workers_differ_are_refused(on_two_workers):
+    on_two_workers("pl-own-", range(len(BY_WORKER)), refuse_each)
 
 
 class Interrupts(pl.Callback):

@@ -1,6 +1,7 @@
 """Ordinary Hugging Face scripts end as under the stock trainer, or are refused by name."""
 
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,11 +11,12 @@ import transformers
 from accelerate.data_loader import BatchSamplerShard
 from torch.utils.data import DataLoader
 
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.transformers.books import Books
 from cotune.transformers.data import unprepare
 from tests.pytorch import hosting
-from tests.pytorch.test_transformers import assert_alike, build, summed, texts, train
+from tests.pytorch.test_transformers import CHECKPOINTING, assert_alike, build, summed, texts, train
+from tests.pytorch.toys import weights
 
 
 class Endless(torch.utils.data.IterableDataset):
@@ -165,21 +167,174 @@ def test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run(
 
 
 class Ragged(torch.utils.data.IterableDataset):
+    def __init__(self, rows):
+        self.rows = rows
+
     def __iter__(self):
-        return iter(texts(15))
+        return iter(texts(self.rows))
 
 
-def on_a_ragged_stream(folder):
-    options = {"case": "stream", "stream": Ragged, "subclass": ignoring_the_count, "max_steps": 1}
-    options |= {"gradient_accumulation_steps": 3, "warmup_steps": 0}
-    stock = train(folder / "stock", stock=True, **options)
-    with hosting.on_cluster(folder, "hf-ragged"):
-        return train(folder / "ours", cotune={"pin": (32, 3)}, **options), stock
+def ragged(rows, **options):
+    stream = {"case": "stream", "stream": partial(Ragged, rows), "max_steps": 3}
+    return stream | {"gradient_accumulation_steps": 3, "warmup_steps": 0} | options
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job deals whole batches")
-def test_a_streams_short_last_round_is_weighed_as_stock_does(on_two_workers):
-    assert_alike(*on_two_workers("hf-", ["ragged"], on_a_ragged_stream)[0])
+# A round is two batches of three rows.
+DISPATCHED = {
+    "one-batch": ragged(15, subclass=ignoring_the_count),
+    "one-row": ragged(13),
+    "even": ragged(16, subclass=ignoring_the_count),
+    "short-batch": ragged(17),
+    "indexed": {
+        "case": "still",
+        "per_device_train_batch_size": 7,
+        "train_sampling_strategy": "sequential",
+        "accelerator_config": {"dispatch_batches": True},
+        "subclass": ignoring_the_count,
+    },
+}
+
+
+def dispatched(folder):
+    runs = []
+    for name, options in DISPATCHED.items():
+        stock = train(folder / f"stock-{name}", stock=True, **options)
+        pin = {"pin": (32, options.get("gradient_accumulation_steps", 2))}
+        with hosting.on_cluster(folder, f"hf-{name}"):
+            runs.append((train(folder / name, cotune=pin, **options), stock))
+    return runs
+
+
+def test_a_streams_short_last_round_is_shared_as_stock_does(on_two_workers):
+    for runs in on_two_workers("hf-", DISPATCHED, dispatched):
+        for ours, stock in runs:
+            assert_alike(ours, stock)
+            assert ours["heard"] == stock["heard"]
+
+
+class Penalty(torch.autograd.Function):
+    """As the routers of some mixtures of experts add theirs."""
+
+    @staticmethod
+    def forward(context, values, size):
+        context.size = size
+        return values.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        return gradient + context.size, None
+
+
+def hooked(values, size):
+    if values.requires_grad:
+        values.register_hook(lambda gradient: gradient + size)
+    return values
+
+
+def penalised(add, size, **options):
+    def subclass(kind):
+        def make(**parts):
+            layer = parts["model"].transformer.h[0].ln_2
+            layer.register_forward_hook(lambda _, __, values: add(values, size))
+            return kind(**parts)
+
+        return make
+
+    return {"subclass": subclass, **options}
+
+
+def with_buffer(change):
+    def subclass(kind):
+        def make(**parts):
+            model = parts["model"]
+            model.register_buffer("seen", torch.zeros(()))
+            model.lm_head.register_forward_hook(lambda _, __, out: change(model.seen, out.detach()))
+            return kind(**parts)
+
+        return make
+
+    # Rank 0 would wait in the count's gather for a rank that has refused, and here does not exit.
+    uncounted = {"include_num_input_tokens_seen": "no"}
+    return {"subclass": subclass, "ddp_broadcast_buffers": False, **uncounted}
+
+
+def counts_passes(seen, _):
+    seen += 1
+
+
+def sums_outputs(seen, outputs):
+    seen += outputs.sum()
+
+
+FOLLOWED = {
+    "own-backward": penalised(Penalty.apply, 0.0),
+    "own-counts": penalised(Penalty.apply, 1e-3, average_tokens_across_devices=False),
+    "like-buffers": with_buffer(counts_passes),
+}
+REENTRANT = {CHECKPOINTING: True, f"{CHECKPOINTING}_kwargs": {"use_reentrant": True}}
+REFUSED = {
+    "by-function": ("bypasses the loss", penalised(Penalty.apply, 1e-3)),
+    "by-hook": ("bypasses the loss", penalised(hooked, 1e-3)),
+    "checkpointed": ("bypasses the loss", penalised(Penalty.apply, 1e-3, **REENTRANT)),
+    "own-buffers": ("ddp_broadcast_buffers=False", with_buffer(sums_outputs)),
+}
+
+
+def followed_or_refused(folder):
+    runs = []
+    for name, options in FOLLOWED.items():
+        stock = train(folder / f"stock-{name}", stock=True, **options)
+        with hosting.on_cluster(folder, f"hf-{name}"):
+            runs.append((train(folder / name, **options), stock))
+    for name, (words, options) in REFUSED.items():
+        with hosting.on_cluster(folder, f"hf-{name}"), pytest.raises(CotuneError, match=words):
+            train(folder / name, **options)
+    return runs
+
+
+def test_a_gradient_or_a_buffer_of_a_workers_own_is_followed_or_refused(on_two_workers):
+    for ours, stock in on_two_workers("hf-", [*FOLLOWED, *REFUSED], followed_or_refused)[0]:
+        assert_alike(ours, stock)
+
+
+def test_a_micro_batch_with_no_backward_pass_weighs_as_under_stock(tmp_path):
+    def subclass(kind):
+        class Skipping(kind):
+            def training_step(self, model, inputs, *others):
+                if inputs["input_ids"].sum() % 3:
+                    return super().training_step(model, inputs, *others)
+                return torch.zeros(())
+
+        return Skipping
+
+    stock = train(tmp_path / "stock", stock=True, subclass=subclass)
+    with hosting.ticket(tmp_path):
+        assert_alike(train(tmp_path / "ours", subclass=subclass), stock)
+
+
+def test_clipping_by_a_parameter_that_the_optimizer_lacks_is_refused(tmp_path):
+    def run(stock=False, **options):
+        trainer, _ = build(tmp_path, stock=stock, **options)
+        trainer.optimizer = torch.optim.SGD(trainer.model.transformer.h.parameters(), lr=0.3)
+        trainer.train()
+        return pytest.approx(weights(trainer.model).tolist(), abs=1e-5)
+
+    stock = run(stock=True, max_grad_norm=0)
+    with hosting.ticket(tmp_path):
+        assert run(max_grad_norm=0).expected == stock
+        with pytest.raises(InputError, match="that the optimizer lacks"):
+            run()
+
+
+def test_an_epoch_that_is_ended_between_micro_batches_is_refused(tmp_path):
+    class Cutting(transformers.TrainerCallback):
+        def on_substep_end(self, args, state, control, **_):
+            control.should_epoch_stop = True
+
+    with hosting.ticket(tmp_path), pytest.raises(InputError, match="should_epoch_stop"):
+        trainer, _ = build(tmp_path)
+        trainer.add_callback(Cutting())
+        trainer.train()
 
 
 class OwnBatches:

@@ -62,6 +62,8 @@ class FitLoop(_FitLoop):
         self.job.holding.frozen = ["shared trainer"]
         self.job.cut_epochs(reads_on=False, own_state=self._loader_states)
         self._fix_options(self.job)
+        if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
+            self.job.own_buffers_by = "broadcast_buffers=False"
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         if self.job.progress.step or self.books.was_restored:
@@ -75,6 +77,9 @@ class FitLoop(_FitLoop):
             accumulate_grad_batches=lambda: trainer.accumulate_grad_batches,
             max_epochs=lambda: trainer.max_epochs,
             max_steps=lambda: trainer.max_steps,
+            gradient_clip_algorithm=lambda: (
+                self.epoch_loop.job_clips and trainer.gradient_clip_algorithm
+            ),
             gradient_clip_val=lambda: self.epoch_loop.job_clips and trainer.gradient_clip_val,
         )
 
@@ -252,8 +257,12 @@ class FitLoop(_FitLoop):
 def _sees_gradients(trainer: Any) -> bool:
     """Before they are clipped, which Lightning must then do."""
     hooks, module = ("on_after_backward", "on_before_optimizer_step"), trainer.lightning_module
+    clipping = "clip_gradients", "clip_grad_by_norm", "main_params"
+    if any(has_own_hook([trainer.precision_plugin], each, "lightning") for each in clipping):
+        return True
     return any(
-        is_overridden(hook, module) for hook in (*hooks, "configure_gradient_clipping")
+        is_overridden(hook, module)
+        for hook in (*hooks, "configure_gradient_clipping", "clip_gradients")
     ) or any(
         getattr(getattr(callback, hook), "__func__", None) is not getattr(Callback, hook)
         for callback in trainer.callbacks

@@ -14,7 +14,7 @@ from torch import Tensor
 from cotune.core.errors import InputError
 from cotune.lightning.meeting import Meeting
 from cotune.torch import Step, StepResult
-from cotune.torch.hosts import Hosted, swapped
+from cotune.torch.hosts import Hosted, refuse, swapped
 
 # Lightning 2.5 has none.
 _AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
@@ -41,7 +41,7 @@ class StepLoop(_TrainingEpochLoop):
         self.is_validating = False
         # Its loop has begun since the last commit, and so has drawn its loader's seed.
         self.has_validated = False
-        self._is_committing = False
+        self._is_committing, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
 
@@ -83,7 +83,6 @@ class StepLoop(_TrainingEpochLoop):
                     self.advance(fetcher)
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
-                fetcher.take()  # A batch that is None is not trained on.
                 if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
                     is_in_step = self.meeting.all_come((job.progress.step, self.batch_idx))
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
@@ -92,7 +91,7 @@ class StepLoop(_TrainingEpochLoop):
                         job.stop_in_step()
                         self._outdate_books()
                         return None
-            if not step.committed:  # This worker had no batch, or its last was None.
+            if not step.committed:  # This worker had no batch.
                 self.commit_if_whole()
                 self.update_lr_schedulers("step", update_plateau_schedulers=False)
                 if self.has_ended_epoch:
@@ -121,6 +120,12 @@ class StepLoop(_TrainingEpochLoop):
         epoch's short last step has a smaller gradient, though no smaller a loss."""
         whole = loss.item() * self.trainer.accumulate_grad_batches
         self._job.backward(loss, self._batches_in_own_step(), whole, count=1)
+
+    def end_batch(self, has_loss: bool) -> None:
+        if not has_loss:
+            self._job.pass_over(count=1)
+        with swapped(self, _had_backward=has_loss):
+            self.commit_if_whole()
 
     def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
@@ -191,7 +196,8 @@ class StepLoop(_TrainingEpochLoop):
     def before_update(self) -> None:
         """Under DDP too, a step's last backward pass ends with the gradients exchanged."""
         trainer, optimizer = self.trainer, self.trainer.optimizers[0]
-        _tell(trainer, "on_after_backward")
+        if self._had_backward:
+            _tell(trainer, "on_after_backward")
         clip = None if self.job_clips else trainer.gradient_clip_val
         with swapped(trainer, gradient_clip_val=clip):
             trainer.precision_plugin._after_closure(trainer.lightning_module, optimizer)
@@ -246,8 +252,8 @@ class _Optimization(_AutomaticOptimization):
         self._steps.take_batch()
         closure = self._make_closure(kwargs, optimizer, batch_idx)
         closure()
-        self._steps.commit_if_whole()
         result = closure.consume_result()
+        self._steps.end_batch(has_loss=result.loss is not None)
         return {} if result.loss is None else result.asdict()
 
     def _make_backward_fn(self, optimizer: Any) -> Callable[[Tensor], None]:
@@ -269,19 +275,21 @@ class _Optimization(_AutomaticOptimization):
 class _Fetcher:
     def __init__(self, step: Step[Any], loop: StepLoop) -> None:
         self._step, self._loop, self.done = step, loop, False
-        self._batches, self._is_shown = iter(step), False
+        self._batches = iter(step)
 
     def __next__(self) -> tuple[Any, int, int]:
         number = self._loop.batch_idx + 1
         self.done = number + 1 == self._loop.trainer.num_training_batches
-        self._is_shown = True
-        return self._step.peek(1)[0], number, 0
+        [batch] = self._step.peek(1)
+        why = (
+            "the stock trainer would drop a step, or add its gradient to the next; filter the data"
+        )
+        refuse("a batch that is None", batch is None, why)
+        return batch, number, 0
 
     def take(self) -> None:
         """Only after `on_train_batch_start`, so that a step's first sees the agreed weights."""
-        if self._is_shown:
-            self._is_shown = False
-            next(self._batches)
+        next(self._batches)
 
 
 def _tell(trainer: Any, hook: str, *arguments: Any) -> None:

@@ -30,6 +30,7 @@ from cotune.torch.hosts import (
     DEFAULTS,
     WHOLE_MODEL,
     Hosted,
+    has_own_hook,
     is_asked_for,
     place_as_torchrun,
     refuse,
@@ -43,6 +44,10 @@ _REFUSED_CALLBACKS = {
     GradientAccumulationScheduler: "the tuner chooses the accumulation; see max_accumulation",
     StochasticWeightAveraging: "it replaces the scheduler during the job",
 }
+
+# Those that would change what is trained, with their defaults.
+_DDP_OPTIONS: dict[str, object] = dict.fromkeys(["process_group", "device_mesh", "mixed_precision"])
+_DDP_OPTIONS |= {"init_sync": True}
 
 
 class Trainer(pl.Trainer):
@@ -113,6 +118,17 @@ def _refuse_unsupported(trainer: Any) -> None:
     refuse("manual optimization", not module.automatic_optimization, updates)
     for hook in ("backward", "optimizer_step", "optimizer_zero_grad"):
         refuse(f"overriding {hook}", is_overridden(hook, module), updates)
+    strategy = trainer.strategy
+    for part in strategy, trainer.precision_plugin:
+        for hook in "pre_backward", "backward", "post_backward", "optimizer_step":
+            name = f"overriding {hook} in {type(part).__name__}"
+            refuse(name, has_own_hook([part], hook, "lightning"), updates)
+    if isinstance(strategy, DDPStrategy):
+        bare = "the job exchanges the gradients, so the model is not wrapped in DDP"
+        for hook in "configure_ddp", "_setup_model":
+            refuse(f"overriding {hook}", has_own_hook([type(strategy)], hook, "lightning"), bare)
+        for name, usual in _DDP_OPTIONS.items():
+            refuse(f"DDP's {name}", strategy._ddp_kwargs.get(name, usual) is not usual, bare)
     reads = is_param_in_hook_signature(module.training_step, "dataloader_iter", explicit=True)
     refuse("dataloader_iter", reads, "the job reads the batches")
     reloads = trainer.reload_dataloaders_every_n_epochs

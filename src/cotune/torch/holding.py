@@ -150,7 +150,7 @@ def swap_options(optimizer: Optimizer, new: Options = (), copies: bool = True) -
     old = [{key: value for key, value in group.items() if key not in fixed} for group in groups]
     for group, options in zip(groups, new, strict=False):
         group.update(options)
-    return _copied(old) if copies else old  # type: ignore[no-any-return]
+    return _copied(old) if copies else old
 
 
 def _copied(state: Any) -> Any:
@@ -172,5 +172,6 @@ def _is_same(one: object, other: object) -> bool:
 
 
 def _address(value: object) -> int | None:
-    is_dense = isinstance(value, Tensor) and value.layout == torch.strided
-    return value.data_ptr() if is_dense and value.numel() else None
+    if isinstance(value, Tensor) and value.layout == torch.strided and value.numel():
+        return value.data_ptr()
+    return None

@@ -4,7 +4,6 @@ import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
-from functools import partial
 from importlib import metadata
 from itertools import chain
 from pathlib import Path
@@ -20,6 +19,7 @@ from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import read_ticket
 from cotune.torch.contents import digest
+from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
 from cotune.torch.holding import Holding
@@ -34,6 +34,10 @@ WHOLE_MODEL = "every worker must hold the whole model"
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
 
+_UNSHARED = "_ddp_params_and_buffers_to_ignore"
+# Makes the trainer's batches of the loader's.
+Recast = Callable[[Iterator[Any]], Iterator[Any]]
+
 
 class Hosted(Stepper[Any]):
     """A job inside a trainer's loop."""
@@ -42,7 +46,11 @@ class Hosted(Stepper[Any]):
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
         self._own = own
         self._peers: Peers | None = None
+        # The option by which the script has asked that each worker keep its own buffers.
+        self.own_buffers_by = ""
         super().__init__(*parts, **options)
+        unshared = self.workers > 1 and getattr(self._model, _UNSHARED, None)
+        refuse(_UNSHARED, unshared, "all workers hold the same model")
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
         self._learner.batches.inner_parts = []
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
@@ -83,13 +91,12 @@ class Hosted(Stepper[Any]):
                 stack.enter_context(self.drawing_on())
             yield
 
-    def cut_epochs(self, reads_on: bool, own_state: Any = None) -> None:
+    def cut_epochs(self, reads_on: bool, recast: Recast = iter, own_state: Any = None) -> None:
         """At the loader's length, as stock does. `own_state` resumes a loader that has one."""
         batches = self._learner.batches
-        batches.as_epoch = cut = partial(batches.cut, reads_on=reads_on)
         if own_state:
-            batches.as_epoch = lambda items: cut(own_state.after_done(items))
-            batches.inner_parts = [own_state]
+            recast, batches.inner_parts = own_state.after_done, [own_state]
+        batches.as_epoch = lambda items: batches.cut(recast(items), reads_on)
 
     def fix(self, **readers: Callable[[], object]) -> None:
         """What the job was given once, and so cannot follow if a hook changes it."""
@@ -114,6 +121,37 @@ class Hosted(Stepper[Any]):
         with self._learner.gradients.weighing(weight):
             self._step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
 
+    def pass_over(self, count: float) -> None:
+        """A micro-batch with no backward pass still has its share in the stock trainer's mean."""
+        nothing = torch.zeros((), requires_grad=True)
+        if isinstance(self._running, OnDDP):  # It exchanges only once some gradient has come.
+            nothing = 0 * self._learner.gradients.parameters[0].sum()
+        self.backward(nothing, 1, math.nan, count)
+
+    def bypasses(self, loss: Tensor) -> bool:
+        """Whether its backward pass gives a gradient that is no multiple of the one put in."""
+        gradients = self._learner.gradients
+        with gradients.untaken(), ExitStack() as stack:
+            for parameter in gradients.parameters:  # What these add is the same on all workers.
+                if hooks := parameter._backward_hooks:
+                    stack.callback(hooks.update, dict(hooks))
+                    hooks.clear()
+            (0 * loss).backward()  # type: ignore[no-untyped-call]
+            return any(it.grad is not None and it.grad.any() for it in gradients.parameters)
+
+    @property
+    def has_unsummed_gradients(self) -> bool:
+        return any(each.grad is not None for each in self._learner.gradients.frozen)
+
+    def _on_commit(self, result: StepResult) -> None:
+        super()._on_commit(result)
+        if self.own_buffers_by and (names := self._learner.buffers.overruled):
+            self._refuse_own_buffers(min(names))
+
+    def _refuse_own_buffers(self, name: str) -> None:
+        why = f"{name} differs between workers, and the job gives all of them rank 0's buffers"
+        refuse(self.own_buffers_by, self.own_buffers_by, f"{why}: leave that option out")
+
     def join(self, has_own_checkpoint: bool) -> None:
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
         if has_own_checkpoint and self.progress.step:
@@ -130,6 +168,10 @@ class Hosted(Stepper[Any]):
         dist.all_gather_object(digests, digests[0])
         if len(set(digests)) == 1:
             return
+        buffers = dict(self._model.named_buffers())
+        for place, name in enumerate(buffers, len(tensors) - len(buffers)):
+            if len({each[place] for each in digests}) > 1:
+                self._refuse_own_buffers(name)
         for tensor in tensors:
             dist.broadcast(whole := tensor.detach().contiguous(), 0)
             tensor.detach().copy_(whole)

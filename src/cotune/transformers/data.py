@@ -1,12 +1,16 @@
 """Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from copy import copy
 from itertools import chain, cycle, islice, tee
 from typing import Any
 
 from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher
+from accelerate.utils import concatenate, find_batch_size
 from torch.utils.data import BatchSampler, DataLoader, Sampler
+
+from cotune.torch.data.order import Loaded
 
 _KEPT = (
     "num_workers",
@@ -37,6 +41,49 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
         batches = _Rounds(shard)
     options = {name: getattr(loader, name) for name in _KEPT}
     return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
+
+
+def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:
+    """Accelerate's dispatcher joins a batch for each worker, and cuts that into equal shares.
+
+    It fills the last round from the first, and drops what is left over in any other.
+    """
+    workers = prepared.state.num_processes if isinstance(prepared, DataLoaderDispatcher) else 1
+    if workers == 1:
+        yield from items
+        return
+    first: list[Any] = []
+    ahead: list[Any] = []
+    while hand := ahead + list(islice(items, workers - len(ahead))):
+        first, ahead = first or hand, []
+        if prepared._drop_last and len(hand) < workers:
+            return
+        # Batches that it could not join are a worker's own.
+        with suppress(TypeError, RuntimeError):
+            sizes = list(map(_size, hand))
+            size, rest = divmod(sum(sizes), workers)
+            if sizes != [size] * workers:
+                ahead = list(islice(items, int(rest > 0)))
+                fills = bool(rest and not ahead and not prepared._drop_last)
+                hand = _shares(prepared, hand + first * fills, size + fills)
+        yield from hand
+
+
+def _size(item: Any) -> int:
+    return int(find_batch_size(item.batch)) if isinstance(item, Loaded) else len(item)
+
+
+def _shares(prepared: Any, hand: list[Any], size: int) -> list[Any]:
+    """Of batches, or of their indices."""
+    workers = prepared.state.num_processes
+    cuts = [slice(rank * size, (rank + 1) * size) for rank in range(workers)]
+    if not isinstance(hand[0], Loaded):
+        return [list(chain.from_iterable(hand))[cut] for cut in cuts]
+    whole = concatenate([item.batch for item in hand])
+    return [
+        Loaded(size, prepared.slice_fn(whole, cut, process_index=rank, num_processes=workers))
+        for rank, cut in enumerate(cuts)
+    ]
 
 
 class _Rounds(Sampler[list[int]]):

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
 from typing import Any
 
 import torch
@@ -14,15 +15,18 @@ from transformers.trainer_utils import has_length
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.data.sameness import OTHER_DATA
-from cotune.torch.hosts import Hosted, has_own_hook, swapped
+from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 from cotune.transformers.books import REQUESTS, Books, Flops
-from cotune.transformers.data import unprepare
+from cotune.transformers.data import as_dispatched, unprepare
 from cotune.transformers.passes import Passes
 
 _OTHER_ORDER = (
     "the workers read the training data in different orders, though the trainer splits one order "
     "among them: seed the dataset's shuffling and augmentation alike on every worker"
 )
+
+_CLIPS_OTHERS = "clipping by the gradient of a parameter that the optimizer lacks"
+_FREEZE = "set its requires_grad to False, or give it to the optimizer with a rate of 0"
 
 
 class Loop:
@@ -62,7 +66,9 @@ class Loop:
             own={"flops": Flops(trainer, self._books)},
             **{**options, "shared": shared},
         )
-        self.job.cut_epochs(reads_on=True)
+        self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
+        if getattr(trainer.accelerator.ddp_handler, "broadcast_buffers", True) is False:
+            self.job.own_buffers_by = "ddp_broadcast_buffers=False"
         self.job.fix(
             optimizer=lambda: trainer.optimizer,
             lr_scheduler=lambda: trainer.lr_scheduler,
@@ -155,10 +161,16 @@ class Loop:
                 if trainer.control.should_training_stop and job.step_is_own:
                     self._note_stop()
                     return job.stop_in_step()
+                cuts = trainer.control.should_epoch_stop and job.step_is_own
+                why = "stock would carry the gradient into the next epoch; ask in on_step_end"
+                refuse("should_epoch_stop between micro-batches", cuts, why)
             elif not self._books.step_is_open:
                 self._books.step_is_open = True
                 self._tell("on_step_begin")
             done += step.has_more
+        refuse(
+            _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
+        )
         result = self._commit(step)
         if result.outcome == "aborted":
             return

@@ -7,15 +7,23 @@ it divides by that, the job weighs the micro-batch by its labels, and otherwise 
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.autograd.function import BackwardCFunction
 
 from cotune.core.errors import InputError
 from cotune.torch import Step
 from cotune.torch.data.generators import Generators
+from cotune.torch.engines.plain import nodes_of
 from cotune.torch.hosts import Hosted, refuse, swapped
+
+_UNKNOWN_COUNT = (
+    "is not supported, as workers learn each other's numbers only after a step: pass "
+    "average_tokens_across_devices=False"
+)
 
 
 class Passes:
@@ -78,7 +86,8 @@ class Passes:
 
     def _pass(self, inputs: Any, labels: Any, share: float | None, batches: int) -> None:
         if share is None:  # The model is told the truth.
-            self._train(inputs, labels, lambda loss: self._add(loss, batches, 1))
+            if not self._train(inputs, labels, lambda loss: self._add(loss, batches, 1)):
+                self._job.pass_over(1)
             return
         told = torch.tensor(float(max(1, round(float(labels))) * self._workers))
         trial = _Trial(told) if self._divides is None and share else None
@@ -86,27 +95,44 @@ class Passes:
         def backward(loss: Tensor) -> None:
             if trial:
                 self._divides = trial.divides(loss, lambda other: self._try(inputs, other))
+                may_bypass = self._divides and trial.has_own_backward(loss)
+                if may_bypass and trial.again(lambda: self._try(inputs, told, self._job.bypasses)):
+                    raise InputError(f"a gradient that bypasses the loss {_UNKNOWN_COUNT}")
             if self._divides is False:
                 self._add(loss, batches, 1)
             else:
                 self._add(loss, float(told) / self._workers, share)
 
-        self._train(inputs, trial.watched if trial else told, backward)
+        with trial.noting_hooks() if trial else nullcontext():
+            has_passed = self._train(inputs, trial.watched if trial else told, backward)
+        if not has_passed:
+            self._job.pass_over(1 if self._divides is False else share)
 
     def _add(self, loss: Tensor, weight: float, count: float) -> None:
         weighed = loss.item() * weight
         self._job.backward(loss, weight, weighed, count)
         self.losses.append(weighed if count else 0.0)
 
-    def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> None:
-        with swapped(self._trainer.accelerator, backward=lambda loss, **_: backward(loss)):
-            self._trainer.training_step(self._model, inputs, labels)
+    def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> bool:
+        """Whether there was a backward pass."""
+        has_passed = False
 
-    def _try(self, inputs: Any, labels: Tensor) -> float:
-        """The loss of a pass that leaves no trace in the model."""
+        def noted(loss: Tensor, **_: Any) -> None:
+            nonlocal has_passed
+            has_passed = True
+            backward(loss)
+
+        with swapped(self._trainer.accelerator, backward=noted):
+            self._trainer.training_step(self._model, inputs, labels)
+        return has_passed
+
+    def _try(
+        self, inputs: Any, labels: Tensor, read: Callable[[Tensor], float] = Tensor.item
+    ) -> float:
+        """What is `read` from the loss of a pass that leaves no trace in the model."""
         losses: list[float] = []
         buffers = [(buffer, buffer.clone()) for buffer in self._model.buffers()]
-        self._train(inputs, labels, lambda loss: losses.append(loss.item()))
+        self._train(inputs, labels, lambda loss: losses.append(read(loss)))
         for buffer, before in buffers:
             buffer.data = before  # The pass under way must not see that it was written to.
         return sum(losses)
@@ -130,7 +156,7 @@ class _Trial:
         self._told, self._generators = told, Generators({})
         self._random_state = self._generators.capture()
         self._leaf, self._was_read = told.clone().requires_grad_(), False
-        trial = self
+        self._has_hooks, trial = False, self
 
         class Watched(Tensor):
             @classmethod
@@ -145,6 +171,32 @@ class _Trial:
 
         self.watched = self._leaf.as_subclass(Watched)
 
+    def again(self, repeat: Callable[[], float]) -> float:
+        """With the same random numbers, and without moving them on."""
+        with self._generators.seeded(0):
+            self._generators.restore(self._random_state)
+            return repeat()
+
+    @contextmanager
+    def noting_hooks(self) -> Iterator[None]:
+        """A graph does not show the hooks on its tensors."""
+        stock = Tensor.register_hook
+
+        def register_hook(tensor: Tensor, hook: Any) -> Any:
+            self._has_hooks = True
+            return stock(tensor, hook)  # type: ignore[no-untyped-call]
+
+        Tensor.register_hook = register_hook  # type: ignore[method-assign]
+        try:
+            yield
+        finally:
+            Tensor.register_hook = stock  # type: ignore[method-assign]
+
+    def has_own_backward(self, loss: Tensor) -> bool:
+        """Whether Python code takes part in it. Only that can add a gradient of its own."""
+        nodes = nodes_of(loss)
+        return self._has_hooks or any(isinstance(it, BackwardCFunction) for it in nodes)
+
     def divides(self, loss: Tensor, loss_if_told: Callable[[Tensor], float]) -> bool | None:
         """None if this loss cannot tell."""
         if not math.isfinite(value := loss.item()) or not value:
@@ -155,14 +207,10 @@ class _Trial:
         if slope is not None:
             share = -float(slope * self._told) / value
         else:  # It was read as a plain number, maybe only for a log.
-            with self._generators.seeded(0):
-                self._generators.restore(self._random_state)
-                share = 2 * (1 - loss_if_told(2 * self._told) / value)
+            share = 2 * (1 - self.again(lambda: loss_if_told(2 * self._told)) / value)
         if min(abs(share), abs(share - 1)) > max(1e-5, 4 * torch.finfo(loss.dtype).eps):
             raise InputError(
-                "a loss of which only a part is divided by num_items_in_batch is not supported, as "
-                "workers learn each other's numbers only after a step: pass "
-                "average_tokens_across_devices=False"
+                f"a loss of which only a part is divided by num_items_in_batch {_UNKNOWN_COUNT}"
             )
         return share > 0.5
 

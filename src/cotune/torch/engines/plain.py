@@ -158,12 +158,16 @@ class OnDDP(Alone):
 
 def _is_reentrant(loss: Tensor) -> bool:
     """Such a checkpoint hides its parameters, which DDP would then take for unused."""
+    return any(node.name() == "CheckpointFunctionBackward" for node in nodes_of(loss))
+
+
+def nodes_of(loss: Tensor) -> set[Any]:
     waiting, seen = [loss.grad_fn], set()
     while waiting:
         if (node := waiting.pop()) and node not in seen:
             seen.add(node)
             waiting += (following for following, _ in node.next_functions)
-    return any(node.name() == "CheckpointFunctionBackward" for node in seen)
+    return seen
 
 
 class _Parameters(nn.Module):

@@ -85,6 +85,8 @@ class Buffers:
         self._before: dict[str, Value] = {}
         self._changed: dict[str, Value] = {}
         self._too_large: dict[str, int] = {}
+        # Those that this worker changed in its last step, otherwise than was agreed.
+        self.overruled: list[str] = []
         # The first offer, which all workers have, without its data.
         self._first: list[tuple[str, Value]] = []
         self._places: dict[str, int] = {}
@@ -136,6 +138,8 @@ class Buffers:
         kept = {name: self._agreed[name] for name in self._changed.keys() & self._agreed.keys()}
         self._write(kept | values)
         self._agreed |= values
+        changed = self._changed.items()
+        self.overruled = [name for name, own in changed if not own.equals(self._agreed.get(name))]
 
     def running_averages(self, offered: Offered) -> dict[str, dict[int, bytes]]:
         """By attribute and place: those in fp32 that only this step's normalisation has moved."""
